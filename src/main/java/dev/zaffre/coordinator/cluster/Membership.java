@@ -38,9 +38,16 @@ public final class Membership {
     /** Heartbeats are one interval further apart for each this many workers, up to the suspicion timeout. */
     private static final int WORKERS_PER_INTERVAL = 128;
 
+    /** How long a dropped worker counts as absent, because it may be restarting. */
+    private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(16);
+
     private final ConcurrentNavigableMap<String, WorkerSession> sessionsById = new ConcurrentSkipListMap<>();
     private final List<Consumer<WorkerSession>> lossListeners = new CopyOnWriteArrayList<>();
     private final AtomicLong version = new AtomicLong();
+
+    /** The System.nanoTime until which a worker was or counts as absent. */
+    private final AtomicLong absenceEndNanos = new AtomicLong(Long.MIN_VALUE);
+
     private final Predicate<String> isDrained;
     private final Predicate<String> hasDiskFailed;
     private final Duration interval;
@@ -81,6 +88,12 @@ public final class Membership {
         return !sessionsById.values().stream().allMatch(WorkerSession::isLost);
     }
 
+    /** Returns whether a worker is cut off from its peers, or was suspected or possibly restarting during the last {@code period}. */
+    public boolean hasAbsenceWithin(Duration period) {
+        return absenceEndNanos.get() > System.nanoTime() - period.toNanos()
+                || !listUnresponsiveWorkerIds().isEmpty();
+    }
+
     /** Returns the healthy workers, or all if none is. */
     public List<WorkerSession> listPreferredWorkers() {
         return preferHealthy(listWorkers());
@@ -104,6 +117,8 @@ public final class Membership {
 
     private void reportIfLost(WorkerSession session) {
         if (session.isLost()) {
+            Duration absenceTime = session.getConnection().isOpen() ? interval : RESTART_TIMEOUT;
+            absenceEndNanos.accumulateAndGet(System.nanoTime() + absenceTime.toNanos(), Math::max);
             lossListeners.forEach(listener -> listener.accept(session));
         }
     }

@@ -53,6 +53,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
                 storage,
                 images,
                 lookups.getVersionChecker(),
+                membership,
                 new ViewRegistry(transport, membership, storage::getPlacementVersion),
                 new AttemptPlanner(storage, configuration),
                 new AttemptRunner(transport, host, membership),

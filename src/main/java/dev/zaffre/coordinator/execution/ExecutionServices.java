@@ -1,6 +1,7 @@
 package dev.zaffre.coordinator.execution;
 
 import dev.zaffre.broadcast.ImageDirectory;
+import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.coordinator.scheduling.AttemptPlanner;
 import dev.zaffre.coordinator.scheduling.ViewRegistry;
 import dev.zaffre.lookup.VersionChecker;
@@ -11,6 +12,7 @@ record ExecutionServices(
         CoordinatorStorage storage,
         ImageDirectory images,
         VersionChecker lookupVersions,
+        Membership membership,
         ViewRegistry views,
         AttemptPlanner planner,
         AttemptRunner attempts,

@@ -105,7 +105,8 @@ final class PlanExecution {
                         System::nanoTime,
                         /* waitsForOutages= */ true,
                         new CrashHistory(),
-                        services.lookupVersions().getTimeout()));
+                        services.lookupVersions().getTimeout(),
+                        services.membership()::hasAbsenceWithin));
     }
 
     /** {@code inheritedImages} are the snapshots that the stage which awaits this one has built. */
@@ -369,7 +370,12 @@ final class PlanExecution {
     private void checkPlacement(LayoutRequest request) {
         retries.checkPlacement(() -> services.planner()
                 .placeAttempt(
-                        request, services.views().getView(true), Set.of(), isInteractive(), /* concurrentCount= */ 1));
+                        request,
+                        services.views().getView(true),
+                        Set.of(),
+                        Set.of(),
+                        isInteractive(),
+                        /* concurrentCount= */ 1));
     }
 
     private void checkOutage() {
@@ -395,7 +401,13 @@ final class PlanExecution {
     private AttemptPlacement predictPlacement(LayoutRequest request) {
         ClusterView view = services.views().getView(false);
         return services.planner()
-                .placeAttempt(request, view, retries.getFaultyWorkerIds(), isInteractive(), /* concurrentCount= */ 1);
+                .placeAttempt(
+                        request,
+                        view,
+                        retries.getFaultyWorkerIds(),
+                        Set.of(),
+                        isInteractive(),
+                        /* concurrentCount= */ 1);
     }
 
     private State handleFailure(ZaffreException failure, @Nullable String workerId) {
@@ -424,16 +436,20 @@ final class PlanExecution {
     }
 
     private AttemptPlacement placeAttempt(LayoutRequest request, ClusterView view, Permit permit) {
-        Set<String> avoidedIds = new HashSet<>(retries.getFaultyWorkerIds());
+        Set<String> faultyIds = new HashSet<>(retries.getFaultyWorkerIds());
+        Set<String> avoidedIds = new HashSet<>();
         // A penalty must not leave work on a faulty worker, so only a first attempt observes it.
         if (isInteractive() && scope.getRetryCount() == 0) {
             avoidedIds.addAll(services.hedging()
                     .penalties()
                     .selectAvoidedWorkers(view.getMembers().size(), System.nanoTime()));
         }
-        plan.fragments().forEach(fragment -> avoidedIds.remove(fragment.requiredWorkerId()));
+        for (Fragment fragment : plan.fragments()) {
+            faultyIds.remove(fragment.requiredWorkerId());
+            avoidedIds.remove(fragment.requiredWorkerId());
+        }
         int concurrentCount = isInteractive() && !buildsImage ? permit.countGrantedPermits() : 1;
-        return services.planner().placeAttempt(request, view, avoidedIds, isInteractive(), concurrentCount);
+        return services.planner().placeAttempt(request, view, faultyIds, avoidedIds, isInteractive(), concurrentCount);
     }
 
     private AttemptSpec createSpec(

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,21 @@ final class RetryPolicy {
 
     private static final long MAX_BACKOFF_MILLIS = 250;
 
+    /** How long a stage waits for the replica of a full disk. A {@link PlanFallback} may wait again, within 30 s in all. */
+    private static final Duration DISK_REPLICA_TIMEOUT = Duration.ofSeconds(13);
+
+    /** The same for failed lookups. With one lookup timeout before it and one after it, it stays below 30 s. */
+    private static final Duration LOOKUP_REPLICA_TIMEOUT = Duration.ofSeconds(7);
+
+    /** A stage that has run for this long without a failure has ended its wait for a replica. */
+    private static final Duration MIN_REPLICA_WAIT_INTERVAL = Duration.ofSeconds(2);
+
+    private static final Duration REPLICA_BACKOFF = Duration.ofMillis(500);
+    private static final int MAX_REPLICA_WAIT_COUNT = 8;
+
+    /** A worker that was absent this recently may still return with the intact copy of a damaged file. */
+    private static final Duration MAX_ABSENCE_AGE = Duration.ofSeconds(45);
+
     /** If one of these is lost or cut off, that is a new fault, which starts a new outage. */
     private final List<WorkerSession> usedWorkers = new ArrayList<>();
 
@@ -76,6 +92,10 @@ final class RetryPolicy {
     private int burstFailureCount;
     private int readmissionCount;
     private boolean usesPartitionedWorker;
+    private int replicaWaitCount;
+    private long replicaDeadlineNanos;
+    private long lastReplicaRetryNanos;
+    private final Predicate<Duration> hasAbsenceWithin;
     private final boolean waitsForOutages;
     private final Duration lookupTimeout;
     private final Set<String> faultyWorkerIds = new HashSet<>();
@@ -95,8 +115,21 @@ final class RetryPolicy {
         this(clock, waitsForOutages, crashes, Duration.ZERO);
     }
 
-    /** {@code clock} gives System.nanoTime. An outage of the store ends no stage that is younger than {@code lookupTimeout}. */
     RetryPolicy(LongSupplier clock, boolean waitsForOutages, CrashHistory crashes, Duration lookupTimeout) {
+        this(clock, waitsForOutages, crashes, lookupTimeout, _ -> false);
+    }
+
+    /**
+     * {@code clock} gives System.nanoTime. An outage of the store ends no stage that is younger than {@code lookupTimeout}.
+     * {@code hasAbsenceWithin} tells whether a worker that may return was absent in a period that ends now.
+     */
+    RetryPolicy(
+            LongSupplier clock,
+            boolean waitsForOutages,
+            CrashHistory crashes,
+            Duration lookupTimeout,
+            Predicate<Duration> hasAbsenceWithin) {
+        this.hasAbsenceWithin = hasAbsenceWithin;
         this.lookupTimeout = lookupTimeout;
         this.crashes = crashes;
         this.clock = clock;
@@ -236,7 +269,9 @@ final class RetryPolicy {
         }
         if (code == ErrorCode.DATA_CORRUPT) {
             corruption = failure;
-        } else if (code == ErrorCode.WORKER_LOST || burstFailureCount == 1) {
+        } else if (code == ErrorCode.WORKER_LOST
+                || burstFailureCount == 1
+                || (corruption != null && hasAbsenceWithin.test(MAX_ABSENCE_AGE))) {
             // A file that is missing from now on may be intact on a worker that returns.
             corruption = null;
         } else if (code == ErrorCode.DATA_UNAVAILABLE && workerId == null && corruption != null) {
@@ -247,7 +282,10 @@ final class RetryPolicy {
             return Duration.ZERO;
         }
         if (code == ErrorCode.LOOKUP_FAILED && !RefusedLookupException.isRefusal(failure)) {
-            return handleLookupTimeout(failure, workerId);
+            return handleLookupTimeout(failure, workerId, runTime);
+        }
+        if (code == ErrorCode.DISK_FULL) {
+            return handleAbsentReplica(failure, runTime, DISK_REPLICA_TIMEOUT);
         }
         if (waitsForOutages && code == ErrorCode.DATA_CORRUPT) {
             return handleCorruption(failure, runTime);
@@ -260,6 +298,9 @@ final class RetryPolicy {
 
     /** Like {@link #getBackoff}, for an image. A long {@code waitTime} may consist of failed builds, so it ends no outage. */
     Duration getImageBackoff(ZaffreException failure, Duration waitTime) {
+        if (failure.getCode() == ErrorCode.DISK_FULL) {
+            return getBackoff(failure, null, waitTime);
+        }
         // Under overload, a builder may be suspected by the time that its build has a permit. That wait was no outage.
         Duration maxOutageTime = failure instanceof RequiredWorkerLostException ? Duration.ZERO : HEALTHY_RUN_TIME;
         return getBackoff(failure, null, Collections.min(List.of(waitTime, maxOutageTime)));
@@ -307,14 +348,38 @@ final class RetryPolicy {
      * this stage began. Without a {@code workerId}, as for an image, the backoff stays short enough to keep those timers
      * running: with new timers, a build and its retry would take two more timeouts.
      */
-    private Duration handleLookupTimeout(ZaffreException failure, @Nullable String workerId) {
+    private Duration handleLookupTimeout(ZaffreException failure, @Nullable String workerId, Duration runTime) {
         Duration age = Duration.ofNanos(clock.getAsLong() - startNanos);
         Duration remainingTime = lookupTimeout.minus(age);
         if (!remainingTime.isPositive()) {
+            if (faultyWorkerIds.contains(workerId)) {
+                return handleAbsentReplica(failure, runTime, LOOKUP_REPLICA_TIMEOUT.minus(runTime));
+            }
             throw failure;
         }
         Duration backoff = workerId == null ? MIN_LOOKUP_BACKOFF : MIN_LOOKUP_BACKOFF.plus(age.multipliedBy(2));
         return Collections.min(List.of(backoff, remainingTime));
+    }
+
+    /**
+     * A faulty worker gets the files of a replica that is paused or restarting, so {@code failure} is final only if no worker was
+     * absent during the attempt, or after retries for {@code timeout}.
+     */
+    private Duration handleAbsentReplica(ZaffreException failure, Duration runTime, Duration timeout) {
+        if (!hasAbsenceWithin.test(runTime)) {
+            throw failure;
+        }
+        long nowNanos = clock.getAsLong();
+        boolean isNewWait = replicaWaitCount == 0
+                || nowNanos - runTime.toNanos() - lastReplicaRetryNanos > MIN_REPLICA_WAIT_INTERVAL.toNanos();
+        if (isNewWait && replicaWaitCount < MAX_REPLICA_WAIT_COUNT) {
+            replicaWaitCount++;
+            replicaDeadlineNanos = nowNanos + timeout.toNanos();
+        } else if (nowNanos - replicaDeadlineNanos >= 0) {
+            throw failure;
+        }
+        lastReplicaRetryNanos = nowNanos;
+        return REPLICA_BACKOFF;
     }
 
     /** The workers and files of a rejected attempt were all there, so any outage has ended. {@link PlanAdmission} paces these. */

@@ -58,9 +58,14 @@ public final class AttemptPlanner {
      * concurrentCount} attempts to occupy the threads, each gets fewer and larger scan tasks, because a task has a fixed cost.
      */
     public AttemptPlacement placeAttempt(
-            LayoutRequest request, ClusterView view, Set<String> avoidedWorkerIds, boolean small, int concurrentCount) {
-        LayoutSpec spec =
-                createSpec(request, view, avoidedWorkerIds, Math.clamp(concurrentCount, 1, MAX_TASK_SIZE_FACTOR));
+            LayoutRequest request,
+            ClusterView view,
+            Set<String> faultyWorkerIds,
+            Set<String> avoidedWorkerIds,
+            boolean small,
+            int concurrentCount) {
+        WorkerStates workers = view.captureStates(request.plan().requiresWorkers(), faultyWorkerIds, avoidedWorkerIds);
+        LayoutSpec spec = createSpec(request, view, workers, Math.clamp(concurrentCount, 1, MAX_TASK_SIZE_FACTOR));
         boolean batched = small && view.getMembers().size() > limits.fanIn();
         LayoutSpec dispatchSpec = batched ? spec.withSeed(burstSeeds.getSeed()) : spec;
         // The rows of several shuffles would overload one column.
@@ -70,9 +75,7 @@ public final class AttemptPlanner {
         return new AttemptPlacement(view, layout, dispatchSpec, batched);
     }
 
-    private LayoutSpec createSpec(
-            LayoutRequest request, ClusterView view, Set<String> avoidedWorkerIds, int taskSizeFactor) {
-        WorkerStates workers = view.captureStates(request.plan().requiresWorkers(), avoidedWorkerIds);
+    private LayoutSpec createSpec(LayoutRequest request, ClusterView view, WorkerStates workers, int taskSizeFactor) {
         Map<Integer, ScanSpec> scans = new HashMap<>();
         Map<Integer, Integer> requiredWorkers = new HashMap<>();
         for (Fragment fragment : request.plan().fragments()) {

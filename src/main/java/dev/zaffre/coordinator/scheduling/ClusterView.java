@@ -74,13 +74,19 @@ public final class ClusterView {
     }
 
     /** Returns the present state of the members. If none is healthy, the avoided ones count as healthy, or else the unresponsive ones. */
-    WorkerStates captureStates(boolean requiresWorker, Set<String> avoidedWorkerIds) {
-
+    WorkerStates captureStates(boolean requiresWorker, Set<String> faultyWorkerIds, Set<String> avoidedWorkerIds) {
+        // A faulty worker ranks below one that is warming up or drained, but not below one that an attempt would wait
+        // for.
+        byte maxFaultyShare =
+                faultyWorkerIds.isEmpty() || hasUnresponsiveMember() ? WorkerStates.AVOIDED : WorkerStates.UNRESPONSIVE;
         byte[] shares = new byte[members.size()];
         byte[] taskLimits = new byte[members.size()];
         byte maxShare = WorkerStates.UNRESPONSIVE;
         for (int index = 0; index < shares.length; index++) {
             shares[index] = classifyMember(members.get(index), avoidedWorkerIds);
+            if (faultyWorkerIds.contains(members.get(index).getId())) {
+                shares[index] = (byte) Math.min(shares[index], maxFaultyShare);
+            }
             maxShare = (byte) Math.max(maxShare, shares[index]);
         }
         long nowNanos = System.nanoTime();
@@ -125,6 +131,10 @@ public final class ClusterView {
                 .map(this::findIndex)
                 .filter(index -> index != WorkerStates.NO_WORKER)
                 .toList();
+    }
+
+    private boolean hasUnresponsiveMember() {
+        return members.stream().anyMatch(member -> member.getConnection().isOpen() && !member.isResponsive());
     }
 
     private static byte classifyMember(WorkerSession member, Set<String> avoidedWorkerIds) {

@@ -42,6 +42,25 @@ class MembershipTest {
         }
     }
 
+    @Test
+    void aDroppedWorkerCountsAsAbsent() {
+        try (Transport coordinator = TestNodes.startTransport("coordinator-0");
+                Transport worker = TestNodes.startTransport("worker-0")) {
+            Configuration configuration =
+                    TestNodes.createOptions("coordinator-0", Map.of()).configuration();
+            Membership membership = new Membership(coordinator, configuration, new Metrics(), _ -> false, _ -> false);
+            CompletableFuture<WorkerSession> loss = new CompletableFuture<>();
+            membership.addLossListener(loss::complete);
+            assertThat(membership.hasAbsenceWithin(TIMEOUT)).isFalse();
+            assertThat(sendJoin(worker, coordinator)).succeedsWithin(TIMEOUT);
+
+            membership.listWorkers().forEach(session -> session.getConnection().close("lost"));
+
+            assertThat(loss).succeedsWithin(TIMEOUT);
+            assertThat(membership.hasAbsenceWithin(TIMEOUT)).isTrue();
+        }
+    }
+
     private static CompletableFuture<Empty> sendJoin(Transport worker, Transport coordinator) {
         return worker.connect(coordinator.getAddress())
                 .call(ControlMessages.JOIN, new Join(worker.getAddress(), 1, 1 << 30, false), TIMEOUT);

@@ -24,8 +24,10 @@ class RetryPolicyTest {
     private static final Duration SHORT_RUN_TIME = Duration.ofSeconds(2);
 
     private long waitedNanos;
+    private boolean hasAbsentWorker;
     private final RetryPolicy policy = new RetryPolicy(() -> System.nanoTime() + waitedNanos, true);
-    private final RetryPolicy simulatedPolicy = new RetryPolicy(() -> waitedNanos, true);
+    private final RetryPolicy simulatedPolicy =
+            new RetryPolicy(() -> waitedNanos, true, new CrashHistory(), Duration.ZERO, _ -> hasAbsentWorker);
 
     @Test
     void repeatedSuspicionsStopReschedulingTheQuery() {
@@ -227,6 +229,66 @@ class RetryPolicyTest {
         reportFailure(code, null, intervalSeconds);
 
         assertThat(reportFailure(ErrorCode.DATA_UNAVAILABLE, null, 0)).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DISK_FULL, worker-0, 13", "DISK_FULL, , 13", "LOOKUP_FAILED, worker-0, 7"})
+    void aStageOnAFaultyWorkerWaitsForAnAbsentReplica(ErrorCode code, String workerId, int expectedSeconds) {
+        hasAbsentWorker = true;
+
+        assertThatThrownBy(() -> repeatFailure(code, workerId)).hasMessage(code.name());
+        assertThat(Duration.ofNanos(waitedNanos)).hasSeconds(expectedSeconds);
+    }
+
+    @Test
+    void aFailedLookupOfASecondWorkerDoesNotWaitForAnAbsentReplica() {
+        hasAbsentWorker = true;
+        reportFailure(ErrorCode.LOOKUP_FAILED, "worker-0", 11);
+
+        assertThatThrownBy(() -> reportFailure(ErrorCode.LOOKUP_FAILED, "worker-1", 5))
+                .hasMessage("LOOKUP_FAILED");
+    }
+
+    @Test
+    void separateAbsencesHaveSeparateTimeoutsUpToALimit() {
+        hasAbsentWorker = true;
+        reportFailure(ErrorCode.DISK_FULL, "worker-0", 0);
+        for (int count = 0; count < 8; count++) {
+            assertThat(reportFailure(ErrorCode.DISK_FULL, "worker-0", 0)).isPositive();
+            waitedNanos += TimeUnit.SECONDS.toNanos(20);
+        }
+
+        assertThatThrownBy(() -> reportFailure(ErrorCode.DISK_FULL, "worker-0", 0))
+                .hasMessage("DISK_FULL");
+    }
+
+    @Test
+    void anAbsentReplicaAddsOneAttemptToAStageThatFillsADiskSlowly() {
+        hasAbsentWorker = true;
+        ZaffreException failure = new ZaffreException(ErrorCode.DISK_FULL, "No space left on device");
+        Duration runTime = Duration.ofMinutes(1);
+        assertThat(simulatedPolicy.getImageBackoff(failure, runTime)).isPositive();
+        waitedNanos += runTime.toNanos();
+
+        assertThatThrownBy(() -> simulatedPolicy.getImageBackoff(failure, runTime))
+                .isSameAs(failure);
+    }
+
+    @Test
+    void aDamagedCopyWithAnAbsentReplicaIsAnOutage() {
+        hasAbsentWorker = true;
+        reportFailure(ErrorCode.DATA_CORRUPT, "worker-0", 0);
+
+        assertThatThrownBy(() -> repeatFailure(ErrorCode.DATA_UNAVAILABLE, null))
+                .hasMessage("DATA_UNAVAILABLE");
+        assertThat(Duration.ofNanos(waitedNanos)).isBetween(Duration.ofSeconds(15), Duration.ofSeconds(17));
+    }
+
+    private void repeatFailure(ErrorCode code, @Nullable String workerId) {
+        for (int count = 0; count < 1000; count++) {
+            Duration backoff = reportFailure(code, workerId, 0);
+            waitedNanos += backoff.toNanos();
+        }
     }
 
     private Duration reportFailure(ErrorCode code, @Nullable String workerId, int runSeconds) {

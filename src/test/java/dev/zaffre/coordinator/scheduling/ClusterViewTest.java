@@ -1,0 +1,65 @@
+package dev.zaffre.coordinator.scheduling;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.coordinator.cluster.WorkerSession;
+import dev.zaffre.dispatch.ControlMessages;
+import dev.zaffre.dispatch.ControlMessages.Join;
+import dev.zaffre.dispatch.layout.WorkerStates;
+import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.TestNodes;
+import dev.zaffre.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Three workers, of which worker-1 is warming up. */
+class ClusterViewTest {
+    private final List<Transport> transports = Stream.of("worker-0", "worker-1", "worker-2")
+            .map(TestNodes::startTransport)
+            .toList();
+    private final List<WorkerSession> workers =
+            transports.stream().map(ClusterViewTest::createSession).toList();
+    private final ClusterView view = new ClusterView(1, workers);
+
+    @AfterEach
+    void closeTransports() {
+        transports.forEach(Transport::close);
+    }
+
+    @Test
+    void aFaultyWorkerRanksBelowOneThatIsWarmingUp() {
+        assertThat(view.captureStates(true, Set.of("worker-0"), Set.of()).shares())
+                .containsExactly(WorkerStates.UNRESPONSIVE, WorkerStates.AVOIDED, WorkerStates.FULL_SHARE);
+    }
+
+    @Test
+    void aStragglerRanksWithAWorkerThatIsWarmingUp() {
+        assertThat(view.captureStates(true, Set.of(), Set.of("worker-0")).shares())
+                .containsExactly(WorkerStates.AVOIDED, WorkerStates.AVOIDED, WorkerStates.FULL_SHARE);
+    }
+
+    @Test
+    void aFaultyWorkerDoesAllWorkIfTheOthersAreLost() {
+        workers.subList(1, 3).forEach(worker -> worker.getConnection().close("lost"));
+
+        assertThat(view.captureStates(true, Set.of("worker-0", "worker-2"), Set.of())
+                        .shares())
+                .containsExactly(WorkerStates.FULL_SHARE, WorkerStates.LOST, WorkerStates.LOST);
+    }
+
+    private static WorkerSession createSession(Transport transport) {
+        Join join = new Join(
+                transport.getAddress(), 1, 1 << 30, transport.getSelf().nodeId().equals("worker-1"));
+        transport.registerSyncHandler(ControlMessages.JOIN, (_, _) -> Empty.INSTANCE);
+        Connection connection = transport.connect(transport.getAddress());
+        var _ = connection
+                .call(ControlMessages.JOIN, join, Duration.ofMinutes(1))
+                .join();
+        return new WorkerSession(connection, join, _ -> false, _ -> false);
+    }
+}
