@@ -5,8 +5,9 @@ matching outer key were then `UNSUPPORTED`.
 
 **Cause.** The client sends `RANDOMKEY` to any node, and one failure discards the sample.
 
-**Fix.** `KeySampler` asks only nodes that have slots.
+**Fix.** `KeySampler` asks only nodes that have slots. A first version used the connections of the takeover check, which stay closed after a
+primary restarts. An independent test found that; the sample now uses those of the reads.
 
 **Cost.** Replicas no longer take a share of the sample's commands; not measured.
 
-**Test.** `RedisTakeoverTest.keysAreSampledWhileAReplicaIsDown`.
+**Test.** `RedisTakeoverTest.keysAreSampledWhileAReplicaIsDown` and `keysAreSampledAfterThePollingConnectionHasClosed`.

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Longs;
 import dev.zaffre.common.Futures;
+import io.lettuce.core.RedisURI;
 import io.lettuce.core.api.StatefulConnection;
 import io.lettuce.core.api.StatefulRedisConnection;
 import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
@@ -59,9 +60,11 @@ final class KeySampler {
         List<RedisClusterNode> primaries = cluster.getPartitions().stream()
                 .filter(node -> !node.hasNoSlots())
                 .toList();
-        return cluster.getConnectionAsync(primaries
-                        .get(ThreadLocalRandom.current().nextInt(primaries.size()))
-                        .getNodeId())
+        RedisURI uri = primaries
+                .get(ThreadLocalRandom.current().nextInt(primaries.size()))
+                .getUri();
+        // Reads use this connection too, so it is replaced after a failure, unlike the one by node id.
+        return cluster.getConnectionAsync(uri.getHost(), uri.getPort())
                 .thenCompose(primary -> primary.async().randomkey());
     }
 

@@ -7,6 +7,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
+import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -165,6 +166,28 @@ class RedisTakeoverTest extends RedisSourceFixture {
                     connector.getConnection().join().connection(),
                     configuration.tables().getFirst());
             assertThat(sampler.findKey().join()).hasSize(1);
+        }
+    }
+
+    @Test
+    void keysAreSampledAfterThePollingConnectionHasClosed() throws IOException {
+        startCluster(1);
+        connectToPrimary();
+        servers.getFirst().runCommands("HSET p:1 age 1");
+
+        try (RedisConnector connector = new RedisConnector(configuration, 1 << 20)) {
+            var connection = (StatefulRedisClusterConnection<byte[], byte[]>)
+                    connector.getConnection().join().connection();
+            var pollingConnection = connection.getConnection(
+                    connection.getPartitions().getPartition(0).getNodeId());
+            servers.getFirst()
+                    .runCommands("CLIENT KILL ID " + pollingConnection.sync().clientId());
+            waitUntil("the connection has closed", () -> !pollingConnection.isOpen());
+
+            assertThat(new KeySampler(connection, configuration.tables().getFirst())
+                            .findKey()
+                            .join())
+                    .hasSize(1);
         }
     }
 
