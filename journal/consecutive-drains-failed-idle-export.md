@@ -8,6 +8,7 @@ enough, although no drain copies a replaced file.
 
 **Fix.** It checks the files that the worker holds, and a replaced file must keep its replica count.
 
-**Cost.** After a delete or a compaction, a drain may wait for an earlier idle query, as in the previous release. The check reads all pinned entries.
+**Cost.** After a delete or a compaction, a drain may wait for an earlier idle query, as in the previous release. The check reads all entries of
+the query's tables. A first version checked every table, and an independent test found that an unrelated delete then blocked a drain.
 
 **Test.** `WorkerChangeTest.anIdleQueryKeepsTheCopiesOfFilesThatOnlyItReads`.

@@ -3,7 +3,9 @@ package dev.zaffre.plan;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,23 @@ public record QueryPlan(
     /** Returns whether the plan has more than the fragment that runs on the coordinator. */
     public boolean requiresWorkers() {
         return fragments.size() > 1;
+    }
+
+    /** Returns the names of the stored tables that the plan and its images read. */
+    public Set<String> collectTableNames() {
+        Set<String> names = new HashSet<>();
+        for (Fragment fragment : fragments) {
+            if (fragment.getSource() instanceof PlanNode.Scan scan) {
+                names.add(scan.tableName());
+            }
+        }
+        for (ImageSpec image : images) {
+            switch (image) {
+                case ImageSpec.TableImage table -> names.add(table.tableName());
+                case ImageSpec.QueryImage query -> names.addAll(query.plan().collectTableNames());
+            }
+        }
+        return names;
     }
 
     /** Returns the plan that the workers run. */

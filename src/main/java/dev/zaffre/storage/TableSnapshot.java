@@ -82,17 +82,17 @@ public final class TableSnapshot implements AutoCloseable {
     }
 
     /**
-     * Returns the drained workers that wait for the query, although {@code getHolders} has others for each of their files. A
-     * drain copies only the files of the current tables, so any other file must keep its replica count without them.
+     * Returns the drained workers that wait for the query, although {@code getHolders} has others for each of their files of
+     * {@code tableNames}. A drain copies only the files of the current tables, so any other file must keep its replica count without them.
      */
-    public Set<String> findAvoidableDrainedWorkers(LongFunction<List<String>> getHolders) {
+    public Set<String> findAvoidableDrainedWorkers(Set<String> tableNames, LongFunction<List<String>> getHolders) {
         TableSet current = pins.getCurrent();
         Set<String> drainedIds = current.getState().drainedWorkerIds();
         return drainedIds.stream()
                 .filter(this::mayUseWorker)
                 .filter(workerId -> pinnedSets.stream()
-                        .flatMap(tables -> tables.listManifestIndexes().stream())
-                        .flatMap(manifest -> manifest.getParts().stream())
+                        .flatMap(tables -> tableNames.stream().flatMap(name -> tables.findTable(name).stream()))
+                        .flatMap(table -> table.getIndex().getParts().stream())
                         .flatMap(part -> part.getPart().entries().stream())
                         .allMatch(entry -> {
                             List<String> holderIds = getHolders.apply(entry.fileId());

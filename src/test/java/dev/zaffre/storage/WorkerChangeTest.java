@@ -104,14 +104,18 @@ class WorkerChangeTest {
             drainWorker("worker-0");
             waitUntil(
                     "worker-0 is avoidable",
-                    () -> !idle.findAvoidableDrainedWorkers(writer::getHolders).isEmpty());
+                    () -> !idle.findAvoidableDrainedWorkers(Set.of("t"), writer::getHolders)
+                            .isEmpty());
             idle.releaseWorkers(Set.of("worker-0"));
             cluster.changeTable(WRITER, new TableChange(Action.DROP, "t", null));
             cluster.startWorker("worker-3");
             cluster.waitUntilCaughtUp("worker-3");
 
             assertThat(drainWorker(successorId).queryCount()).isOne();
-            assertThat(idle.findAvoidableDrainedWorkers(writer::getHolders)).isEmpty();
+            assertThat(idle.findAvoidableDrainedWorkers(Set.of("other"), writer::getHolders))
+                    .containsExactly(successorId);
+            assertThat(idle.findAvoidableDrainedWorkers(Set.of("t"), writer::getHolders))
+                    .isEmpty();
         }
     }
 

@@ -278,7 +278,7 @@ final class PlanExecution {
     }
 
     private Set<String> findAvoidableDrainedWorkers() {
-        return tables.findAvoidableDrainedWorkers(services.storage()::getHolders);
+        return tables.findAvoidableDrainedWorkers(plan.collectTableNames(), services.storage()::getHolders);
     }
 
     /** Runs a primary attempt and its backups, and returns FINISHED, BACKING_OFF or SUSPENDED. */
