@@ -56,7 +56,10 @@ final class FingerprintLog implements AutoCloseable {
     private ByteBuffer lastBlock = ByteBuffer.allocate(INITIAL_BLOCK_SIZE);
     private long fileBlockCount;
     private long checksum;
-    private @Nullable CompletableFuture<FileChannel> file;
+
+    /** Completed by the first write that can create the file, so that no creation runs after {@link #lastWrite}. */
+    private final CompletableFuture<FileChannel> file = new CompletableFuture<>();
+
     private @Nullable Mapping mapping;
 
     /** The space that replaces {@link #mapping} in the next {@link #loadMultiset}. */
@@ -138,9 +141,7 @@ final class FingerprintLog implements AutoCloseable {
         releaseMapping();
         releaseReservation();
         releaseUnwrittenBlocks();
-        if (file != null) {
-            var _ = file.thenAcceptAsync(FingerprintLog::closeFile, BlockingTasks::start);
-        }
+        var _ = file.thenAcceptAsync(FingerprintLog::closeFile, BlockingTasks::start);
     }
 
     /** Returns the sum of the fingerprints. */
@@ -156,18 +157,20 @@ final class FingerprintLog implements AutoCloseable {
 
     private void startWrite(ByteBuffer block, long offset) {
         pendingBlockCount.incrementAndGet();
-        CompletableFuture<FileChannel> channel = getFile();
-        lastWrite = lastWrite.thenRunAsync(() -> writeBlock(channel, block, offset), BlockingTasks::start);
+        lastWrite = lastWrite.thenRunAsync(() -> writeBlock(block, offset), BlockingTasks::start);
     }
 
-    private void writeBlock(CompletableFuture<FileChannel> channel, ByteBuffer block, long offset) {
+    private void writeBlock(ByteBuffer block, long offset) {
         if (offset / Long.BYTES > FingerprintMultiset.MAX_COUNT) {
             throw new IllegalStateException("the log has over " + FingerprintMultiset.MAX_COUNT + " fingerprints");
         }
         try {
             requireFreeBytes(FREE_BYTES_PER_LOG_BYTE * (offset + BLOCK_SIZE));
-            FileChannels.writeFully(channel.join().position(offset), block);
-        } catch (IOException | CompletionException e) {
+            if (!file.isDone()) {
+                file.complete(createFile());
+            }
+            FileChannels.writeFully(file.join().position(offset), block);
+        } catch (IOException | UncheckedIOException e) {
             if (!tryRetainBlock(block.rewind(), offset)) {
                 releaseUnwrittenBlocks();
                 throw new CompletionException(e);
@@ -197,9 +200,12 @@ final class FingerprintLog implements AutoCloseable {
                 return unwrittenBlock.duplicate();
             }
         }
+        if (!file.isDone()) {
+            throw new IOException("the block at offset " + offset + " was released");
+        }
         ScratchDirectories.requireResponsiveDisk(directory);
         ByteBuffer block = ByteBuffer.allocate(BLOCK_SIZE);
-        FileChannels.readFully(getFile().join(), offset, block);
+        FileChannels.readFully(file.join(), offset, block);
         return block.flip();
     }
 
@@ -279,13 +285,6 @@ final class FingerprintLog implements AutoCloseable {
         if (ScratchDirectories.restoreDirectory(directory).toFile().getUsableSpace() < byteCount) {
             throw new IOException(directory + " has less than " + byteCount + " free bytes");
         }
-    }
-
-    private CompletableFuture<FileChannel> getFile() {
-        if (file == null || file.isCompletedExceptionally()) {
-            file = CompletableFuture.supplyAsync(this::createFile, BlockingTasks::start);
-        }
-        return file;
     }
 
     private FileChannel createFile() {

@@ -1,6 +1,7 @@
 package dev.zaffre.coordinator.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.zaffre.common.Workload;
 import dev.zaffre.memory.MemoryArbiter;
@@ -40,6 +41,8 @@ class FingerprintLogTest {
             LongStream.range(0, 4_000).forEach(log::addFingerprint);
             assertThat(log.isIntact()).isTrue();
             assertThat(log.tryReserveSpace()).isFalse();
+            // This also waits for the reservation, which would otherwise recreate the directory during the cleanup.
+            assertThatIOException().isThrownBy(log::loadMultiset);
         }
     }
 
