@@ -190,29 +190,50 @@ final class PartitionPaths {
 
     /**
      * Returns {@code source} with the partition directories of each link's target before that link, for the columns that it lacks:
-     * {@code day=3/latest/batch} for {@code latest/batch}. The result does not exist on the disk.
+     * {@code day=3/latest/batch} for {@code latest/batch}. A link whose values conflict with those of earlier links replaces all of
+     * them. The result does not exist on the disk.
      *
      * @param baseDirectory the directory against which a relative {@code source} is resolved
      */
     static Path expandLinks(Path baseDirectory, Path source) {
-        Path prefix = requireNonNullElse(source.getRoot(), Path.of(""));
-        Path expanded = prefix;
+        Set<String> sourceColumnNames =
+                Partitions.parseValues("/" + source.normalize() + "/").keySet();
+        Path root = requireNonNullElse(source.getRoot(), Path.of(""));
+        Path prefix = root;
+        List<String> expanded = new ArrayList<>();
         for (Path component : source.normalize()) {
             prefix = prefix.resolve(component);
-            Path path = baseDirectory.resolve(prefix);
-            if (isPlainDirectoryLink(path)) {
-                Set<String> columnNames = Partitions.parseValues("/" + expanded + "/" + source.normalize() + "/")
-                        .keySet();
-                for (Path name : getRealPath(path)) {
-                    if (isPartition(name.toString()) && !namesAnyColumn(name.toString(), columnNames)) {
-                        requireUtf8(name);
-                        expanded = expanded.resolve(name);
-                    }
+            List<String> targetNames = listTargetPartitions(baseDirectory.resolve(prefix));
+            List<String> newColumnNames = targetNames.stream()
+                    .filter(name -> !expanded.contains(name) && !namesAnyColumn(name, sourceColumnNames))
+                    .flatMap(name -> listColumnNames(name).stream())
+                    .toList();
+            if (expanded.stream().anyMatch(name -> namesAnyColumn(name, newColumnNames))) {
+                expanded.retainAll(listComponents(prefix));
+            }
+            // File ids depend on the order of the directories, so it is that of the target.
+            int index = expanded.size();
+            for (String name : targetNames.reversed()) {
+                if (expanded.contains(name)) {
+                    index = expanded.indexOf(name);
+                } else if (!namesAnyColumn(name, sourceColumnNames)) {
+                    expanded.add(index, name);
                 }
             }
-            expanded = expanded.resolve(component);
+            expanded.add(component.toString());
         }
-        return expanded;
+        return root.resolve(String.join("/", expanded));
+    }
+
+    /** Returns all partition directories of the target of {@code path}, or none unless it is a link with a plain name. */
+    private static List<String> listTargetPartitions(Path path) {
+        if (!Files.isSymbolicLink(path) || isPartition(String.valueOf(path.getFileName())) || !Files.exists(path)) {
+            return List.of();
+        }
+        Path target = getRealPath(path);
+        Path directory = Files.isDirectory(target) ? target : target.resolveSibling("");
+        requireUtf8(directory);
+        return listPartitionDirectories(directory);
     }
 
     private static boolean isPlainDirectoryLink(Path path) {

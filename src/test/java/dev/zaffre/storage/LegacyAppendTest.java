@@ -104,6 +104,18 @@ class LegacyAppendTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "The checksum omits partition columns, and one matching sample suffices",
+            withExceptions = AssertionError.class)
+    void aRequestIdIsRefusedAfterOneOfItsFilesMovedToAnotherPartition() {
+        writeIds(getSourceDirectory(500).resolve("day=1/b.parquet"), 510);
+        var _ = appendIds(500, false, null, null);
+        writeIds(getSourceDirectory(400).resolve("day=4/b.parquet"), 410);
+
+        assertThatThrownBy(() -> appendIds(400, false, null, REQUEST_ID)).hasMessageContaining("it had other files");
+    }
+
+    @Test
     void aRepeatWithAPredicateIsRefusedAfterADelete() {
         var _ = deleteEvenIds();
 

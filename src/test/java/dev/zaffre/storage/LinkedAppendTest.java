@@ -1,0 +1,112 @@
+package dev.zaffre.storage;
+
+import static dev.zaffre.storage.StorageCluster.WRITER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.storage.TableAdministration.Action;
+import dev.zaffre.storage.TableAdministration.Append;
+import dev.zaffre.storage.TableAdministration.Deletion;
+import dev.zaffre.storage.TableAdministration.RowCounts;
+import dev.zaffre.storage.TableAdministration.Source;
+import dev.zaffre.storage.TableAdministration.TableChange;
+import dev.zaffre.testing.DuckDb;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Appends through symbolic links to a table that is partitioned by day and region. */
+class LinkedAppendTest {
+    @TempDir
+    Path root;
+
+    private StorageCluster cluster;
+
+    @BeforeEach
+    void createTableAndLinks() throws IOException {
+        cluster = new StorageCluster(root);
+        cluster.setSetting("storage.recovery_timeout", "100ms");
+        cluster.startNodes(1);
+        DuckDb.writeParquet(root.resolve("base/day=1/region=us/new.parquet"), "SELECT 301 AS id");
+        cluster.changeTable(
+                WRITER,
+                new TableChange(Action.ADD, "t", new Source(root.resolve("base").toString(), false, 0)));
+        DuckDb.writeParquet(root.resolve("day=2/batch/new.parquet"), "SELECT 302 AS id");
+        DuckDb.writeParquet(root.resolve("day=3/region=eu/batch/new.parquet"), "SELECT 303 AS id");
+        DuckDb.writeParquet(root.resolve("disk/new.parquet"), "SELECT 304 AS id");
+        createLink("latest", "day=3");
+        createLink("day=3/previous", "../day=2");
+        createLink("day=3/copy", "../day=2/batch");
+        createLink("day=3/external", "../disk");
+        createLink("region=eu/latest", "../day=3/region=eu");
+        createLink("new.parquet", "day=2/batch/new.parquet");
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "latest/previous, day=2, 2, false",
+        "latest/previous/batch, day=2/batch, 2, false",
+        "latest/previous/batch, day=2/batch, 2, true",
+        "region=eu/latest/batch, day=3/region=eu/batch, 3, false",
+        "new.parquet, day=2/batch/new.parquet, 2, false",
+        "new.parquet, day=2/batch/new.parquet, 2, true",
+        "latest/external, day=3/external, 3, false",
+        "latest/copy, day=2/batch, 2, false",
+        "day=3/copy, day=3/copy, 3, false"
+    })
+    void equivalentPathsHaveTheSameValuesAndIdentity(
+            String linkedPath, String equivalentPath, int expectedDay, boolean isOnWorkers) {
+        var _ = appendPath(linkedPath, isOnWorkers);
+
+        assertThat(appendPath(equivalentPath, false).isRepeat()).isTrue();
+        assertThat(deleteDay(expectedDay)).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Outer partitions are found for the source, not for each file",
+            withExceptions = AssertionError.class)
+    void aLinkBelowTheSourceHasTheOuterPartitionValuesOfItsTarget() throws IOException {
+        createLink("incoming/batch", "../day=2/batch");
+
+        var _ = appendPath("incoming", false);
+
+        assertThat(deleteDay(2)).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The overridden directory day=3 remains in the file names",
+            withExceptions = AssertionError.class)
+    void aLinkFromOnePartitionToAnotherHasTheIdentityOfItsTarget() {
+        var _ = appendPath("day=3/previous", false);
+
+        assertThat(appendPath("day=2", false).isRepeat()).isTrue();
+    }
+
+    private void createLink(String path, String target) throws IOException {
+        Files.createDirectories(root.resolve(path).getParent());
+        Files.createSymbolicLink(root.resolve(path), Path.of(target));
+    }
+
+    private RowCounts appendPath(String path, boolean isOnWorkers) {
+        Source source = new Source(root.resolve(path).toString(), isOnWorkers, 0);
+        return cluster.call(WRITER, TableAdministration.APPEND_ROWS, new Append("t", source, null, null));
+    }
+
+    private long deleteDay(int day) {
+        return cluster.call(WRITER, TableAdministration.DELETE_ROWS, new Deletion("t", "\"day\" = " + day))
+                .deletedRowCount();
+    }
+}
