@@ -150,6 +150,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Identical files of another partition were skipped as a repeat](identical-files-of-another-partition-skipped.md)
 - [The row sample missed appends of an earlier release](row-sample-missed-earlier-append.md)
 - [An append through a link to an outer partition lost its value, and was stored twice](link-to-outer-partition-stored-twice.md)
+- [A path with two links got the first link's partition value, and was stored twice](nested-links-stored-wrong-partition.md)
+- [Late I/O of a fingerprint log failed a test's cleanup](late-fingerprint-io-failed-cleanup.md)
 - [One NULL timestamp made a new append look like a repeat](null-timestamp-refused-new-append.md)
 - [Ambiguous repeats of earlier releases were skipped or applied](ambiguous-repeats-of-earlier-releases.md)
 - [Two drains beside appends left too few workers](concurrent-drains-left-too-few-workers.md)
