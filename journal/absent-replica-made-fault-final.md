@@ -16,6 +16,7 @@ was final. So was a damaged file without a live holder.
 - While all connected workers are responsive, a faulty one gets the share `UNRESPONSIVE`, which is then unused. So the protocol is unchanged.
 
 On real processes, joins now pass a pause of 8 s, a restart and a warm-up, and the damaged table is read after 6 s.
+An export that failed with `LOOKUP_FAILED`, with one worker cut off from the store and another paused for 8.5 s, now completes.
 
 **Cost.** None without a fault. If the replica does not return, `DISK_FULL` took 14.5 s instead of 0.1 s, with two attempts a second; a plan without added sorts starts that much later.
 Any worker's absence counts, whatever files it holds. With all disks full and no absence, queries still failed after 2 to 2.5 s, and with the store

@@ -87,6 +87,11 @@ final class RetryPolicy {
     private int rescheduleCount;
     private int lookupRetryCount;
     private long lastLookupRetryNanos;
+    private @Nullable String lookupFaultWorkerId;
+
+    /** Whether the lookups of {@link #lookupFaultWorkerId} have failed again after its readmission. */
+    private boolean isLookupFaultConfirmed;
+
     private long burstStartNanos;
     private long burstEndNanos;
     private int burstFailureCount;
@@ -321,9 +326,12 @@ final class RetryPolicy {
      * when the stage itself fills every disk, it does so only once.
      */
     private boolean tryReadmitWorkers(Set<String> retainedIds) {
+        boolean retainsLookupFault = isLookupFaultConfirmed
+                && clock.getAsLong() - lastLookupRetryNanos <= MIN_LOOKUP_RETRY_INTERVAL.toNanos();
         if (readmissionCount >= (burstFailureCount == 1 ? 1 : MAX_READMISSION_COUNT)
                 || burstEndNanos - burstStartNanos > BURST_INTERVAL.toNanos()
-                || !faultyWorkerIds.retainAll(retainedIds)) {
+                || !faultyWorkerIds.removeIf(
+                        id -> !retainedIds.contains(id) && !(retainsLookupFault && id.equals(lookupFaultWorkerId)))) {
             return false;
         }
         readmissionCount++;
@@ -332,13 +340,21 @@ final class RetryPolicy {
 
     /** A worker that fails although it is avoided has work that only avoided workers can do. */
     private boolean tryAvoidWorker(ZaffreException failure, @Nullable String workerId) {
-        if (workerId == null || !allowsBackup(failure)) {
+        if (workerId == null) {
             return false;
+        }
+        if (!allowsBackup(failure)) {
+            // The failure of a readmitted worker says nothing about the other workers' links to the store.
+            boolean wasReadmitted = workerId.equals(lookupFaultWorkerId) && faultyWorkerIds.add(workerId);
+            isLookupFaultConfirmed |= wasReadmitted;
+            return wasReadmitted;
         }
         recordBackup(failure);
         if (failure.getCode() == ErrorCode.LOOKUP_FAILED && !faultyWorkerIds.contains(workerId)) {
             // The worker of an earlier fault may hold the only other copy of a file, and a lookup has no second retry.
             faultyWorkerIds.clear();
+            lookupFaultWorkerId = workerId;
+            isLookupFaultConfirmed = false;
         }
         return faultyWorkerIds.add(workerId) || tryReadmitWorkers(Set.of(workerId));
     }

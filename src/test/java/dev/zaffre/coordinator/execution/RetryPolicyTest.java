@@ -173,6 +173,19 @@ class RetryPolicyTest {
     }
 
     @Test
+    void aReadmittedWorkerWhoseLookupsStillFailIsAvoidedAgain() {
+        reportFailure(ErrorCode.LOOKUP_FAILED, "worker-0", 11);
+        reportFailure(ErrorCode.DATA_CORRUPT, "worker-1", 0);
+        reportFailure(ErrorCode.DATA_CORRUPT, "worker-1", 0);
+        assertThat(reportFailure(ErrorCode.LOOKUP_FAILED, "worker-0", 5)).isZero();
+        reportFailure(ErrorCode.DATA_CORRUPT, "worker-1", 0);
+
+        assertThat(simulatedPolicy.getFaultyWorkerIds()).containsExactlyInAnyOrder("worker-0", "worker-1");
+        assertThatThrownBy(() -> reportFailure(ErrorCode.LOOKUP_FAILED, "worker-0", 1))
+                .hasMessage("LOOKUP_FAILED");
+    }
+
+    @Test
     void aLookupFailureReadmitsTheWorkersOfEarlierFaults() {
         reportFailure(ErrorCode.DISK_FULL, "worker-0", 1);
         reportFailure(ErrorCode.LOOKUP_FAILED, "worker-1", 35);
