@@ -46,6 +46,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A failed optional spill dropped an idle export](failed-optional-spill.md)
 - [A coordinator's nearly full disk failed admitted queries](coordinator-disk-failed-queries.md)
 - [A fault that had ended made a later one fail an export](recovered-worker-stayed-avoided.md)
+- [A readmitted worker without a store link failed a query](readmitted-worker-failed-lookup.md)
+- [A short absence of a replica made another worker's fault final](absent-replica-made-fault-final.md)
 - [A former Redis Cluster primary returned superseded rows](redis-cluster-superseded-rows.md)
 - [A full disk on the coordinator prevented a resumption](full-disk-lost-fingerprints.md)
 - [A full worker in the other rack blocked a repair](full-rack-blocked-repair.md)
