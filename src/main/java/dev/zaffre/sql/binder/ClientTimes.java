@@ -145,8 +145,10 @@ final class ClientTimes {
         }
     }
 
-    /** Returns {@code values}, which are the {@code bounds} of a series, with the end in the zone of the start. */
-    List<Expression> convertBounds(List<Expression> values, List<TrackedValue> bounds, RexNode start) {
+    /** Returns {@code values}, which are the bounds of a series, with the end in the zone of the start. */
+    List<Expression> convertBounds(List<Expression> values, List<RexNode> operands, ValueOrigins origins) {
+        List<TrackedValue> bounds = origins.listValues(operands);
+        RexNode start = operands.getFirst();
         if (getOffsets().usesLocalZone()
                 && findPlaceholderLine(start)
                         .flatMap(context.source::findOffset)
@@ -154,10 +156,34 @@ final class ClientTimes {
             // The parameter stands beside an instant, but it alone determines the elements.
             constantsByTime.put(values.getFirst(), values.getFirst());
         }
-        if (isClientTime(bounds.getFirst()) && isInstantInAllRows(bounds.getLast())) {
+        TrackedValue first = bounds.getFirst();
+        boolean isLocalStart = isClientTime(first)
+                || (getOffsets().usesLocalZone()
+                        && first.isLocalTime()
+                        && !first.isInstant()
+                        && !containsUtcDay(start, origins));
+        if (isLocalStart && isInstantInAllRows(bounds.getLast())) {
             return List.of(values.getFirst(), applyZone(ScalarFunction.TO_LOCAL_TIME, values.getLast()));
         }
         return isInstantInAllRows(bounds.getFirst()) ? convertOperands(values, bounds) : values;
+    }
+
+    /** Returns whether {@code node} truncates an instant other than a parameter to its day, which is the day in UTC. */
+    private static boolean containsUtcDay(RexNode node, ValueOrigins origins) {
+        List<RexNode> operands = ExpressionBinder.getOperands(node);
+        return ExpressionBinder.hasName(node, "date_trunc")
+                ? origins.getValue(operands.getFirst()).value() instanceof Literal unit
+                        && String.valueOf(unit.text()).matches("(?i)days?")
+                        && origins.getValue(operands.getLast()).isInstant()
+                        && !origins.getValue(operands.getLast()).origins().contains(TrackedValue.Origin.LOCAL_TIME)
+                        && !isDerivedFromPlaceholder(node)
+                : operands.stream().anyMatch(operand -> containsUtcDay(operand, origins));
+    }
+
+    /** Converts {@code values}, the sides of a {@code mergedColumn} of USING, to UTC if both are instants. */
+    List<Expression> convertSides(List<Expression> values, RexNode mergedColumn, ValueOrigins origins) {
+        List<TrackedValue> sides = origins.listValues(ExpressionBinder.getOperands(mergedColumn));
+        return sides.stream().anyMatch(this::isInstantInAllRows) ? convertInstants(sides) : values;
     }
 
     /** Returns a tracked {@code timestamptz} among {@code operands} if the call {@code name} selects between it and other instants. */

@@ -188,7 +188,7 @@ final class ExpressionBinder {
                 parameterPeers.widenField(
                         named.name(), call, context.bindOperation(named.lineNumber(), prepare(named, call)));
             case Operation.MergedColumn column -> {
-                List<Expression> sides = bindAll(call.getOperands());
+                List<Expression> sides = context.clientTimes.convertSides(bindAll(call.getOperands()), call, origins);
                 if (sides.getFirst().type().isInteger()
                         && parameterPeers.hasExtractedField(call.getOperands())
                         && !parameterPeers.hasExtractedField(call.getOperands().subList(0, 1))) {
@@ -372,7 +372,7 @@ final class ExpressionBinder {
         boolean isComparison = ParameterTypes.isComparison(name) || name.equals("-");
         if (!ParameterContexts.isRecording()) {
             if (name.equals(Operation.SERIES)) {
-                return context.clientTimes.convertBounds(values, origins.listValues(operands), operands.getFirst());
+                return context.clientTimes.convertBounds(values, operands, origins);
             }
             if (localComparison != null) {
                 return values;

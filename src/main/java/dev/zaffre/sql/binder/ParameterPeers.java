@@ -39,11 +39,19 @@ record ParameterPeers(BindContext context, ValueOrigins origins, List<ColumnRefe
     /** Applies {@link #widenUntyped} to the {@code values} of IN. PostgreSQL compares a member that is no constant separately. */
     static List<Expression> widenList(List<Expression> values, boolean isArray) {
         Expression first = values.getFirst();
+        if (!isArray
+                && Coercions.isUntyped(first)
+                && values.stream()
+                        .filter(member -> !(member instanceof Expression.Literal))
+                        .map(Expression::type)
+                        .anyMatch(type -> !Types.isNumeric(type) && !type.equals(Type.TIMESTAMP))) {
+            return values;
+        }
         return widenUntyped(
                 values,
                 values.stream()
                         .filter(peer -> isArray
-                                || Coercions.isUntyped(first)
+                                || (Coercions.isUntyped(first) && Types.isNumeric(peer.type()))
                                 || peer instanceof Expression.Literal
                                 || peer.equals(first))
                         .toList());
@@ -76,6 +84,11 @@ record ParameterPeers(BindContext context, ValueOrigins origins, List<ColumnRefe
         } else if ((ParameterTypes.unifiesOperands(name) || name.equals("ifnull") || name.equals(Operation.SERIES))
                 && hasExtractedField(operands)) {
             values.forEach(ParameterPeers::recordNumeric);
+        } else if (name.equals(Operation.SERIES)
+                && values.stream().anyMatch(bound -> bound.type().equals(Type.DATE))
+                && !context.source.parameters().getOffsets().usesLocalZone()) {
+            // PostgreSQL infers timestamptz. Outside UTC, the parameter must keep local fields, like the date.
+            values.forEach(ParameterContexts::recordInstant);
         }
     }
 

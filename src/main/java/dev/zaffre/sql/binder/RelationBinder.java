@@ -351,7 +351,7 @@ public final class RelationBinder {
                         .map(input -> context.trackColumn(input.fields().get(index)))
                         .toList())
                 .toList();
-        sourcesByField.forEach(new LocalTimeParameters(context, new ValueOrigins(context))::recordUnification);
+        sourcesByField.forEach(new LocalTimeParameters(context, new ValueOrigins(context))::recordSetOperation);
         BoundRelation result = combineInputs(operation, inputs);
         inputs.forEach(input -> context.extractedFields.addCopies(input.fields(), result.fields()));
         Streams.forEachPair(result.fields().stream(), sourcesByField.stream(), context.clientTimes::recordUnion);

@@ -157,7 +157,9 @@ final class ValueOrigins {
     static Set<Origin> deriveOrigins(String name, List<TrackedValue> operands, Expression result) {
         Set<Origin> origins = EnumSet.noneOf(Origin.class);
         origins.addAll(deriveBaseOrigins(name, operands, result));
-        WidenedIntegers.findOrigin(name, listSources(name, operands), result.type())
+        // The second operand of NULLIF promotes the first unless both are integers.
+        boolean isPromoted = name.equals("nullif") && !WidenedIntegers.fitsBigint(operands.getLast());
+        WidenedIntegers.findOrigin(name, isPromoted ? operands : listSources(name, operands), result.type())
                 .ifPresent(origins::add);
         if (result.type().equals(Type.TIMESTAMP) && isZonedDate(name, operands)) {
             origins.add(Origin.ZONED_DATE);

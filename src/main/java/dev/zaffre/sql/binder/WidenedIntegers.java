@@ -58,11 +58,13 @@ final class WidenedIntegers {
     }
 
     private static boolean unifiesToBigint(List<TrackedValue> operands) {
-        return hasOrigin(operands, Origin.WIDENED_BIGINT)
-                && operands.stream()
-                        .allMatch(operand -> fitsInteger(operand)
-                                || operand.value().type().isInteger()
-                                || operand.origins().contains(Origin.WIDENED_BIGINT));
+        return hasOrigin(operands, Origin.WIDENED_BIGINT) && operands.stream().allMatch(WidenedIntegers::fitsBigint);
+    }
+
+    static boolean fitsBigint(TrackedValue operand) {
+        return fitsInteger(operand)
+                || operand.value().type().isInteger()
+                || operand.origins().contains(Origin.WIDENED_BIGINT);
     }
 
     /** Returns whether {@code operand}, which may be a condition or untyped, leaves a common type of {@code integer} as it is. */

@@ -58,6 +58,9 @@ public final class ParameterContexts {
         /** Whether the instant beside the reference is a local time with the clock as its default. */
         boolean isBesideLocalTime;
 
+        boolean hasFieldAccess;
+        boolean hasUtcUse;
+
         Comparand comparand = Comparand.OTHER;
 
         Reference(int parameterIndex) {
@@ -88,8 +91,9 @@ public final class ParameterContexts {
     public List<ContextType> listTypes(List<ParameterType> suggestedTypes) {
         Map<Integer, ContextType> typesByIndex = new HashMap<>();
         Set<Integer> localTimeIndexes = references.stream()
-                .filter(reference ->
-                        reference.isLocalTime || (reference.isBesideLocalTime && Type.TIMESTAMP.equals(reference.type)))
+                .filter(reference -> reference.isLocalTime
+                        || (reference.hasFieldAccess && !reference.hasUtcUse)
+                        || (reference.isBesideLocalTime && Type.TIMESTAMP.equals(reference.type)))
                 .map(reference -> reference.parameterIndex)
                 .collect(Collectors.toSet());
         Map<Integer, Comparand> comparandsByIndex = references.stream()
@@ -187,6 +191,32 @@ public final class ParameterContexts {
     public static void recordLocalTime(Expression value, Function<Expression, List<Expression>> definitions) {
         if (CURRENT.isBound()) {
             markReferences(value, definitions, CURRENT.get().localTimes, reference -> reference.isLocalTime = true);
+        }
+    }
+
+    /** Records that the fields of {@code value} are read, which makes its sources local times unless {@link #recordUtcUse} applies. */
+    public static void recordFieldAccess(Expression value) {
+        markSources(value, reference -> reference.hasFieldAccess = true);
+    }
+
+    /** Records that {@code value} meets an instant without a conversion. */
+    public static void recordUtcUse(Expression value) {
+        markSources(value, reference -> reference.hasUtcUse = true);
+    }
+
+    /** Records that a field access to one of {@code values}, earlier or later, applies to all. */
+    public static void recordSameZone(List<Expression> values) {
+        List<Reference> sources = new ArrayList<>();
+        values.forEach(value -> markSources(value, sources::add));
+        values.forEach(value -> recordSources(value, values));
+        if (sources.stream().anyMatch(source -> source.hasFieldAccess)) {
+            recordFieldAccess(values.getFirst());
+        }
+    }
+
+    private static void markSources(Expression value, Consumer<Reference> marker) {
+        if (CURRENT.isBound()) {
+            markReferences(value, _ -> List.of(), Sets.newIdentityHashSet(), marker);
         }
     }
 

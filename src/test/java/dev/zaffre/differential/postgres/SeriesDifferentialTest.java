@@ -40,6 +40,12 @@ class SeriesDifferentialTest extends ParameterDifferentialFixture {
                 "SELECT extract(day FROM x) + extract(epoch FROM least(to_timestamp(1767297600), x)) FROM SERIES",
                 "SELECT extract(day FROM x) + extract(epoch FROM lead(x, 1, CLOCK) OVER (ORDER BY x) - x) FROM SERIES",
                 "SELECT extract(day FROM x) + extract(epoch FROM x) FROM SERIES",
+                "SELECT to_char(x, 'HH24 ') || id FROM SERIES JOIN (SELECT id, INSTANT AS x FROM sample) s USING (x)",
+                "SELECT to_char(x, 'HH24 ') || id FROM SERIES LEFT JOIN (SELECT id, INSTANT AS x FROM sample) s USING (x)",
+                "SELECT count(*) FROM (SELECT x FROM SERIES WHERE to_char(x, 'MM') = '01' EXCEPT SELECT INSTANT FROM sample) s",
+                "SELECT count(*) FROM (SELECT x FROM SERIES WHERE to_char(x, 'MM') = '01' EXCEPT SELECT x FROM SERIES) s",
+                "SELECT count(to_char(x, 'DD')) + count(nullif(x, to_timestamp(1767344400))) FROM SERIES",
+                "SELECT count(to_char(x, 'DD')) + count(DISTINCT least(x, '2026-01-01 20:00+00')) FROM SERIES",
                 "SELECT count(*) FROM SERIES GROUP BY date_trunc('day', x)"
             })
     void aSeriesUpToTheClockHasLocalFieldsAndKeepsItsInstants(String query) throws SQLException {
@@ -103,6 +109,9 @@ class SeriesDifferentialTest extends ParameterDifferentialFixture {
             strings = {
                 "SELECT sum(g) / 7 FROM SERIES",
                 "SELECT sum(g) / ? FROM SERIES",
+                "SELECT 99 / nullif(sum(g), 0.0) FROM SERIES",
+                "SELECT sum(nullif(g, 1.0)) / 4 FROM SERIES",
+                "SELECT sum(nullif(g, 1::bigint)) / 4 FROM SERIES",
                 "SELECT -sum(g * g + 1) / count(*) / 2 FROM SERIES",
                 "SELECT 100 * sum(CASE WHEN g > 3 THEN g END) / nullif(sum(g), 0) FROM SERIES",
                 "SELECT 100 * g / sum(g) OVER () FROM SERIES",
@@ -135,6 +144,52 @@ class SeriesDifferentialTest extends ParameterDifferentialFixture {
     void aFormattedSeriesMatchesAFormattedInstant() throws SQLException {
         aSeriesUpToTheClockHasLocalFieldsAndKeepsItsInstants(
                 "SELECT id FROM SERIES JOIN sample ON to_char(INSTANT, 'DD HH24') = to_char(x, 'DD HH24')");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "date_trunc('month', to_timestamp(1767495600))::date",
+                "date_trunc('day', ?::timestamptz)::timestamp",
+                "date_trunc('day', coalesce(?, now()))::timestamp"
+            })
+    void aSeriesFromALocalTimeEndsInTheClientZone(String start) throws SQLException {
+        String sql =
+                "SELECT count(*) FROM generate_series(" + start + ", to_timestamp(1767495600), INTERVAL '1 hour') g";
+        assertRowsInNewYork(sql, NOON, readRows(newYorkOracle, sql, NOON));
+    }
+
+    @Test
+    @ExpectedToFail("An instant is truncated in UTC, where the next month has begun")
+    void aSeriesStartsInTheMonthOfTheClientZone() throws SQLException {
+        aSeriesFromALocalTimeEndsInTheClientZone("date_trunc('month', to_timestamp(1767236400))::date");
+    }
+
+    @Test
+    @ExpectedToFail("A series that meets an instant in NULLIF or a set operation has its fields in UTC")
+    void aSeriesInNullifHasLocalFields() throws SQLException {
+        aSeriesUpToTheClockHasLocalFieldsAndKeepsItsInstants(
+                "SELECT to_char(x, 'DD HH24') FROM SERIES WHERE nullif(x, to_timestamp(1767344400)) IS NULL");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'2026-01-03 10:00' IN (sale_date, sold_at)",
+                "'2026-01-03 10:00' IN (DATE '2026-01-03', sold_at)",
+                "'5' IN (quantity, id, amount::text)",
+                "'5' NOT IN (1, 2.5, id::text)"
+            })
+    void aStringHasTheTypeOfEachColumnOfAList(String condition) throws SQLException {
+        assertOracleRows("SELECT count(*) FROM sample WHERE " + condition, "");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DATE '2026-01-01', ?", "?, DATE '2026-01-02'"})
+    void aBoundBesideADateIsAnInstant(String bounds) throws SQLException {
+        String sql = "SELECT count(*) FROM generate_series(" + bounds + ", INTERVAL '1 hour') g";
+        assertThat(describeParameter(connection, sql)).isEqualTo("timestamptz");
+        assertRows(sql, "2026-01-01 14:00+02", List.of("13"));
     }
 
     private static void assertOracleRows(String sql, String value) throws SQLException {
