@@ -303,6 +303,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Sorts over nested limits and limited outer joins did not resume](nested-limits-and-outer-joins-did-not-resume.md)
 - [A worker with a stalled disk blocked the images that it relayed](stalled-relay-blocked-joins.md)
 - [A series up to `now()` was shifted for pgjdbc outside UTC](series-up-to-the-clock-outside-utc.md)
+- [The types of series and lists changed seven correct results](series-and-list-types-regressed.md)
 - [A parameter of a series or a mixed list lost its time or fraction](parameter-of-series-or-list-truncated.md)
 - [`AT TIME ZONE` converted a derived table's truncated date in the wrong direction](derived-date-at-time-zone.md)
 - [The sum of a series or of `ntile` divided as a decimal](sum-of-series-divided-as-decimal.md)
