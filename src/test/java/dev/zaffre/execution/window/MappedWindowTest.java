@@ -1,24 +1,23 @@
 package dev.zaffre.execution.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.MoreCollectors;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.columnar.Type;
-import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.execution.spill.SpillHarness;
 import dev.zaffre.memory.Buffer;
-import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.SortKey;
 import dev.zaffre.plan.WindowCall;
 import dev.zaffre.plan.WindowFrame;
-import dev.zaffre.testing.IntermittentDamage;
 import dev.zaffre.testing.MappedFiles;
 import dev.zaffre.testing.OperatorHarness;
 import java.math.BigDecimal;
@@ -29,7 +28,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +36,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MappedWindowTest {
     private static final int BATCH_SIZE = 4096;
     private static final int ROW_COUNT = 9 * BATCH_SIZE;
+    private static final int BLOCK_ROW_COUNT = MappedBuffer.BLOCK_SIZE / Double.BYTES;
+    private static final int BLOCK_START_ROW = 2 * BLOCK_ROW_COUNT;
+    private static final int SMALL_BATCH_SIZE = BLOCK_ROW_COUNT / 4;
     private static final List<Type> TYPES = List.of(Type.DOUBLE, Type.VARCHAR);
     private static final List<List<Object>> ROWS = IntStream.range(0, ROW_COUNT)
             .mapToObj(row -> List.<Object>of(row + 0.5, "the text of row " + (100_000 + row)))
@@ -84,31 +85,21 @@ class MappedWindowTest {
         assertThat(failureCount).isPositive();
     }
 
-    @Test
-    void pageThatIsWrongOnlyAtTimesGivesNoWrongRow() {
-        List<Type> types = List.of(Type.BIGINT);
-        PlanNode.Window node = new PlanNode.Window(
-                new PlanNode.RemoteSource(List.of(0), types), List.of(), List.of(), List.of(0), List.of());
-        try (OperatorHarness harness = SpillHarness.createStarvedHarness(BATCH_SIZE, directory)) {
-            Buffer zeros = harness.getFragment().memory().allocateZeroed((long) Long.BYTES * BATCH_SIZE);
-            Batch input = new Batch(BATCH_SIZE, List.of(new Vector(Type.BIGINT, zeros, null, null)));
-            for (int run = 0; run < 100; run++) {
-                OperatorContext context = new OperatorContext(harness.getFragment());
-                WindowOperator operator = new WindowOperator(node, context);
-                try (MemoryContext memory = context.getMemory()) {
-                    memory.addExternalBytes(1 << 20);
-                    for (int row = 0; row < ROW_COUNT; row += BATCH_SIZE) {
-                        operator.addInput(input);
-                        SpillHarness.await(operator.getBlocker());
-                    }
-                    operator.finishInput();
-                    List<Long> files = MappedFiles.listAddresses(directory);
-                    assertOutputIsIntact(operator, files.get(run % files.size()) + (200 << 10), zeros);
-                } finally {
-                    operator.close();
-                }
-            }
-        }
+    @ParameterizedTest
+    @CsvSource({"SUM", "MIN", "LAST_VALUE"})
+    void pageThatIsWrongOnlyDuringItsReadIsDetected(WindowCall.Function function) {
+        assertThatThrownBy(() -> evaluateWithTransientDamage(function, BLOCK_START_ROW + 1, Long.MIN_VALUE))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.DATA_CORRUPT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SUM", "MIN", "LAST_VALUE"})
+    void pageThatIsWrongOnlyAfterItsVerificationGivesNoWrongRow(WindowCall.Function function) {
+        // The previous batch has verified the block of this row.
+        int row = BLOCK_START_ROW + SMALL_BATCH_SIZE + 1;
+
+        assertThat(evaluateWithTransientDamage(function, row, Long.MIN_VALUE))
+                .isEqualTo(evaluateWithTransientDamage(function, row, 0));
     }
 
     @ParameterizedTest
@@ -165,29 +156,55 @@ class MappedWindowTest {
         return Arrays.deepHashCode(rows.stream().map(List::toArray).toArray());
     }
 
-    private static void assertOutputIsIntact(WindowOperator operator, long damagedAddress, Buffer expected) {
-        try (var _ = new IntermittentDamage(damagedAddress)) {
-            while (!operator.isFinished()) {
-                Buffer values = operator.getOutput().getColumn(0).values().slice(0, expected.size());
-                assertThat(values.asSegment().mismatch(expected.asSegment()))
-                        .as("first wrong byte")
-                        .isNegative();
+    /** Returns the output batch of {@code damagedRow}. Only during that batch, its argument in the file is XORed with {@code mask}. */
+    private long[] evaluateWithTransientDamage(WindowCall.Function function, int damagedRow, long mask) {
+        WindowFrame frame = new WindowFrame(
+                new WindowFrame.Bound(WindowFrame.Kind.ROW, -3, null, null),
+                new WindowFrame.Bound(WindowFrame.Kind.ROW, 0, null, null));
+        PlanNode.Window node = new PlanNode.Window(
+                new PlanNode.RemoteSource(List.of(0), TYPES),
+                List.of(),
+                List.of(),
+                List.of(0),
+                List.of(new WindowCall(function, new ColumnReference(0, Type.DOUBLE), frame, 0, Type.DOUBLE)));
+        OperatorHarness harness = SpillHarness.createStarvedHarness(SMALL_BATCH_SIZE, directory);
+        WindowOperator operator = new WindowOperator(node, new OperatorContext(harness.getFragment()));
+        try (harness) {
+            addRows(operator, harness);
+            Buffer arguments = MappedFiles.listAddresses(directory).stream()
+                    .map(address -> new Buffer(address, SpillableMemory.MIN_FILE_SIZE))
+                    .filter(file -> file.getLong(0) == Double.doubleToLongBits(0.5))
+                    .collect(MoreCollectors.onlyElement());
+            for (int batchIndex = 0; batchIndex < damagedRow / SMALL_BATCH_SIZE; batchIndex++) {
+                assertThat(operator.getOutput().rowCount()).isEqualTo(SMALL_BATCH_SIZE);
             }
-        } catch (ZaffreException e) {
-            assertThat(e.getCode()).isEqualTo(ErrorCode.DATA_CORRUPT);
+            long original = arguments.getLong(damagedRow);
+            arguments.setLong(damagedRow, original ^ mask);
+            Batch output = operator.getOutput();
+            arguments.setLong(damagedRow, original);
+            return output.columns().stream()
+                    .flatMapToLong(
+                            column -> IntStream.range(0, SMALL_BATCH_SIZE).mapToLong(column.values()::getLong))
+                    .toArray();
+        } finally {
+            operator.close();
         }
+    }
+
+    private static void addRows(WindowOperator operator, OperatorHarness harness) {
+        Batch input = harness.createBatch(TYPES, ROWS);
+        for (int row = 0; row < ROW_COUNT; row += BATCH_SIZE) {
+            operator.addInput(input.slice(row, BATCH_SIZE));
+            SpillHarness.await(operator.getBlocker());
+        }
+        operator.finishInput();
     }
 
     /** Closes {@code harness}. {@code damageFiles} gets the addresses of the files after the first output. */
     private long hashOutput(PlanNode.Window node, OperatorHarness harness, Consumer<List<Long>> damageFiles) {
         WindowOperator operator = new WindowOperator(node, new OperatorContext(harness.getFragment()));
         try (harness) {
-            Batch input = harness.createBatch(TYPES, ROWS);
-            for (int row = 0; row < ROW_COUNT; row += BATCH_SIZE) {
-                operator.addInput(input.slice(row, BATCH_SIZE));
-                SpillHarness.await(operator.getBlocker());
-            }
-            operator.finishInput();
+            addRows(operator, harness);
             long hash = 0;
             long[] hashes = new long[BATCH_SIZE];
             for (int batchIndex = 0; !operator.isFinished(); batchIndex++) {
