@@ -64,7 +64,12 @@ final class SegmentManager {
 
     /** Returns whether a write or a deletion is about to free space. */
     boolean isFreeingSpace() {
-        return (deleteCount > 0 || (writeCount > 0 && !hasLastWriteFailed)) && !store.isStalled();
+        return hasPendingIo() && !store.isStalled();
+    }
+
+    /** Returns whether a write or a deletion will free space once the disk responds. */
+    boolean hasPendingIo() {
+        return deleteCount > 0 || (writeCount > 0 && !hasLastWriteFailed);
     }
 
     boolean shouldSpill(boolean isMemoryAwaited) {

@@ -159,10 +159,14 @@ final class SpaceScheduler {
         long pageBytes = result.log.getUsedBytes() + estimateMissingBytes(result.log, fetch.request());
         boolean canEverFit = pageBytes <= purpose.getShare(Math.min(budget.getCapacity(), result.account.userLimit()));
         boolean awaitsOnlyMemory = canCommitReadAhead(result) || isBelowMinimumSpace(result.log);
-        boolean awaitsSpill = awaitsOnlyMemory && manager.isFreeingSpace();
+        boolean awaitsDisk = awaitsOnlyMemory && manager.hasPendingIo();
+        boolean toleratesStall =
+                stalledNanos < fetch.request().diskStallTimeout().toNanos();
+        boolean awaitsSpill = awaitsDisk && (toleratesStall || manager.isFreeingSpace());
         if (awaitsSpill || (canEverFit && stalledNanos <= pageTimeout.toNanos())) {
             return false;
         }
+        String shortage = awaitsDisk ? "not free while the disk has stalled" : "not free";
         String message =
                 ("A page of %d rows at offset %d needs about %s of spool space, retained rows included, which is"
                                 + " %s (%s). Fetch with a smaller limit, or acknowledge retained rows")
@@ -170,7 +174,7 @@ final class SpaceScheduler {
                                 fetch.request().limit(),
                                 fetch.request().offset(),
                                 Units.formatSize(pageBytes),
-                                canEverFit ? "not free" : "more than one query can hold",
+                                canEverFit ? shortage : "more than one query can hold",
                                 budget.describeLimits(result.account));
         result.refuseFetch(fetch, new ZaffreException(ErrorCode.PAGE_TOO_LARGE, message));
         return true;

@@ -10,6 +10,7 @@ import dev.zaffre.common.Metrics;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.testing.Polling;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +78,28 @@ class SpoolTest {
         for (long offset = 0; offset < 300_000; offset += 10_000) {
             NumberedRows.assertRows(result, awaitPage(result, offset, 10_000), 0);
         }
+    }
+
+    @Test
+    void aPageWaitsForAStalledDiskUntilItsDiskStallTimeout() {
+        store.stallEnd = new CompletableFuture<>();
+        SpooledResult waiting = admitResult(0);
+        SpooledResult refused = admitResult(0);
+        CompletableFuture<Page> page = waiting.awaitPage(new PageRequest(0, 200_000, 0, Duration.ofHours(1)));
+        Thread.ofVirtual().start(() -> appendRows(waiting, 300_000));
+        Polling.waitUntil("memory needs the disk", () -> spool.lock.read(spool.manager::isDiskFull));
+        Polling.waitUntil("the producer is blocked", () -> waiting.getBlocker() != null);
+        Thread.ofVirtual().start(() -> appendRows(refused, 300_000));
+
+        assertThat(refused.awaitPage(new PageRequest(0, 200_000, 0, Duration.ofSeconds(1))))
+                .failsWithin(Duration.ofSeconds(30))
+                .withThrowableThat()
+                .withMessageContaining("the disk has stalled");
+        NumberedRows.assertRows(refused, awaitPage(refused, 0, 1), 0);
+        assertThat(page).isNotDone();
+
+        store.stallEnd.complete(true);
+        NumberedRows.assertRows(waiting, page.orTimeout(30, TimeUnit.SECONDS).join(), 0);
     }
 
     @Test

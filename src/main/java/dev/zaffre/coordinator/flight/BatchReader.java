@@ -10,6 +10,7 @@ import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.spool.Page;
 import dev.zaffre.spool.PageCursor;
+import dev.zaffre.spool.PageRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
@@ -25,6 +26,8 @@ final class BatchReader implements AutoCloseable {
     private static final int MAX_PAGE_ROW_COUNT = 1 << 16;
     /** A page's wait ends with its query, which has its own timeout. */
     private static final Duration UNLIMITED_WAIT = Duration.ofNanos(Long.MAX_VALUE);
+    /** For a fixed {@code batchRowCount}, where a refused page ends the stream. */
+    private static final Duration DISK_STALL_TIMEOUT = Duration.ofMinutes(5);
 
     private static final int SMALL_BATCH_BYTES = 32 << 10;
     private static final Batch NO_ROWS = new Batch(0, List.of());
@@ -72,7 +75,8 @@ final class BatchReader implements AutoCloseable {
         // A page is complete once the row after it exists.
         long availableRowCount = Math.min(query.getRowCount() - offset - 1, MAX_PAGE_ROW_COUNT);
         long limit = Math.max(1, availableRowCount / unitRowCount) * unitRowCount;
-        return query.awaitPage(offset, limit, offset, UNLIMITED_WAIT);
+        Duration diskStallTimeout = batchRowCount.isPresent() ? DISK_STALL_TIMEOUT : Duration.ZERO;
+        return query.awaitPage(new PageRequest(offset, limit, offset, diskStallTimeout), UNLIMITED_WAIT);
     }
 
     /** Opens the page of a completed request. If the spool cannot hold the default size, the next request is smaller. */

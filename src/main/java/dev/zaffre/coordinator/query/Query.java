@@ -135,8 +135,14 @@ public final class Query {
      * Cancelling the future withdraws the request. {@code acknowledge} matters only if the query retains its rows.
      */
     public CompletableFuture<Page> awaitPage(long offset, long limit, long acknowledge, Duration wait) {
-        PageRequest request = new PageRequest(offset, limit, acknowledge);
-        CompletableFuture<Page> page = result.awaitPage(retainsRows ? request : new PageRequest(offset, limit, offset));
+        return awaitPage(new PageRequest(offset, limit, acknowledge), wait);
+    }
+
+    /** As {@link #awaitPage(long, long, long, Duration)}. */
+    public CompletableFuture<Page> awaitPage(PageRequest request, Duration wait) {
+        long acknowledge = retainsRows ? request.acknowledge() : request.offset();
+        CompletableFuture<Page> page = result.awaitPage(
+                new PageRequest(request.offset(), request.limit(), acknowledge, request.diskStallTimeout()));
         waitingFetchCount.incrementAndGet();
         Timeouts.runOnTimeout(page, wait, () -> page.completeExceptionally(new TimeoutException()));
         page.whenComplete((_, _) -> {
