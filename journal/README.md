@@ -32,6 +32,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A comparison with the clock converted text, and missed other spellings](clock-comparison-spellings.md)
 - [A coordinator's stalled disk went unnoticed](coordinator-disk-stall.md)
 - [A coordinator's stalled disk blocked results](stalled-disk-blocked-results.md)
+- [A coordinator's stalled disk ended Flight streams](stalled-disk-ended-flight-streams.md)
 - [A damaged copy stayed in service after a repair had failed on it](damaged-repair-source.md)
 - [A deleted `images/` failed joins until a restart](deleted-scratch-directory.md)
 - [A dimension that returned to an earlier version had no images](dimension-rollback-had-no-images.md)

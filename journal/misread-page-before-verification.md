@@ -30,6 +30,9 @@ equal DuckDB's. Without files, no difference exceeded the noise. A window with f
 | Sliding `sum` | 2.4 to 3.3 | 3.6 to 4.1 |
 | Sliding `min` and `lag` of strings | 6.0 to 8.1 | 11.0 to 11.9 |
 
-**Tests.** `MappedSectionTest` and `MappedWindowTest.pageThatIsWrongOnlyAtTimesGivesNoWrongRow` flip a bit during the reads, and failed
-before. The latter replaces the expected failure, which called the removed `beginRead` and `endReads`. The windows' gap was shown only
-there, not on a running worker. `BlockCacheTest` and `MappedWindowTest.filesGiveTheRowsOfMemory` cover intact files.
+**Tests.** `MappedSectionTest` flips a bit during the reads, and failed before. Two deterministic tests of window functions in
+`MappedWindowTest` replace the expected failure, which called the removed `beginRead` and `endReads`.
+`pageThatIsWrongOnlyDuringItsReadIsDetected` requires `DATA_CORRUPT`, and fails if the checksum is not compared.
+`pageThatIsWrongOnlyAfterItsVerificationGivesNoWrongRow` fails if a verified block is read from the mapping again. A first replacement
+depended on a race and required no error, which a review found. The windows' gap was shown only in unit
+tests, not on a running worker. `BlockCacheTest` and `MappedWindowTest.filesGiveTheRowsOfMemory` cover intact files.
