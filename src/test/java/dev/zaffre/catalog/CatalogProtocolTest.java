@@ -296,6 +296,20 @@ class CatalogProtocolTest {
     }
 
     @Test
+    @ExpectedToFail("A coordinator that has applied a version cannot validate its lease until it has read the commit")
+    void statementsContinueAfterALeadersLossJustAfterACommitIfWritesTakeSeconds() {
+        startCluster(2, 3, 0);
+        var _ = history.appendToken(getCoordinator(0)).thenRun(() -> {
+            cluster.listMachines().forEach(machine -> machine.writeDuration = Duration.ofSeconds(2));
+            getCoordinator(0).kill();
+        });
+
+        assertThat(history.runUntil(
+                        RESUMPTION_LIMIT, () -> getCoordinator(1).readVersion().isEmpty()))
+                .isFalse();
+    }
+
+    @Test
     void statementsContinueDuringConcurrentCommitsOnSlowDisks() {
         var _ = startContinuousCommits(Duration.ofMillis(700));
 
