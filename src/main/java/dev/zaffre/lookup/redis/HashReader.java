@@ -132,7 +132,8 @@ final class HashReader implements AutoCloseable {
                 .orElseGet(() -> lastWaitEndNanos);
     }
 
-    private void trackReply(ReplyLimiter limiter, CompletableFuture<?> reply, boolean isSent) {
+    /** Until {@code reply} ends, {@link #findSilenceStartNanos} counts the server of {@code limiter} as awaited. */
+    void trackReply(ReplyLimiter limiter, CompletableFuture<?> reply, boolean isSent) {
         PendingReply pending = new PendingReply(limiter, reply, System.nanoTime(), isSent);
         pendingReplies.add(pending);
         var _ = reply.whenComplete((_, _) -> {
@@ -311,18 +312,23 @@ final class HashReader implements AutoCloseable {
             return CompletableFuture.completedFuture(List.of());
         }
         List<AsyncCommand<byte[], byte[], Boolean>> commands = new ArrayList<>(keys.size());
-        Map<ReplyLimiter, CompletableFuture<?>> lastCommandsByLimiter = new HashMap<>();
+        Map<ReplyLimiter, List<CompletableFuture<?>>> commandsByLimiter = new HashMap<>();
         for (int index = 0; index < keys.size(); index++) {
             CommandArgs<byte[], byte[]> commandArguments = new CommandArgs<>(ByteArrayCodec.INSTANCE)
                     .addKey(keys.get(index))
                     .addValues(argumentsOfIndex.apply(index));
             commands.add(new AsyncCommand<>(
                     new Command<>(type, new HashReply(type, fieldNameBuffers, budget), commandArguments)));
-            lastCommandsByLimiter.put(replyLimiterOfKey.apply(keys.get(index)), commands.getLast());
+            commandsByLimiter
+                    .computeIfAbsent(replyLimiterOfKey.apply(keys.get(index)), _ -> new ArrayList<>())
+                    .add(commands.getLast());
         }
         long sendNanos = System.nanoTime();
-        lastCommandsByLimiter.forEach((limiter, command) -> trackReply(
-                limiter, command.whenComplete((_, _) -> limiter.recordReply(sendNanos)), /* isSent= */ true));
+        commandsByLimiter.forEach((limiter, serverCommands) -> {
+            var _ = serverCommands.getLast().whenComplete((_, _) -> limiter.recordReply(sendNanos));
+            // A redirected command may end after the last one.
+            trackReply(limiter, Futures.whenAllEnd(serverCommands), /* isSent= */ true);
+        });
         List<AsyncCommand<byte[], byte[], ?>> pipeline = new ArrayList<>(commands);
         CompletableFuture<?> roleCheck =
                 checksRole ? appendRoleCheck(pipeline) : CompletableFuture.completedFuture(null);

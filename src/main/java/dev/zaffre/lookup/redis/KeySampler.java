@@ -12,7 +12,9 @@ import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
 import io.lettuce.core.cluster.models.partitions.RedisClusterNode;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
@@ -23,6 +25,11 @@ final class KeySampler {
 
     private final StatefulConnection<byte[], byte[]> connection;
     private final RedisTable table;
+    /** Keeps failures too, so that a sample connects to an unreachable primary only once. */
+    private final Map<RedisURI, CompletableFuture<StatefulRedisConnection<byte[], byte[]>>> connectionsByUri =
+            new ConcurrentHashMap<>();
+
+    private volatile List<CompletableFuture<byte[]>> lastReplies = List.of();
 
     KeySampler(StatefulConnection<byte[], byte[]> connection, RedisTable table) {
         this.table = table;
@@ -37,16 +44,32 @@ final class KeySampler {
     private CompletableFuture<List<byte[]>> findKey(int sampleSize) {
         List<CompletableFuture<byte[]>> replies =
                 Stream.generate(this::fetchRandomKey).limit(sampleSize).toList();
-        return Futures.whenAllSucceed(replies).thenCompose(_ -> {
-            List<byte[]> keys = replies.stream()
-                    .map(CompletableFuture::join)
-                    .filter(key -> key != null && isKeyOfTable(key))
-                    .limit(1)
-                    .toList();
+        lastReplies = replies;
+        return awaitReplies(replies).thenCompose(_ -> {
+            List<byte[]> keys = findReceivedKey();
             return keys.isEmpty() && sampleSize < LAST_SAMPLE_SIZE
                     ? findKey(LAST_SAMPLE_SIZE)
                     : CompletableFuture.completedFuture(keys);
         });
+    }
+
+    /** Returns at most one key, from the replies to {@link #findKey()} that have arrived. */
+    List<byte[]> findReceivedKey() {
+        return lastReplies.stream()
+                .filter(reply -> reply.state() == CompletableFuture.State.SUCCESS)
+                .map(CompletableFuture::join)
+                .filter(key -> key != null && isKeyOfTable(key))
+                .limit(1)
+                .toList();
+    }
+
+    /** In a cluster, the result fails only if all {@code replies} do, because any primary may have a key of the table. */
+    private CompletableFuture<Void> awaitReplies(List<CompletableFuture<byte[]>> replies) {
+        return Futures.whenAllEnd(replies)
+                .exceptionallyCompose(failure -> connection instanceof StatefulRedisClusterConnection
+                                && !replies.stream().allMatch(CompletableFuture::isCompletedExceptionally)
+                        ? CompletableFuture.completedFuture(null)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** A cluster's client would also choose among the replicas, which may be down. */
@@ -64,7 +87,8 @@ final class KeySampler {
                 .get(ThreadLocalRandom.current().nextInt(primaries.size()))
                 .getUri();
         // Reads use this connection too, so it is replaced after a failure, unlike the one by node id.
-        return cluster.getConnectionAsync(uri.getHost(), uri.getPort())
+        return connectionsByUri
+                .computeIfAbsent(uri, _ -> cluster.getConnectionAsync(uri.getHost(), uri.getPort()))
                 .thenCompose(primary -> primary.async().randomkey());
     }
 

@@ -171,11 +171,23 @@ public final class RedisSource implements LookupSource {
 
     /**
      * Returns the reply for one sampled key of {@code table}, or that of an absent key. The query may not need it, so neither
-     * a refused command nor one unreachable node of a cluster is an error.
+     * a refused command nor one unreachable node of a cluster is an error. Other transient failures are, so that the probe is retried.
      */
     private CompletableFuture<List<HashReply>> probeTable(
             Session session, HashReader reader, RedisTable table, long freshNanos, long deadlineNanos) {
-        return limitProbeStep(new KeySampler(session.connection(), table).findKey())
+        KeySampler sampler = new KeySampler(session.connection(), table);
+        CompletableFuture<List<byte[]>> sample = sampler.findKey();
+        if (!configuration.cluster()) {
+            // All keys of a single server have one limiter, and the sample waits behind their pipelines.
+            reader.trackReply(session.replyLimiterOfKey().apply(new byte[0]), sample, /* isSent= */ false);
+        }
+        return limitProbeStep(sample)
+                .exceptionallyCompose(failure -> {
+                    List<byte[]> keys = sampler.findReceivedKey();
+                    return keys.isEmpty()
+                            ? CompletableFuture.failedFuture(failure)
+                            : CompletableFuture.completedFuture(keys);
+                })
                 .thenCompose(keys -> readCurrentHashes(
                         session,
                         sampledKeys -> limitProbeStep(reader.readHashes(sampledKeys, 1)),
@@ -183,7 +195,8 @@ public final class RedisSource implements LookupSource {
                         freshNanos,
                         deadlineNanos))
                 .exceptionallyCompose(failure ->
-                        configuration.cluster() || translateFailure(failure).getCode() != ErrorCode.LOOKUP_FAILED
+                        (configuration.cluster() && Throwables.getRootCause(failure) instanceof TimeoutException)
+                                        || translateFailure(failure).getCode() != ErrorCode.LOOKUP_FAILED
                                 ? CompletableFuture.completedFuture(List.of())
                                 : CompletableFuture.failedFuture(failure))
                 .thenApply(found -> found.isEmpty()

@@ -4,11 +4,14 @@ import static dev.zaffre.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.columnar.Type;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.lookup.redis.RedisConnector.Session;
+import dev.zaffre.plan.TableSchema;
 import io.lettuce.core.cluster.SlotHash;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +59,37 @@ class RedisPipelineTest extends RedisSourceFixture {
             proxy.requestDelay = Duration.ofMillis(1100);
 
             assertThat(joinProfiles(List.of(1L), "name")).containsExactly(Arrays.asList((Object) null));
+        }
+    }
+
+    @Test
+    void aSlowSampleKeepsAConnectionThatAnswersOtherReads() throws IOException {
+        RedisServer server = startServer();
+        try (DelayingProxy proxy = new DelayingProxy(server.port, Duration.ZERO)) {
+            startService(
+                    "\"endpoints\": [\"redis://:%s@127.0.0.1:%d\"]".formatted(RedisServer.PASSWORD, proxy.getPort()),
+                    Map.of("lookup.timeout", "25s", "lookup.hedge_delay", "1h"));
+            waitUntil("the client has connected", this::canLookUp);
+            int connectionCount = proxy.connectionCount.get();
+            RedisTable probe = new RedisTable("profiles" + TableSchema.PROBE_SUFFIX, "id", "p:", List.of(), 1);
+            // The sample of an empty table has two steps, each of which waits behind a delayed lookup.
+            proxy.requestDelay = Duration.ofMillis(1500);
+
+            var rows = CompletableFuture.supplyAsync(
+                    () -> runJoin(probe, Type.BIGINT, List.of(0L)),
+                    CompletableFuture.delayedExecutor(400, TimeUnit.MILLISECONDS, BlockingTasks::start));
+            List<CompletableFuture<?>> lookups = new ArrayList<>();
+            while (!rows.thenApply(_ -> true)
+                    .completeOnTimeout(false, 400, TimeUnit.MILLISECONDS)
+                    .join()) {
+                List<Long> keys = List.of((long) lookups.size());
+                lookups.add(CompletableFuture.supplyAsync(() -> joinProfiles(keys, "id"), BlockingTasks::start));
+            }
+            proxy.requestDelay = Duration.ZERO;
+            lookups.forEach(CompletableFuture::join);
+
+            assertThat(rows.join()).isEmpty();
+            assertThat(proxy.connectionCount).hasValue(connectionCount);
         }
     }
 
@@ -153,6 +187,38 @@ class RedisPipelineTest extends RedisSourceFixture {
                 var blockedReplies = blocked.readHashes(keys, 2);
 
                 assertThat(healthy.readHashes(keys.subList(0, 1), 1)).succeedsWithin(READ_TIMEOUT);
+                assertThat(blockedReplies).isNotDone();
+            }
+        }
+    }
+
+    @Test
+    void repliesOfOnePrimaryDoNotHideTheSilenceOfARedirectionTarget() throws IOException {
+        startCluster(2);
+        RedisServer source = servers.getFirst();
+        source.runCommands("CONFIG SET cluster-node-timeout 600000");
+        startClusterService(source.getUri());
+        waitUntil("the client's classes are loaded", this::canLookUp);
+        // The hash tag gives slot 0, which belongs to source.
+        byte[] redirectedKey = "{06S}".getBytes(UTF_8);
+        String targetId = servers.getLast().runCommands("CLUSTER MYID").strip();
+        try (RedisConnector connector = new RedisConnector(configuration, 1 << 20)) {
+            Session session = connector.getConnection().join();
+            try (HashReader blocked = createReader(session);
+                    HashReader healthy = createReader(session)) {
+                assertThat(healthy.readHashes(List.of(findKey(0), findKey(1)), 2))
+                        .succeedsWithin(READ_TIMEOUT);
+                assertThat(source.runCommands("CLUSTER SETSLOT 0 MIGRATING " + targetId))
+                        .contains("OK");
+                servers.getLast().pauseProcess();
+
+                var blockedReplies = blocked.readHashes(List.of(redirectedKey, findKey(0)), 2);
+
+                waitUntil("the redirected read counts as silent", () -> {
+                    assertThat(healthy.readHashes(List.of(findKey(0)), 1)).succeedsWithin(READ_TIMEOUT);
+                    return System.nanoTime() - blocked.findSilenceStartNanos()
+                            > RedisConnector.SILENCE_TIMEOUT.toNanos();
+                });
                 assertThat(blockedReplies).isNotDone();
             }
         }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.LookupService;
 import dev.zaffre.lookup.source.LookupRequest;
 import dev.zaffre.lookup.source.LookupResult;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -234,6 +237,71 @@ class RedisSourceTest extends RedisSourceFixture {
         waitUntil(
                 "the probe finds the row",
                 () -> runJoin(probe, Type.BIGINT, List.of(0L)).size() == 1);
+    }
+
+    @Test
+    void existenceProbeReportsAClusterThatIsDown() throws IOException {
+        startCluster(1);
+        RedisServer server = servers.getFirst();
+        server.runCommands("HSET p:7 age 1");
+        startService("\"cluster\": true, \"endpoints\": [\"" + server.getUri() + "\"]", Map.of("lookup.timeout", "1s"));
+        waitUntil("the client has connected", this::canLookUp);
+        RedisTable probe = new RedisTable("profiles" + TableSchema.PROBE_SUFFIX, "id", "p:", List.of(), 1);
+
+        server.runCommands("CLUSTER DELSLOTS 0");
+        waitUntil(
+                "the cluster is down", () -> server.runCommands("CLUSTER INFO").contains("cluster_state:fail"));
+
+        assertThatThrownBy(() -> runJoin(probe, Type.BIGINT, List.of(0L)))
+                .isInstanceOfSatisfying(
+                        ZaffreException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.LOOKUP_FAILED));
+    }
+
+    @Test
+    void existenceProbeFindsARowWhileAnotherPrimaryIsSilent() throws IOException {
+        startCluster(3);
+        servers.forEach(server -> server.runCommands("CONFIG SET cluster-node-timeout 600000"));
+        String commands = IntStream.rangeClosed(1, 20)
+                .mapToObj(id -> "HSET p:" + id + " age 1")
+                .collect(Collectors.joining("\n"));
+        servers.forEach(server -> server.runCommands(commands));
+        startClusterService(servers.getFirst().getUri());
+        waitUntil("the client has connected", this::canLookUp);
+        assertThat(joinProfiles(LongStream.rangeClosed(1, 20).boxed().toList(), "age"))
+                .hasSize(20);
+        RedisTable probe = new RedisTable("profiles" + TableSchema.PROBE_SUFFIX, "id", "p:", List.of(), 1);
+
+        servers.getLast().pauseProcess();
+
+        // One sample in 26 sends no command to the paused primary.
+        waitUntil(
+                "three consecutive probes find a row",
+                () -> IntStream.range(0, 3)
+                        .allMatch(_ -> runJoin(probe, Type.BIGINT, List.of(0L)).size() == 1));
+    }
+
+    @Test
+    void keysAreSampledWhileAnotherPrimaryIsDown() throws IOException {
+        startCluster(2);
+        servers.forEach(server -> server.runCommands("HSET p:1 age 1\nHSET p:2 age 1\nHSET p:3 age 1\nHSET p:4 age 1"));
+        startClusterService(servers.getFirst().getUri());
+        waitUntil("the client's classes are loaded", this::canLookUp);
+        try (RedisConnector connector = new RedisConnector(configuration, 1 << 20)) {
+            var connection = connector.getConnection().join().connection();
+            servers.getLast().close();
+
+            // A sample fails with a probability of 1/256, if all its commands go to the stopped primary.
+            long foundCount = IntStream.range(0, 10)
+                    .mapToObj(_ -> new KeySampler(
+                                    connection, configuration.tables().getFirst())
+                            .findKey()
+                            .exceptionally(_ -> List.of())
+                            .join())
+                    .filter(keys -> !keys.isEmpty())
+                    .count();
+
+            assertThat(foundCount).isGreaterThanOrEqualTo(5);
+        }
     }
 
     @Test
