@@ -109,6 +109,9 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A slow Redis server failed lookups](slow-redis-server-failed-lookups.md)
 - [A stalled worker with a last copy blocked joins of other tables](stalled-worker-with-last-copy.md)
 - [A stopped Redis replica made NOT IN with a NULL unsupported](stopped-redis-replica-refused-not-in.md)
+- [A fault of a Redis primary made NOT IN with a NULL unsupported](redis-primary-fault-refused-not-in.md)
+- [NOT IN closed a Redis connection that was answering](not-in-closed-busy-redis-connection.md)
+- [A lookup that was redirected to a silent Redis node did not time out](redirected-redis-lookup-did-not-time-out.md)
 - [A string filter made a lookup join UNSUPPORTED](string-filter-scanned-lookup-table.md)
 - [A subquery's alias hid the columns of an outer table](shadowed-table-alias.md)
 - [A substitute with the last copy was drained](drain-ignored-hung-substitute.md)
