@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 
 /** The disk space for the spill files of a node's queries. Thread-safe. */
 public final class SpillSpace {
@@ -19,12 +20,16 @@ public final class SpillSpace {
     /** Beyond this fraction of the limit, state that fits in memory stays there. */
     private static final double OPTIONAL_SPILL_THRESHOLD = 0.8;
 
+    /** Beyond this fraction of the limit or the free disk space, results are not queued, since no query can preempt their files. */
+    private static final double RESULT_QUEUE_THRESHOLD = 0.1;
+
     /** Spill files leave this much of the disk, or a tenth of a small one, to the node's other files. */
     private static final long MIN_FREE_BYTES = 1 << 30;
 
     private final Path directory;
     private final String limitName;
     private final long limit;
+    private final Semaphore readAheadSemaphore = new Semaphore(1);
 
     @GuardedBy("this")
     private final Map<String, Long> bytesByUser = new HashMap<>();
@@ -148,6 +153,17 @@ public final class SpillSpace {
             return getUsedBytes() + byteCount <= OPTIONAL_SPILL_THRESHOLD * limit
                     && !ScratchDirectories.isStalled(directory)
                     && byteCount <= OPTIONAL_SPILL_THRESHOLD * getAvailableDiskBytes();
+        }
+
+        /** Returns whether the node's spill files may grow by rows that stay until a client reads them. */
+        public boolean canQueueResults() {
+            return !ScratchDirectories.isStalled(directory)
+                    && getUsedBytes() < RESULT_QUEUE_THRESHOLD * Math.min(limit, getAvailableDiskBytes());
+        }
+
+        /** Returns the semaphore that lets one result at a time move to this node's disk, which bounds their network buffers. */
+        public Semaphore getReadAheadSemaphore() {
+            return readAheadSemaphore;
         }
 
         /** Throws if writing {@code byteCount} would nearly fill the disk; BUSY if the spill files of other queries are the cause. */

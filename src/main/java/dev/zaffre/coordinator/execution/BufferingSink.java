@@ -38,6 +38,7 @@ final class BufferingSink extends DelegatingFrameSink {
     private final ArrayDeque<FrameTag> tags = new ArrayDeque<>();
     private long totalQueuedBytes;
     private boolean readsAhead;
+    private boolean hasReadAheadPermit;
     private boolean isFinished;
     private @Nullable SplitCoverage pendingCoverage;
 
@@ -87,6 +88,13 @@ final class BufferingSink extends DelegatingFrameSink {
     public void finish(SplitCoverage coverage) {
         isFinished = true;
         pendingCoverage = coverage;
+        releaseReadAheadPermit();
+    }
+
+    @Override
+    public void close() {
+        releaseReadAheadPermit();
+        super.close();
     }
 
     @Override
@@ -119,20 +127,34 @@ final class BufferingSink extends DelegatingFrameSink {
     private @Nullable CompletableFuture<?> handleBackpressure(CompletableFuture<?> blocker) {
         if (isFinished) {
             releaseWorkers.run();
-        } else if (!readsAhead && areWorkersNeeded.getAsBoolean()) {
+        } else if (!readsAhead
+                && areWorkersNeeded.getAsBoolean()
+                && fragment.spillAccount().getReadAheadSemaphore().tryAcquire()) {
+            hasReadAheadPermit = true;
             // No other query may preempt the only copy of the remaining rows.
             fragment.queryMemory().markDelivering();
             readsAhead = true;
         }
-        return readsAhead && tryMakeRoom() ? frames.getBlocker() : blocker;
+        boolean hasRoom = (readsAhead || !tags.isEmpty()) && tryMakeRoom();
+        return readsAhead && hasRoom ? frames.getBlocker() : blocker;
     }
 
-    /** Returns whether the queue accepts another frame after its current write. It leaves as much spill space as it takes. */
+    private void releaseReadAheadPermit() {
+        if (hasReadAheadPermit) {
+            hasReadAheadPermit = false;
+            fragment.spillAccount().getReadAheadSemaphore().release();
+        }
+    }
+
+    /** Starts to spill queued frames, and returns whether the queue accepts another frame after that write. */
     private boolean tryMakeRoom() {
-        return !isFinished
-                && (frames.spillFrames(MAX_RESIDENT_BYTES)
-                        || (frames.getResidentBytes() <= MAX_RESIDENT_BYTES
-                                && !fragment.queryMemory().isScarce()
-                                && fragment.spillAccount().hasRoomFor(totalQueuedBytes)));
+        if (fragment.queryMemory().isScarce()) {
+            var _ = frames.spillFrames(0);
+            return false;
+        }
+        long maxResidentBytes = readsAhead ? 0 : MAX_RESIDENT_BYTES;
+        return fragment.spillAccount().canQueueResults()
+                && (frames.spillFrames(maxResidentBytes) || frames.getResidentBytes() <= maxResidentBytes)
+                && !isFinished;
     }
 }

@@ -1,17 +1,24 @@
 package dev.zaffre.coordinator.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.zaffre.columnar.BatchDecoder;
 import dev.zaffre.columnar.BatchEncoder;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ScratchDirectories;
+import dev.zaffre.common.Workload;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.exchange.FrameTag;
 import dev.zaffre.exchange.ResultSources;
 import dev.zaffre.exchange.SplitCoverage;
+import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryArbiter;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.memory.SpillSpace;
 import dev.zaffre.testing.OperatorHarness;
 import dev.zaffre.testing.Polling;
 import java.nio.file.Path;
@@ -23,15 +30,21 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BufferingSinkTest {
     private static final List<Type> TYPES = List.of(Type.BIGINT, Type.VARCHAR);
     private static final int FRAME_SIZE = 100_000;
+    private static final long MEMORY_LIMIT = 64 << 20;
+    private static final long SPILL_LIMIT = 200L * FRAME_SIZE;
 
     @TempDir
     Path directory;
 
     private final RecordingSink spool = new RecordingSink();
+    private final List<OperatorContext> contexts = new ArrayList<>();
     private OperatorHarness harness;
     private OperatorContext context;
     private BatchEncoder encoder;
@@ -41,15 +54,15 @@ class BufferingSinkTest {
 
     @BeforeEach
     void openHarness() {
-        harness = new OperatorHarness(16, 1 << 30, directory);
-        context = new OperatorContext(harness.getFragment());
+        harness = new OperatorHarness(16, MEMORY_LIMIT, directory);
+        openContext(harness.getFragment());
         encoder = new BatchEncoder(harness.getFragment().memory());
     }
 
     @AfterEach
     void closeHarness() {
         ScratchDirectories.removeStallCondition(directory);
-        context.getSpillChannel().close();
+        contexts.forEach(operatorContext -> operatorContext.getSpillChannel().close());
         harness.close();
     }
 
@@ -114,6 +127,86 @@ class BufferingSinkTest {
         assertThat(listBlockingBranches(aggregation)).isEmpty();
         assertThat(listBlockingBranches("SELECT sale_id FROM sales UNION ALL " + aggregation))
                 .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anIdleQueueReleasesScarceMemory(boolean isUnion) {
+        FrameSink sink = createSink(isUnion ? List.of(1) : List.of());
+        spool.space = new CompletableFuture<>();
+        areWorkersNeeded = !isUnion;
+        writeFrames(sink, 0, 10);
+
+        try (MemoryContext otherMemory = new OperatorContext(harness.getFragment()).getMemory()) {
+            var _ = otherMemory.allocate(MEMORY_LIMIT * 6 / 10);
+            Polling.waitUntil(
+                    "no frame is resident",
+                    () -> !tryFlush(sink) && context.getMemory().getUsedBytes() == 0);
+        }
+
+        sink.finish(SplitCoverage.NONE);
+        assertAllFramesArrive(sink);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void idleResultsLeaveMostSpillSpaceToOtherQueries(boolean isUnion) {
+        assertSpillFitsBesideIdleResults(isUnion, SPILL_LIMIT * 3 / 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneResultReadsAheadAtATime(boolean isFirstCancelled) {
+        FrameSink firstSink = createSink(List.of());
+        openContext(harness.getFragment());
+        FrameSink secondSink = createSink(List.of());
+        spool.space = new CompletableFuture<>();
+        areWorkersNeeded = true;
+        assertThat(tryFlush(firstSink)).isTrue();
+        assertThat(tryFlush(secondSink)).isFalse();
+
+        if (isFirstCancelled) {
+            firstSink.close();
+        } else {
+            firstSink.finish(SplitCoverage.NONE);
+        }
+
+        assertThat(tryFlush(secondSink)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A root task that needs nearly all of execution.spill_limit waits for queued results",
+            withExceptions = AssertionError.class)
+    void idleResultsDelayNoQueryThatFitsAlone() {
+        assertSpillFitsBesideIdleResults(/* isUnion= */ true, SPILL_LIMIT * 85 / 100);
+    }
+
+    private void assertSpillFitsBesideIdleResults(boolean isUnion, long byteCount) {
+        SpillSpace space = new SpillSpace(directory, "execution.spill_limit", SPILL_LIMIT);
+        FragmentContext fragment = harness.getFragment();
+        spool.space = new CompletableFuture<>();
+        areWorkersNeeded = !isUnion;
+        for (int index = 0; index < 3; index++) {
+            openContext(new FragmentContext(
+                    "query-" + index,
+                    fragment.batchSize(),
+                    fragment.queryMemory(),
+                    fragment.cpuAccount(),
+                    fragment.ioExecutor(),
+                    space.createAccount(fragment.queryMemory())));
+            writeFrames(createSink(isUnion ? List.of(1) : List.of()), 0, 200);
+        }
+
+        SpillSpace.Account account =
+                space.createAccount(new MemoryArbiter(new MemoryPool("coordinator.memory_limit", MEMORY_LIMIT))
+                        .openQuery(Workload.SYSTEM, 1));
+        assertThatNoException().isThrownBy(() -> account.reserveBytes(byteCount));
+    }
+
+    private void openContext(FragmentContext fragment) {
+        context = new OperatorContext(fragment);
+        contexts.add(context);
     }
 
     private static List<Integer> listBlockingBranches(String sql) {
