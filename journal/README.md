@@ -181,6 +181,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Four layouts of source files gave NULL partition values, duplicate rows or missing rows](links-and-shards-changed-imports.md)
 - [Half-open Redis connections failed a query](half-open-redis-connections.md)
 - [Idle results that cannot be recomputed keep their space](idle-unrepeatable-results.md)
+- [Queued results took the coordinator's spill space and memory](queued-results-starved-the-coordinator.md)
 - [Idle sorts blocked large queries](idle-sorts-blocked-large-queries.md)
 - [Imports dropped, invented or changed values](imports-change-values.md)
 - [In an outage of the lookup store, queries took minutes to fail](lookup-outage-failed-queries-late.md)

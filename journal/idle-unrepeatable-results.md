@@ -42,7 +42,7 @@ A first version ignored only the drained worker's disconnection. The attempt res
 drain took 28 s until the workers were released early.
 
 **Cost.** The coordinator holds the remainder (27 MB above) until the query's last row is spooled, and the spills of other root tasks cannot take
-that space. A result therefore stops reading ahead when it holds as much as remains for optional spills.
+that space. A result therefore stops reading ahead [at a tenth of the limit](queued-results-starved-the-coordinator.md).
 
 **Still open.** A remainder that does not fit there keeps its workers, with all three symptoms.
 

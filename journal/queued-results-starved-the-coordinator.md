@@ -1,0 +1,34 @@
+# Queued results took the coordinator's spill space and memory
+
+**Found** by an independent test of [the queue for unrepeatable results](idle-unrepeatable-results.md). No release had either bug.
+
+## Spill space
+
+Six idle unions held 147 MB of an `execution.spill_limit` of 200MB. An aggregation whose root task spills had no row after 45 s and 104 restarts.
+
+**Cause.** Each `BufferingSink` took up to half of the free space, so several approached 80% of the limit. No query can preempt their files.
+
+**Fix.** A queue accepts rows only while the node's spill files are below a tenth of the limit and of the free disk. The unions hold 20 MB,
+and the aggregation takes 0.9 s without a restart.
+
+**Cost.** Fewer results fit. The others keep their workers, and a union then delivers its first rows early, both as before the queue existed.
+
+**Still open.** A root task that needs about 80% to 90% of the limit waits until the queued results are read, deleted or expired. This is an analysis
+with a unit test: any bound above zero leaves such a range, and without the queue, unions fail with `WORKER_LOST` again.
+
+## Memory
+
+A drain beside 24 idle exports left up to 14.7 MB of a `coordinator.memory_limit` of 24MB allocated, and was still waiting after 20 s.
+
+**Cause.** All results read ahead at once. Each stopped when memory was scarce but kept its resident frames, which sustained the scarcity.
+
+**A failed attempt.** Spilling those frames, with no other change, ended that drain in 13 s. With 56 exports and 16MB, however, root memory reached
+17.6 MB, and at least ten partly delivered results restarted, which can fail them.
+
+**Fix.** A queue spills all its frames when it reads ahead or memory is scarce, and only one result of a coordinator reads ahead at a time.
+The drains end after 28 s (24 exports) and 58 s (56 exports), without a restart, and leave no root memory allocated.
+
+**Cost.** A drain takes about 1 s for each such export of 8 MB. With ample memory, 24 of them took 8 s when they read ahead together.
+
+**Tests.** `BufferingSinkTest`: `idleResultsLeaveMostSpillSpaceToOtherQueries`, `anIdleQueueReleasesScarceMemory`, `oneResultReadsAheadAtATime`,
+and the expected failure `idleResultsDelayNoQueryThatFitsAlone`.
