@@ -27,6 +27,7 @@ A drain beside 24 idle exports left up to 14.7 MB of a `coordinator.memory_limit
 
 **Fix.** A queue spills all its frames when it reads ahead or memory is scarce, and only one result of a coordinator reads ahead at a time.
 The drains end after 28 s (24 exports) and 58 s (56 exports), without a restart, and leave no root memory allocated.
+In one of two runs with 56 exports, one fetch of 20,000 rows got `PAGE_TOO_LARGE` from the spool, which had committed 58 of its 60 MB. That was not investigated.
 
 **Cost.** A drain takes about 1 s for each such export of 8 MB. With ample memory, 24 of them took 8 s when they read ahead together.
 
