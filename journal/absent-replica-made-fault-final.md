@@ -23,3 +23,9 @@ Any worker's absence counts, whatever files it holds. With all disks full and no
 down and a worker paused, after 17 s.
 
 **Tests.** `ClusterViewTest`, `MembershipTest.aDroppedWorkerCountsAsAbsent`, and the tests of `RetryPolicyTest` with `Absen` in their names.
+
+## A slow subquery restarted the wait
+
+An independent test of this fix got `DISK_FULL` after 53 to 81 s, because any gap of 2 s between attempts started a new wait. A new wait now needs progress too;
+`RetryPolicyTest.aSlowSubqueryDoesNotRestartTheWaitForAReplica` shows it. That test also saw `LOOKUP_FAILED` after up to 36 s on loaded cores, with the store down and a
+worker killed, against up to 31 s before this fix. That was not examined.

@@ -360,6 +360,7 @@ final class PlanExecution {
         }
         if (outcome instanceof AttemptOutcome.Completed || target.isComplete() || target.hasProgressed()) {
             retries.getCrashHistory().clear();
+            retries.recordProgress();
         } else if (outcome instanceof AttemptOutcome.Rescheduled
                 || (outcome instanceof AttemptOutcome.Failed failed
                         && failed.failure().getCode() == ErrorCode.WORKER_LOST)) {

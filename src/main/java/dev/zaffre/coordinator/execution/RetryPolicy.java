@@ -60,7 +60,7 @@ final class RetryPolicy {
     /** The same for failed lookups. With one lookup timeout before it and one after it, it stays below 30 s. */
     private static final Duration LOOKUP_REPLICA_TIMEOUT = Duration.ofSeconds(7);
 
-    /** A stage that has run for this long without a failure has ended its wait for a replica. */
+    /** A stage that has progressed, and has had no failure for this long, has ended its wait for a replica. */
     private static final Duration MIN_REPLICA_WAIT_INTERVAL = Duration.ofSeconds(2);
 
     private static final Duration REPLICA_BACKOFF = Duration.ofMillis(500);
@@ -98,6 +98,7 @@ final class RetryPolicy {
     private int readmissionCount;
     private boolean usesPartitionedWorker;
     private int replicaWaitCount;
+    private boolean hasProgressed;
     private long replicaDeadlineNanos;
     private long lastReplicaRetryNanos;
     private final Predicate<Duration> hasAbsenceWithin;
@@ -175,6 +176,10 @@ final class RetryPolicy {
      */
     boolean allowsRescheduling(Duration runTime) {
         return rescheduleCount < MAX_RESCHEDULE_COUNT || runTime.compareTo(HEALTHY_RUN_TIME) > 0;
+    }
+
+    void recordProgress() {
+        hasProgressed = true;
     }
 
     void recordRescheduling() {
@@ -387,7 +392,9 @@ final class RetryPolicy {
         }
         long nowNanos = clock.getAsLong();
         boolean isNewWait = replicaWaitCount == 0
-                || nowNanos - runTime.toNanos() - lastReplicaRetryNanos > MIN_REPLICA_WAIT_INTERVAL.toNanos();
+                || (hasProgressed
+                        && nowNanos - runTime.toNanos() - lastReplicaRetryNanos > MIN_REPLICA_WAIT_INTERVAL.toNanos());
+        hasProgressed = false;
         if (isNewWait && replicaWaitCount < MAX_REPLICA_WAIT_COUNT) {
             replicaWaitCount++;
             replicaDeadlineNanos = nowNanos + timeout.toNanos();

@@ -268,8 +268,20 @@ class RetryPolicyTest {
         reportFailure(ErrorCode.DISK_FULL, "worker-0", 0);
         for (int count = 0; count < 8; count++) {
             assertThat(reportFailure(ErrorCode.DISK_FULL, "worker-0", 0)).isPositive();
+            simulatedPolicy.recordProgress();
             waitedNanos += TimeUnit.SECONDS.toNanos(20);
         }
+
+        assertThatThrownBy(() -> reportFailure(ErrorCode.DISK_FULL, "worker-0", 0))
+                .hasMessage("DISK_FULL");
+    }
+
+    @Test
+    void aSlowSubqueryDoesNotRestartTheWaitForAReplica() {
+        hasAbsentWorker = true;
+        reportFailure(ErrorCode.DISK_FULL, "worker-0", 0);
+        reportFailure(ErrorCode.DISK_FULL, "worker-0", 0);
+        waitedNanos += TimeUnit.SECONDS.toNanos(20);
 
         assertThatThrownBy(() -> reportFailure(ErrorCode.DISK_FULL, "worker-0", 0))
                 .hasMessage("DISK_FULL");
