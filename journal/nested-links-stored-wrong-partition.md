@@ -9,10 +9,13 @@
 **Cause.** `PartitionPaths.expandLinks` kept the first value of each column, put a target's directories after those of the path, and
 ignored links to files.
 
-**Fix.** A link whose values conflict with those of earlier links replaces them. The directories have the target's order, and links to files
-count. An outer directory that the path names itself still takes precedence: another value would rename files that releases have appended.
+**Fix.** A link whose values conflict with those of earlier links replaces them. The directories have the target's order.
+An outer directory that the path names itself still takes precedence: another value would rename files that releases have appended.
 
-**Cost.** One more `stat` for each link; not measured.
+**Failed attempt.** Following links to files as well stored `day=3/a.parquet` and `latest/a.parquet` twice, as an independent test showed. That part was
+undone, so the NULL remains, with an expected failure.
+
+**Cost.** None was seen.
 
 **What remains.** Each has an expected failure. These are analyses; no fix was implemented.
 

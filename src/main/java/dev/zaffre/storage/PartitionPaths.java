@@ -225,13 +225,12 @@ final class PartitionPaths {
         return root.resolve(String.join("/", expanded));
     }
 
-    /** Returns all partition directories of the target of {@code path}, or none unless it is a link with a plain name. */
+    /** Returns all partition directories of the target of {@code path}, or none unless it is a plainly named link to a directory. */
     private static List<String> listTargetPartitions(Path path) {
-        if (!Files.isSymbolicLink(path) || isPartition(String.valueOf(path.getFileName())) || !Files.exists(path)) {
+        if (!isPlainDirectoryLink(path)) {
             return List.of();
         }
-        Path target = getRealPath(path);
-        Path directory = Files.isDirectory(target) ? target : target.resolveSibling("");
+        Path directory = getRealPath(path);
         requireUtf8(directory);
         return listPartitionDirectories(directory);
     }

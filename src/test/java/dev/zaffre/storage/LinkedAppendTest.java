@@ -45,6 +45,7 @@ class LinkedAppendTest {
         createLink("day=3/copy", "../day=2/batch");
         createLink("day=3/external", "../disk");
         createLink("region=eu/latest", "../day=3/region=eu");
+        createLink("day=3/new.parquet", "../day=2/batch/new.parquet");
         createLink("new.parquet", "day=2/batch/new.parquet");
     }
 
@@ -59,8 +60,7 @@ class LinkedAppendTest {
         "latest/previous/batch, day=2/batch, 2, false",
         "latest/previous/batch, day=2/batch, 2, true",
         "region=eu/latest/batch, day=3/region=eu/batch, 3, false",
-        "new.parquet, day=2/batch/new.parquet, 2, false",
-        "new.parquet, day=2/batch/new.parquet, 2, true",
+        "day=3/new.parquet, latest/new.parquet, 3, false",
         "latest/external, day=3/external, 3, false",
         "latest/copy, day=2/batch, 2, false",
         "day=3/copy, day=3/copy, 3, false"
@@ -93,6 +93,12 @@ class LinkedAppendTest {
         var _ = appendPath("day=3/previous", false);
 
         assertThat(appendPath("day=2", false).isRepeat()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only links to directories give outer partitions", withExceptions = AssertionError.class)
+    void aLinkToAFileHasTheOuterPartitionValuesOfItsTarget() {
+        equivalentPathsHaveTheSameValuesAndIdentity("new.parquet", "day=2/batch/new.parquet", 2, false);
     }
 
     private void createLink(String path, String target) throws IOException {
