@@ -9,5 +9,6 @@ was refused as ambiguous.
 column of such a table is now refused too.
 
 An independent test of the fix found that a subquery in such a condition kept a lookup table from getting its keys, so that join is not moved either.
+It keeps the old scope, and `ExpectedValueTest.onWithASubqueryDoesNotSeeTheTablesBeforeAComma` is expected to fail.
 
 **Test.** `postgres/scopes-and-coercions.sql`, under "ON does not see the tables before a comma".

@@ -251,6 +251,24 @@ class ExpectedValueTest {
     }
 
     @Test
+    void ifMatchesTheGroupKeyOfAnEqualCase() throws IOException {
+        statementReturnsTrue(
+                "SELECT if(n = 1, true, false) FROM numbers WHERE n = 1 GROUP BY CASE WHEN n = 1 THEN true ELSE false END");
+    }
+
+    @Test
+    void twoStringsOfAListWithColumnsAreComparedAsText() throws IOException {
+        statementReturnsTrue("SELECT '5' NOT IN (n, n + 0.5, '05') FROM numbers WHERE n = 1");
+    }
+
+    @Test
+    @ExpectedToFail("A join whose condition has a subquery is not moved below a comma")
+    void onWithASubqueryDoesNotSeeTheTablesBeforeAComma() throws IOException {
+        statementReturnsTrue(
+                "SELECT count(*) = 1 FROM (SELECT 1 AS k) a, (SELECT 2 AS k) b JOIN (SELECT 2 AS j) c ON j = k AND j > (SELECT 0)");
+    }
+
+    @Test
     void constantTextConcatenatedWithBytesIsAText() throws IOException {
         statementReturnsTrue("SELECT length('a'::text || 'b'::bytea) = 5");
         statementReturnsTrue("SELECT length('a' || 'b'::bytea) = 2 AND (NULL || 'b'::bytea)::bytea IS NULL");

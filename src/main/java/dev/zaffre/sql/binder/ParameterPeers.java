@@ -39,12 +39,14 @@ record ParameterPeers(BindContext context, ValueOrigins origins, List<ColumnRefe
     /** Applies {@link #widenUntyped} to the {@code values} of IN. PostgreSQL compares a member that is no constant separately. */
     static List<Expression> widenList(List<Expression> values, boolean isArray) {
         Expression first = values.getFirst();
+        boolean hasUntypedMember = values.stream().skip(1).anyMatch(Coercions::isUntyped);
         if (!isArray
                 && Coercions.isUntyped(first)
                 && values.stream()
                         .filter(member -> !(member instanceof Expression.Literal))
                         .map(Expression::type)
-                        .anyMatch(type -> !Types.isNumeric(type) && !type.equals(Type.TIMESTAMP))) {
+                        .anyMatch(
+                                type -> hasUntypedMember || (!Types.isNumeric(type) && !type.equals(Type.TIMESTAMP)))) {
             return values;
         }
         return widenUntyped(

@@ -265,7 +265,8 @@ final class ExpressionNormalizer {
         if (name.equals("if") && (call.operandCount() == 2 || call.operandCount() == 3)) {
             SqlNode otherwise =
                     call.operandCount() == 3 ? call.operand(2) : SqlLiteral.createNull(call.getParserPosition());
-            return new OpaqueFunction(name, new Operation.Named("case", RewrittenSql.getLineNumber(call)))
+            // Calcite ignores the letter case of the name, whereas ColumnNames does not.
+            return new OpaqueFunction("CASE", new Operation.Named("case", RewrittenSql.getLineNumber(call)))
                     .createCall(
                             call.getParserPosition(),
                             normalizeAll(List.of(call.operand(0), call.operand(1), otherwise)));
