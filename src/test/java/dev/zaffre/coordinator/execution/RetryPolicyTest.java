@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetryPolicyTest {
     private static final Duration SHORT_RUN_TIME = Duration.ofSeconds(2);
@@ -285,6 +286,21 @@ class RetryPolicyTest {
 
         assertThatThrownBy(() -> reportFailure(ErrorCode.DISK_FULL, "worker-0", 0))
                 .hasMessage("DISK_FULL");
+    }
+
+    @Test
+    @ExpectedToFail("The wait for a replica grants one more attempt, however long its subqueries take")
+    void aSlowStageWithAnAbsentReplicaFailsWithinThirtySeconds() {
+        hasAbsentWorker = true;
+
+        assertThatThrownBy(() -> {
+                    for (int count = 0; count < 100; count++) {
+                        reportFailure(ErrorCode.DISK_FULL, "worker-0", 0);
+                        waitedNanos += TimeUnit.SECONDS.toNanos(20);
+                    }
+                })
+                .hasMessage("DISK_FULL");
+        assertThat(Duration.ofNanos(waitedNanos)).isLessThanOrEqualTo(Duration.ofSeconds(30));
     }
 
     @Test
