@@ -312,3 +312,4 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A parameter of a series or a mixed list lost its time or fraction](parameter-of-series-or-list-truncated.md)
 - [`AT TIME ZONE` converted a derived table's truncated date in the wrong direction](derived-date-at-time-zone.md)
 - [The sum of a series or of `ntile` divided as a decimal](sum-of-series-divided-as-decimal.md)
+- [A coordinator that can send but not receive delays changes](one-way-partition-delays-changes.md)

@@ -310,6 +310,17 @@ class CatalogProtocolTest {
     }
 
     @Test
+    @ExpectedToFail("The lease of a coordinator whose messages arrive is never revoked")
+    void changesWaitOnlyOnceForACoordinatorThatCannotReceive() {
+        startCluster(2, 3, 0);
+        cluster.listMachines().forEach(machine -> cluster.blockLink(machine, getCoordinator(1)));
+        var _ = history.appendToken(getCoordinator(0));
+        history.runFor(Duration.ofSeconds(30));
+
+        assertThat(history.tryAppend(getCoordinator(0), Duration.ofSeconds(3))).isTrue();
+    }
+
+    @Test
     void statementsContinueDuringConcurrentCommitsOnSlowDisks() {
         var _ = startContinuousCommits(Duration.ofMillis(700));
 
