@@ -75,7 +75,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
         // With one seed, a fallback plan that changes nothing equals the plan that has failed.
         long seed = ThreadLocalRandom.current().nextLong();
         UnaryOperator<QueryPlan> makeRepeatable =
-                plan -> PinnedLimits.pinLimits(new RandomSeeds(new SplittableRandom(seed)).addSeeds(plan));
+                plan -> HiddenColumns.addColumns(PinnedLimits.pinLimits(new RandomSeeds(new SplittableRandom(seed)).addSeeds(plan)));
         TableSnapshot tables = services.storage().pinTables();
         try {
             return new PinnedPlan(

@@ -36,6 +36,24 @@ final class LookupInputs {
                 : Optional.empty();
     }
 
+    /** Returns, for each step, the input columns that the check needs but the step drops; empty if they would not suffice. */
+    static List<List<Integer>> listDroppedColumns(Fragment fragment) {
+        LookupInputs inputs = new LookupInputs();
+        List<List<Integer>> columnsByStep = new ArrayList<>();
+        for (PlanNode step : fragment.listSteps()) {
+            List<Integer> inputIds = inputs.columnIds;
+            if (!inputs.tryAddStep(step)) {
+                return List.of();
+            }
+            columnsByStep.add(inputIds.stream()
+                    .distinct()
+                    .filter(id -> id != LOOKUP_ID && inputs.requiredIds.contains(id) && !inputs.columnIds.contains(id))
+                    .map(inputIds::indexOf)
+                    .toList());
+        }
+        return columnsByStep;
+    }
+
     private boolean tryAddStep(PlanNode step) {
         List<Integer> outputIds = new ArrayList<>();
         switch (step) {

@@ -62,6 +62,7 @@ final class ResultSequences {
     private final BitSet unhashedColumns = new BitSet();
 
     private boolean mayOmitSpooledRows;
+    private @Nullable Fragment lookupFilteredInput;
 
     ResultSequences(QueryPlan plan) {
         this.plan = plan;
@@ -91,10 +92,17 @@ final class ResultSequences {
             columnsByInput.forEach(unhashedColumns::or);
             inputs.forEach(input -> repeatableFragmentIds.set(input.id()));
         } else if (inputs.size() == 1 && hasOnlyTableImages) {
-            Optional<BitSet> columns = LookupInputs.findDependentColumns(inputs.getFirst());
+            lookupFilteredInput = inputs.getFirst();
+            Optional<BitSet> columns = LookupInputs.findDependentColumns(lookupFilteredInput);
             columns.ifPresent(unhashedColumns::or);
             mayOmitSpooledRows = columns.isPresent();
         }
+    }
+
+    /** Returns the fragment that resumes after a change of lookup rows only if it emits its {@link LookupInputs}. */
+    @Nullable
+    Fragment getLookupFilteredInput() {
+        return lookupFilteredInput;
     }
 
     /** Returns whether changed lookup rows may rightly keep spooled rows out of an attempt that matches fingerprints. */

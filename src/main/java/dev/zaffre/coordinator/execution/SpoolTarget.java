@@ -52,6 +52,7 @@ final class SpoolTarget implements ResultTarget {
     private final ResultWriter writer;
     private final MemoryShortage memoryShortage;
     private final ResultSequences sequences;
+    private final boolean hasHiddenColumns;
     private final SpooledRows spooledRows = new SpooledRows();
 
     /** The distinct contents of the subqueries' images in the attempts that have spooled rows. */
@@ -75,6 +76,7 @@ final class SpoolTarget implements ResultTarget {
         this.plan = plan;
         this.writer = writer;
         sequences = new ResultSequences(plan);
+        hasHiddenColumns = plan.getRoot().root().getOutputTypes().size() > plan.columns().size();
     }
 
     @Override
@@ -302,7 +304,7 @@ final class SpoolTarget implements ResultTarget {
             int endRow = repeatedCount + Math.clamp(group.endOffset() - ledger.getRowCount(), 0, newCount);
             if (newCount == 0) {
                 ledger.recordDropped(sequence, repeatedCount, tag.rowHash());
-            } else if (endRow - startRow == tag.rowCount() && !isVerifying) {
+            } else if (endRow - startRow == tag.rowCount() && !isVerifying && !hasHiddenColumns) {
                 addFingerprints(sequence, rows);
                 append(frame);
                 ledger.recordSpooled(sequence, newCount, tag.rowHash());
@@ -393,7 +395,7 @@ final class SpoolTarget implements ResultTarget {
                 appendRows(sequence, rows.slice(0, rowCount / 2), encoder);
                 appendRows(sequence, rows.slice(rowCount / 2, rowCount - rowCount / 2), encoder);
             } else if (rowCount > 0) {
-                append(encoder.encode(rows));
+                append(encoder.encode(new Batch(rowCount, rows.columns().subList(0, plan.columns().size()))));
                 recordRows(sequence, rows);
             }
         }

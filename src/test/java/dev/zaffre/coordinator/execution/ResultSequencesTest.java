@@ -86,8 +86,8 @@ class ResultSequencesTest {
     @ExpectedToFail(
             value = "A changed lookup row may shift the rows of an inner join",
             withExceptions = AssertionError.class)
-    void anExportThatLookupsFilterResumes() {
-        assertResumes("SELECT sale_id, segment FROM sales JOIN customer_profile USING (customer_id)");
+    void aSortThatLookupsFilterResumes() {
+        assertResumes("SELECT sale_id, segment FROM sales JOIN customer_profile USING (customer_id) ORDER BY 1");
     }
 
     @ParameterizedTest

@@ -103,7 +103,7 @@ class SpoolTargetTest {
         Fragment root = fragments.removeLast();
         fragments.add(new Fragment(
                 2, new PlanNode.Limit(root.root(), offset, limit), Placement.ROOT, root.output(), 0, null));
-        QueryPlan plan = new QueryPlan(List.of(), List.of(), fragments, false, 0, 8);
+        QueryPlan plan = createPlan(false).withParts(List.of(), fragments);
         SpoolTarget target = new SpoolTarget(plan, writer, new MemoryShortage());
         assertThat(target.adaptPlan(plan).getRoot().root())
                 .isEqualTo(new PlanNode.Limit(root.root(), 0, offset + limit));
