@@ -74,8 +74,8 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
     private PinnedPlan planStatement(SqlStatement statement, Replanner replanner) {
         // With one seed, a fallback plan that changes nothing equals the plan that has failed.
         long seed = ThreadLocalRandom.current().nextLong();
-        UnaryOperator<QueryPlan> makeRepeatable =
-                plan -> HiddenColumns.addColumns(PinnedLimits.pinLimits(new RandomSeeds(new SplittableRandom(seed)).addSeeds(plan)));
+        UnaryOperator<QueryPlan> makeRepeatable = plan -> HiddenColumns.addColumns(
+                PinnedLimits.pinLimits(new RandomSeeds(new SplittableRandom(seed)).addSeeds(plan)));
         TableSnapshot tables = services.storage().pinTables();
         try {
             return new PinnedPlan(

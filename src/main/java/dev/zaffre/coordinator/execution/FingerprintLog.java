@@ -124,7 +124,7 @@ final class FingerprintLog implements AutoCloseable {
         }
         long size = computeMultisetSize();
         FingerprintMultiset multiset = new FingerprintMultiset(
-                fileBlockCount == 0 ? MemorySegment.ofArray(new byte[(int) size]) : acquireZeroedSegment(size));
+                fileBlockCount == 0 ? MemorySegment.ofArray(new byte[(int) size]) : acquireSegment(size));
         long actualChecksum = copyBlock(lastBlock.duplicate().flip(), multiset);
         for (long index = 0; index < fileBlockCount; index++) {
             actualChecksum += copyBlock(readBlock(index * BLOCK_SIZE), multiset);
@@ -227,7 +227,7 @@ final class FingerprintLog implements AutoCloseable {
         return reservation;
     }
 
-    private MemorySegment acquireZeroedSegment(long size) throws IOException {
+    private MemorySegment acquireSegment(long size) throws IOException {
         if (mapping == null || !hasSufficientMapping()) {
             releaseMapping();
             try {
@@ -237,7 +237,7 @@ final class FingerprintLog implements AutoCloseable {
                 throw new IOException(e.getCause());
             }
         }
-        return mapping.segment().asSlice(0, size).fill((byte) 0);
+        return mapping.segment().asSlice(0, size);
     }
 
     /** The zeros are written, because a full disk gives a mapped page no IOException. */

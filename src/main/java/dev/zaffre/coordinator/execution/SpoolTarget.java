@@ -76,7 +76,8 @@ final class SpoolTarget implements ResultTarget {
         this.plan = plan;
         this.writer = writer;
         sequences = new ResultSequences(plan);
-        hasHiddenColumns = plan.getRoot().root().getOutputTypes().size() > plan.columns().size();
+        hasHiddenColumns =
+                plan.getRoot().root().getOutputTypes().size() > plan.columns().size();
     }
 
     @Override
@@ -395,7 +396,8 @@ final class SpoolTarget implements ResultTarget {
                 appendRows(sequence, rows.slice(0, rowCount / 2), encoder);
                 appendRows(sequence, rows.slice(rowCount / 2, rowCount - rowCount / 2), encoder);
             } else if (rowCount > 0) {
-                append(encoder.encode(new Batch(rowCount, rows.columns().subList(0, plan.columns().size()))));
+                append(encoder.encode(new Batch(
+                        rowCount, rows.columns().subList(0, plan.columns().size()))));
                 recordRows(sequence, rows);
             }
         }

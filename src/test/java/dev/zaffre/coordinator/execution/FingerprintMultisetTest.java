@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.common.FinalFailure;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,6 +31,24 @@ class FingerprintMultisetTest {
         slots.fill((byte) 'x');
 
         assertThatThrownBy(() -> multiset.removeFingerprint(1)).isInstanceOf(FinalFailure.class);
+    }
+
+    @Test
+    void zeroedSlotsFailTheSearchBeforeItMissesAFingerprint() {
+        MemorySegment slots = allocateSlots(1_000);
+        FingerprintMultiset multiset = new FingerprintMultiset(slots);
+        new Random(1).longs(1_000).forEach(multiset::addFingerprint);
+        slots.asSlice(4096, 4096).fill((byte) 0);
+
+        assertThatThrownBy(() -> new Random(1).longs(1_000).allMatch(multiset::removeFingerprint))
+                .isInstanceOf(FinalFailure.class);
+    }
+
+    /** Returns what a lost write leaves in a table. */
+    static ByteBuffer createEmptySlots(int fingerprintCount) {
+        MemorySegment slots = allocateSlots(fingerprintCount);
+        var _ = new FingerprintMultiset(slots);
+        return slots.asByteBuffer();
     }
 
     private static MemorySegment allocateSlots(int fingerprintCount) {

@@ -37,7 +37,6 @@ import dev.zaffre.spool.ResultWriter;
 import dev.zaffre.testing.OperatorHarness;
 import dev.zaffre.testing.Polling;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -338,7 +337,7 @@ class SpoolTargetTest {
         if (isDamaged) {
             try (FileChannel processMemory = FileChannel.open(Path.of("/proc/self/mem"), StandardOpenOption.WRITE)) {
                 long address = Long.parseLong(mapping.substring(0, mapping.indexOf('-')), 16);
-                processMemory.write(ByteBuffer.allocate(4096), address);
+                processMemory.write(FingerprintMultisetTest.createEmptySlots(200), address);
             }
         }
         FrameSink sink = openSink(target);

@@ -39,7 +39,8 @@ class ResumedLookupTest {
                 directory.resolve("data/sales/0.parquet"),
                 "SELECT md5(range::varchar) AS code, range % 1000 AS id, range % 7 AS store_id FROM range(300000)");
         DuckDb.writeParquet(
-                directory.resolve("data/store/0.parquet"), "SELECT range AS store_id, range * 30 AS size FROM range(7)");
+                directory.resolve("data/store/0.parquet"),
+                "SELECT range AS store_id, range * 30 AS size FROM range(7)");
         server = new RedisServer(directory);
         Path file = Files.writeString(directory.resolve("redis.json"), """
                 {"endpoints": ["%s"], "tables": [{"name": "profile", "key_column": "id", "key_prefix": "p:", "row_count": 1000,
@@ -80,10 +81,12 @@ class ResumedLookupTest {
             Multiset<String> newRows = HashMultiset.create(QueryRows.fetchAll(client, sql));
             Multiset<String> actualRows = HashMultiset.create(rows);
 
-            assertThat(Multisets.difference(Multisets.intersection(oldRows, newRows), actualRows).size())
+            assertThat(Multisets.difference(Multisets.intersection(oldRows, newRows), actualRows)
+                            .size())
                     .as("missing rows")
                     .isZero();
-            assertThat(Multisets.difference(actualRows, Multisets.union(oldRows, newRows)).size())
+            assertThat(Multisets.difference(actualRows, Multisets.union(oldRows, newRows))
+                            .size())
                     .as("unexpected rows")
                     .isZero();
             assertThat(newRows.equals(HashMultiset.create(QueryRows.fetchAll(client, sql + " LIMIT 999999"))))
