@@ -332,8 +332,11 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
-          <!-- Many tests wait for a timeout, so two processes are faster on two cores too. -->
-          <forkCount>2</forkCount>
+          <!-- Many tests wait for a timeout. NodeEndpoints has a port range for up to four forks. -->
+          <forkCount>4</forkCount>
+          <systemPropertyVariables>
+            <zaffre.test.forkNumber>$${surefire.forkNumber}</zaffre.test.forkNumber>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>
