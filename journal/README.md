@@ -313,3 +313,5 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [`AT TIME ZONE` converted a derived table's truncated date in the wrong direction](derived-date-at-time-zone.md)
 - [The sum of a series or of `ntile` divided as a decimal](sum-of-series-divided-as-decimal.md)
 - [A coordinator that can send but not receive delays changes](one-way-partition-delays-changes.md)
+- [An export without its lookup key did not resume](lookup-export-without-key-failed.md)
+- [Zeroed fingerprints repeated rows before the error](zeroed-fingerprints-repeated-rows.md)

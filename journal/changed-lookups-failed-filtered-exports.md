@@ -16,7 +16,6 @@ with every row of the remaining keys once.
 **A regression.** An independent test of this fix got 67,771 duplicates with `random()` above the join: a changed key shifts the positions from which the values are
 drawn, so no row matched. Such a plan, and one that joins a subquery, again resumes only by position. `ResultSequencesTest.spooledRowsMustRecurIfLookupsShiftRandomValues` shows it.
 
-**Still open.** Without the key in the result, equal rows may belong to different keys, so a match could silently drop the row of an unchanged key. That needs a hidden
-column, which the coordinator would have to remove from every frame; it was not implemented. Sorts, limits, unions and joins on lookup columns do not resume after a change either.
+**Still open.** Sorts, limits, unions and joins on lookup columns do not resume after a change. Exports without the key have [their own fix](lookup-export-without-key-failed.md).
 
 **Tests.** `SpoolTargetTest.anExportThatLookupsFilterResumesIfItHasAllTheirInputs`. `ResultSequencesTest` has the expected failure.

@@ -12,5 +12,6 @@ that only if it expects every spooled row again, which it does not under a satis
 that is misread once and then read correctly goes unnoticed.
 
 **Rejected.** A checksum in each slot would fail earlier, but needs a third more space, and accepts the older content of a page whose write was lost.
+A smaller one was [added later](zeroed-fingerprints-repeated-rows.md).
 
 **Test.** `SpoolTargetTest.damagedFingerprintsFailAResultThatSatisfiesItsLimit`.

@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FingerprintMultisetTest {
@@ -35,10 +36,22 @@ class FingerprintMultisetTest {
 
     @Test
     void zeroedSlotsFailTheSearchBeforeItMissesAFingerprint() {
+        assertDetectsDamage(ByteBuffer.allocate(4096));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The older content of a slot has a valid check value",
+            withExceptions = AssertionError.class)
+    void aLostWriteFailsTheSearchBeforeItMissesAFingerprint() {
+        assertDetectsDamage(createEmptySlots(200));
+    }
+
+    private static void assertDetectsDamage(ByteBuffer firstBytes) {
         MemorySegment slots = allocateSlots(1_000);
         FingerprintMultiset multiset = new FingerprintMultiset(slots);
         new Random(1).longs(1_000).forEach(multiset::addFingerprint);
-        slots.asSlice(4096, 4096).fill((byte) 0);
+        slots.asByteBuffer().put(firstBytes);
 
         assertThatThrownBy(() -> new Random(1).longs(1_000).allMatch(multiset::removeFingerprint))
                 .isInstanceOf(FinalFailure.class);
