@@ -315,3 +315,4 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A coordinator that can send but not receive delays changes](one-way-partition-delays-changes.md)
 - [An export without its lookup key did not resume](lookup-export-without-key-failed.md)
 - [Zeroed fingerprints repeated rows before the error](zeroed-fingerprints-repeated-rows.md)
+- [A broadcast test undercounted connections](broadcast-test-undercounted-connections.md)

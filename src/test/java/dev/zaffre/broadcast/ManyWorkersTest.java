@@ -66,8 +66,9 @@ class ManyWorkersTest {
         assertThat(cluster.workers).allSatisfy(worker -> {
             assertThat(worker.getMetric("sent_bytes")).isLessThanOrEqualTo(copySize + CHUNK_SIZE / 4);
             assertThat(worker.getMetric("loads")).isEqualTo(1);
-            // Two parents, two children, and the coordinators that have searched here or were asked for a route.
-            assertThat(worker.getConnectionCount()).isLessThanOrEqualTo(2 + 2 + 8 + 2);
+            // Two parents, two children, and the coordinators that have searched here. Each of the three stripes may
+            // also ask the coordinator of its first request for a route, or whether a slow parent is live.
+            assertThat(worker.getConnectionCount()).isLessThanOrEqualTo(2 + 2 + 8 + 3);
         });
     }
 
