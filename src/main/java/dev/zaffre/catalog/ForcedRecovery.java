@@ -1,6 +1,5 @@
 package dev.zaffre.catalog;
 
-import com.google.common.collect.Sets;
 import dev.zaffre.catalog.Envelope.RecoveryRequest;
 import dev.zaffre.catalog.Envelope.RecoveryResponse;
 import dev.zaffre.common.ErrorCode;
@@ -71,8 +70,11 @@ public final class ForcedRecovery {
             result.completeExceptionally(e);
             return;
         }
-        for (String holderId : Sets.difference(state.leases().keySet(), responsesByNodeId.keySet())) {
-            state = state.withoutLease(holderId);
+        // The voters may have extended a timed lease until they were fenced, so it remains until it expires.
+        for (Map.Entry<String, Lease> entry : state.leases().entrySet()) {
+            if (entry.getValue().kind() == Lease.Kind.UNLIMITED && !responsesByNodeId.containsKey(entry.getKey())) {
+                state = state.withoutLease(entry.getKey());
+            }
         }
         VoterGroup next = group.createNextEra(
                 id,

@@ -58,6 +58,27 @@ class CatalogRecoveryTest {
     }
 
     @Test
+    void aRecoveryHonorsALeaseThatTheVotersExtendedWithoutALeader() {
+        second.isDrained = true;
+        history.runFor(TIMEOUT);
+        assertThat(first.getNode().listVoterIds()).doesNotContain(second.id);
+        // Voters with full disks validate leases, but neither commit nor elect a leader.
+        cluster.listMachines().forEach(machine -> machine.isDiskFull = true);
+        assertThat(history.tryAppend(first, TIMEOUT)).isFalse();
+        CompletableFuture<Boolean> recovery = first.getClient().recoverCluster(Set.of());
+        history.runFor(Duration.ofMillis(4_500));
+        assertThat(second.readVersion()).isPresent();
+
+        cluster.partitionNetwork(List.of(second));
+        history.runFor(Duration.ofSeconds(1));
+        cluster.listMachines().forEach(machine -> machine.isDiskFull = false);
+
+        assertAppends(first);
+        assertThat(recovery).isCompletedWithValue(true);
+        assertThat(second.readVersion()).isEmpty();
+    }
+
+    @Test
     void aRecoveryWithAMinorityIsRefusedAndItsVotersVoteAgain() {
         first.kill();
         assertAppends(second);
