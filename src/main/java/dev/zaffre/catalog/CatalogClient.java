@@ -118,11 +118,11 @@ public final class CatalogClient {
                         .formatted(voterIds, missingIds);
     }
 
-    /** Returns whether this is the first of the responsive lease holders. In a partition, there may briefly be two. */
+    /** Returns whether this is the first of the reachable lease holders. In a partition, there may briefly be two. */
     public boolean isMaintenanceCoordinator() {
         return hasLease()
                 && listLeaseHolderIds().stream()
-                        .filter(node::isResponsive)
+                        .filter(node::isReachable)
                         .findFirst()
                         .equals(Optional.of(node.getSelf().id()));
     }
@@ -207,7 +207,10 @@ public final class CatalogClient {
                 validator.completeValidations();
             }
             case ValidationResponse response -> validator.receiveResponse(senderId, response);
-            case ApplyRequest(CatalogVersion version) -> acknowledgeVersion(senderId, version);
+            case ApplyRequest(CatalogVersion version) -> {
+                acknowledgeVersion(senderId, version);
+                validator.recordCommittedVersion(version);
+            }
             case ApplyResponse(long generation) -> confirmations.recordAppliedGeneration(senderId, generation);
             case RecoveryResponse response -> {
                 if (recovery == null || !recovery.tryAddResponse(senderId, response)) {

@@ -127,6 +127,11 @@ public final class CatalogNode {
         return peers.isResponsive(nodeId);
     }
 
+    /** Returns whether the node is responsive, and does not report that it receives no messages. */
+    public boolean isReachable(String nodeId) {
+        return peers.isResponsive(nodeId) && !peers.isIsolated(nodeId);
+    }
+
     /** While {@code condition} holds, the node votes only for lack of others, as after a failed write of its log. */
     public void setUnusableDiskCondition(BooleanSupplier condition) {
         isDiskUnusable = condition;
@@ -545,6 +550,12 @@ public final class CatalogNode {
                         ? 0
                         : voter.getLastVersion().generation(),
                 writeNanos,
-                isUnwritable(self.id()));
+                isUnwritable(self.id()),
+                isIsolated());
+    }
+
+    private boolean isIsolated() {
+        Set<String> participantIds = listParticipantIds();
+        return !participantIds.isEmpty() && participantIds.stream().allMatch(peers::hasTimedOut);
     }
 }

@@ -184,10 +184,12 @@ final class LeaseManager {
 
     private LogState expireOtherLeases(LogState state) {
         LogState next = state;
+        PeerDirectory peers = node.getPeers();
         long nowNanos = environment.getNanos();
         for (Map.Entry<String, Lease> entry : state.leases().entrySet()) {
             Lease lease = entry.getValue();
-            if (lease.kind() == Lease.Kind.TIMED && node.getPeers().hasTimedOut(entry.getKey())) {
+            if (lease.kind() == Lease.Kind.TIMED
+                    && (peers.hasTimedOut(entry.getKey()) || peers.isIsolated(entry.getKey()))) {
                 next = next.withLease(entry.getKey(), lease.incarnation(), Lease.Kind.REVOKED);
             } else if (lease.kind() == Lease.Kind.REVOKED
                     && nowNanos - revocationNanos.computeIfAbsent(lease, _ -> nowNanos)

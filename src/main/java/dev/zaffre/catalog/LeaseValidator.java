@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Validates a lease without a leader and without a write. Every majority has a voter whose durable log contains all earlier
@@ -19,6 +21,11 @@ final class LeaseValidator {
 
     private final CatalogNode node;
     private final Map<Long, Validation> validationsByRequestId = new LinkedHashMap<>();
+
+    /** The newest version that another coordinator of {@code announcementGroup} has announced as committed. */
+    private CatalogVersion announcedVersion = CatalogVersion.EMPTY;
+
+    private @Nullable VoterGroup announcementGroup;
 
     LeaseValidator(CatalogNode node) {
         this.node = node;
@@ -49,9 +56,18 @@ final class LeaseValidator {
         completeValidations();
     }
 
-    /** Completes the validations for which the node's committed state suffices. */
+    /** A writer announces {@code version} before this node reads its commit, and that read requires a leader. */
+    void recordCommittedVersion(CatalogVersion version) {
+        if (version.generation() > getCommittedVersion().generation()) {
+            announcedVersion = version;
+            announcementGroup = node.findGroup();
+            completeValidations();
+        }
+    }
+
+    /** Completes the validations for which the newest version that the node knows to be committed suffices. */
     void completeValidations() {
-        LogState state = node.getCommittedState();
+        LogState state = node.getCommittedState().withVersion(getCommittedVersion());
         for (Validation validation : List.copyOf(validationsByRequestId.values())) {
             long voterCount = validation.generationsByVoterId().values().stream()
                     .filter(generation -> generation <= state.version().generation())
@@ -61,5 +77,13 @@ final class LeaseValidator {
                 validation.result().complete(state);
             }
         }
+    }
+
+    private CatalogVersion getCommittedVersion() {
+        CatalogVersion version = node.getCommittedState().version();
+        return announcedVersion.generation() > version.generation()
+                        && Objects.equals(announcementGroup, node.findGroup())
+                ? announcedVersion
+                : version;
     }
 }

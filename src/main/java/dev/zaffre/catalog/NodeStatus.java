@@ -1,5 +1,7 @@
 package dev.zaffre.catalog;
 
+import dev.zaffre.transport.codec.Ignorable;
+
 /**
  * What each message tells about its sender's part in its group.
  *
@@ -9,6 +11,7 @@ package dev.zaffre.catalog;
  * @param storedGeneration the newest in the durable log of a voter that names its rack
  * @param writeNanos how long the sender's recent writes of its log took
  * @param isUnwritable whether the sender's disk is full or has failed
+ * @param isIsolated whether every other voter and lease holder has timed out at the sender
  */
 record NodeStatus(
         long fingerprint,
@@ -17,4 +20,5 @@ record NodeStatus(
         long committedGeneration,
         long storedGeneration,
         long writeNanos,
-        boolean isUnwritable) {}
+        boolean isUnwritable,
+        @Ignorable boolean isIsolated) {}

@@ -71,6 +71,12 @@ final class PeerDirectory {
                 > Math.max(RESPONSE_TIMEOUT.toNanos(), CONSECUTIVE_WRITE_COUNT * writeNanos);
     }
 
+    /** See {@link NodeStatus#isIsolated}. In a one-way partition, such a node does not time out. */
+    boolean isIsolated(String nodeId) {
+        return !nodeId.equals(self.id())
+                && findStatus(nodeId).filter(NodeStatus::isIsolated).isPresent();
+    }
+
     /** Returns the responsive nodes, this one included, in the order of their ids. */
     List<Member> listResponsiveMembers() {
         return contactsById.values().stream()

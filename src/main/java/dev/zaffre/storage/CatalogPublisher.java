@@ -205,7 +205,7 @@ final class CatalogPublisher {
             Uninterruptibles.sleepUninterruptibly(RackCoverage.POLL_INTERVAL);
         }
         preparations.forEach((holderId, preparation) -> {
-            while (!preparation.isDone() && catalog.getNode().isResponsive(holderId)) {
+            while (!preparation.isDone() && catalog.getNode().isReachable(holderId)) {
                 preparation
                         .handle((_, _) -> true)
                         .completeOnTimeout(false, POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)

@@ -296,7 +296,6 @@ class CatalogProtocolTest {
     }
 
     @Test
-    @ExpectedToFail("A coordinator that has applied a version cannot validate its lease until it has read the commit")
     void statementsContinueAfterALeadersLossJustAfterACommitIfWritesTakeSeconds() {
         startCluster(2, 3, 0);
         var _ = history.appendToken(getCoordinator(0)).thenRun(() -> {
@@ -310,7 +309,6 @@ class CatalogProtocolTest {
     }
 
     @Test
-    @ExpectedToFail("The lease of a coordinator whose messages arrive is never revoked")
     void changesWaitOnlyOnceForACoordinatorThatCannotReceive() {
         startCluster(2, 3, 0);
         cluster.listMachines().forEach(machine -> cluster.blockLink(machine, getCoordinator(1)));
@@ -318,6 +316,26 @@ class CatalogProtocolTest {
         history.runFor(Duration.ofSeconds(30));
 
         assertThat(history.tryAppend(getCoordinator(0), Duration.ofSeconds(3))).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void bothCommitsOfAChangeAreConfirmedInTimeWhileACoordinatorCannotReceive(int isolatedIndex) {
+        startCluster(2, 3, 0);
+        Machine isolated = getCoordinator(isolatedIndex);
+        Machine writer = getCoordinator(1 - isolatedIndex);
+        cluster.listMachines().stream()
+                .filter(machine -> !machine.equals(isolated))
+                .forEach(machine -> cluster.blockLink(machine, isolated));
+
+        CompletableFuture<?> change = history.appendToken(writer).thenCompose(_ -> history.appendToken(writer));
+
+        assertThat(history.runUntil(RESUMPTION_LIMIT, () -> writer.readVersion().isEmpty()))
+                .isFalse();
+        assertThat(change).isCompleted();
+        assertThat(writer.getClient().isMaintenanceCoordinator()).isTrue();
+        cluster.healNetwork();
+        assertGetsLease(isolated);
     }
 
     @Test

@@ -54,6 +54,18 @@ class CatalogSimulationTest {
         });
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void everyReadSeesEveryConfirmedCommitWhileNodesCannotReceive(long seed) {
+        runSimulation(seed, STEP_COUNT / 3, machine -> {
+            if (random.nextInt(4) == 0) {
+                cluster.listMachines().forEach(sender -> cluster.blockLink(sender, machine));
+            } else {
+                injectFault(machine);
+            }
+        });
+    }
+
     private void runSimulation(long seed, int stepCount, Consumer<Machine> runStep) {
         random = new Random(Hashing.combine(seed, 1));
         cluster =
