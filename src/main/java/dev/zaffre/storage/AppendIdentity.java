@@ -31,12 +31,12 @@ import org.jspecify.annotations.Nullable;
  * REQUEST is a hash of the explicit request id; without one, it is the content id and CONTENT is empty. FILE identifies the
  * source file of an import on the workers, because the set of those files changes with the set of workers. The tags of the
  * release 72eaf68 are only REQUEST, so where that does not decide, the rows are compared with the stored ones.
- * Except in the tags of earlier releases, CONTENT is followed by {@code @} and a hash of each {@code column=value} directory of
- * the source path and of the targets of its links, whether or not it gave a value.
+ * Except in the tags of earlier releases, CONTENT is followed by {@code #} and a hash of each of the
+ * {@link SourceTable#getSourceDirectories}. A tag without that separator may lack some or all of those hashes.
  */
 final class AppendIdentity {
     private static final String SEPARATOR = Manifest.REQUEST_ID_SEPARATOR;
-    private static final String DIRECTORY_SEPARATOR = "@";
+    private static final String DIRECTORY_SEPARATOR = "#";
     private static final int CONTENT_FIELD = 1;
     private static final int FILE_FIELD = 2;
 

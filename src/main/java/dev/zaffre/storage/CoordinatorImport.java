@@ -45,7 +45,7 @@ final class CoordinatorImport implements FileImport {
 
     @Override
     public List<String> listSourceDirectories() {
-        return target.options().sourceDirectories();
+        return source.getSourceDirectories();
     }
 
     @Override

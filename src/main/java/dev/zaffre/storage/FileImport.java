@@ -35,7 +35,7 @@ interface FileImport {
     /** Returns the naming of this import, followed by those that an earlier attempt may have given the same files. */
     List<FileNaming> listNamings();
 
-    /** See {@link ImportOptions#sourceDirectories}. */
+    /** See {@link SourceTable#getSourceDirectories}. */
     List<String> listSourceDirectories();
 
     /** Returns the sum of {@link RowSample#hashRows} over all rows. It reads every file again. */

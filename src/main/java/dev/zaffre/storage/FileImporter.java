@@ -92,8 +92,10 @@ final class FileImporter {
             return ImportOptions.forAppend(table, path, columns);
         }
         Path expanded = PartitionPaths.expandLinks(Path.of(""), path);
-        return ImportOptions.forAppend(table, path, PartitionPaths.listOuterColumns(expanded, columns))
-                .withSourcePath(expanded);
+        List<Column> outerColumns = new LinkPartitions(
+                        SourceDirectory.getDirectory(path), SourceDirectory.listFiles(path))
+                .selectColumns(columns, PartitionPaths.listOuterDirectories(expanded, columns));
+        return ImportOptions.forAppend(table, path, outerColumns).withSourcePath(expanded);
     }
 
     private static SourceTable openSource(ImportTarget target, TableAdministration.Source source) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
@@ -127,21 +128,48 @@ final class PartitionPaths {
         return names;
     }
 
+    /**
+     * Returns {@code namesByPath}, followed by the other {@code files} that are links to a file outside the source and outside a
+     * partition directory. In a content-addressed store, equal files of different partitions have one such target.
+     */
+    static Map<Path, String> addExternalFileLinks(Path directory, List<Path> files, Map<Path, String> namesByPath) {
+        Path realDirectory = getRealPath(directory);
+        Map<Path, Path> entriesByFile = Maps.toMap(files, file -> realDirectory.resolve(directory.relativize(file)));
+        Set<Path> entries = Set.copyOf(entriesByFile.values());
+        Map<Path, String> names = new LinkedHashMap<>(namesByPath);
+        entriesByFile.forEach((file, entry) -> {
+            if (!names.containsKey(file)
+                    && Files.isSymbolicLink(file)
+                    && listResolutionSteps(entry).stream().skip(1).noneMatch(entries::contains)
+                    && listTrailingPartitions(getRealPath(file).resolveSibling(""))
+                            .isEmpty()) {
+                names.putAll(nameFiles(directory, List.of(file)));
+            }
+        });
+        return names;
+    }
+
     /** Returns the partition directories behind the links of {@code alias} for the columns that {@code name} lacks. */
     private static String getTargetPrefix(Alias alias, String name, boolean followsEachLink) {
         Set<String> columnNames = Partitions.parseValues("/" + name).keySet();
-        List<Path> targets = new ArrayList<>(followsEachLink ? alias.listPlainLinkTargets() : List.of());
-        if (columnNames.isEmpty()) {
-            targets.add(alias.realPath().resolveSibling(""));
+        List<String> directoryNames = new ArrayList<>();
+        if (followsEachLink) {
+            alias.listPlainLinkTargets().forEach(target -> directoryNames.addAll(listTrailingPartitions(target)));
         }
-        return joinDirectories(targets.stream()
-                .flatMap(target -> listTrailingPartitions(target).stream())
+        if (columnNames.isEmpty()) {
+            Set<String> linkedNames = Partitions.parseValues("/" + joinDirectories(directoryNames))
+                    .keySet();
+            listTrailingPartitions(alias.realPath().resolveSibling("")).stream()
+                    .filter(directoryName -> !namesAnyColumn(directoryName, linkedNames))
+                    .forEach(directoryNames::add);
+        }
+        return joinDirectories(directoryNames.stream()
                 .distinct()
                 .filter(directoryName -> !namesAnyColumn(directoryName, columnNames))
                 .toList());
     }
 
-    private static List<Path> listResolutionSteps(Path path) {
+    static List<Path> listResolutionSteps(Path path) {
         return Stream.iterate(
                         Optional.of(path), Optional::isPresent, step -> step.flatMap(PartitionPaths::resolveFirstLink))
                 .limit(MAX_LINK_COUNT)
@@ -288,7 +316,7 @@ final class PartitionPaths {
         return joinDirectories(missingNames) + relativeName;
     }
 
-    private static String joinDirectories(List<String> directoryNames) {
+    static String joinDirectories(List<String> directoryNames) {
         return directoryNames.stream().map(name -> name + "/").collect(Collectors.joining());
     }
 
@@ -318,7 +346,7 @@ final class PartitionPaths {
     }
 
     /** Distinct values that are not UTF-8, as bytes or as percent escapes, would be decoded to the same text. */
-    private static void requireUtf8(Path directories) {
+    static void requireUtf8(Path directories) {
         for (Path component : directories) {
             String name = component.toString();
             if (isPartition(name) && !(component.equals(Path.of(name)) && Partitions.hasUtf8Escapes(name))) {
@@ -332,13 +360,13 @@ final class PartitionPaths {
         return Streams.stream(path.normalize()).map(Path::toString).toList();
     }
 
-    private static List<String> selectDirectories(List<String> directoryNames, List<Column> columns) {
+    static List<String> selectDirectories(List<String> directoryNames, List<Column> columns) {
         return directoryNames.stream()
                 .filter(name -> namesAnyColumn(name, Lists.transform(columns, Column::name)))
                 .toList();
     }
 
-    private static boolean namesAnyColumn(String directoryName, Collection<String> columnNames) {
+    static boolean namesAnyColumn(String directoryName, Collection<String> columnNames) {
         return listColumnNames(directoryName).stream()
                 .anyMatch(name -> SchemaMerger.findName(columnNames, name).isPresent());
     }
@@ -347,7 +375,7 @@ final class PartitionPaths {
         return !listColumnNames(directoryName).isEmpty();
     }
 
-    private static Collection<String> listColumnNames(String directoryName) {
+    static Set<String> listColumnNames(String directoryName) {
         return Partitions.parseValues("/" + directoryName + "/").keySet();
     }
 

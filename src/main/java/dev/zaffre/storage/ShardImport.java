@@ -52,7 +52,7 @@ final class ShardImport implements FileImport {
      * @param earlierFileIds see {@link SourceTable#getEarlierFileIds}
      * @param rowSamples see {@link SourceTable#sampleRows}
      * @param omittedDirectories see {@link SourceTable#getOmittedDirectories}
-     * @param sourceDirectories see {@link ImportOptions#sourceDirectories}
+     * @param sourceDirectories see {@link SourceTable#getSourceDirectories}
      */
     record Shard(
             Manifest manifest,
@@ -139,7 +139,7 @@ final class ShardImport implements FileImport {
                     source.getEarlierFileIds(),
                     source.sampleRows(),
                     source.getOmittedDirectories(),
-                    options.sourceDirectories());
+                    source.getSourceDirectories());
             for (SourceFile file : converted.getFiles()) {
                 files.writeCopy(file.index(), file::writeContent);
                 Files.delete(file.path());

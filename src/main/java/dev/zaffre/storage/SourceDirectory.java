@@ -64,6 +64,11 @@ final class SourceDirectory {
         }
     }
 
+    /** Returns {@code source}, or its parent if it is a file. */
+    static Path getDirectory(Path source) {
+        return Files.isDirectory(source) ? source : source.resolveSibling("");
+    }
+
     /** Returns whether the last component of {@code path} is hidden or a writer's marker, such as _SUCCESS. */
     static boolean isHidden(Path path) {
         String fileName = String.valueOf(path.getFileName());

@@ -3,8 +3,10 @@ package dev.zaffre.storage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
@@ -28,11 +30,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -41,6 +47,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A directory of Parquet files that form one table, read outside any query. Thread-safe. */
@@ -62,6 +69,7 @@ public final class SourceTable {
     private final ImportOptions options;
     private final List<SourceFile> files;
     private final Map<String, FileNaming> earlierNamings;
+    private final List<String> sourceDirectories;
     private final List<ColumnUnit> durationUnits;
     /** In table order; an unsupported column has no type. */
     private final Map<String, @Nullable Type> typesByName;
@@ -69,11 +77,16 @@ public final class SourceTable {
     private final List<SourceSplit> splits = new ArrayList<>();
 
     private SourceTable(
-            String name, ImportOptions options, List<SourceFile> files, Map<String, FileNaming> earlierNamings) {
+            String name,
+            ImportOptions options,
+            List<SourceFile> files,
+            Map<String, FileNaming> earlierNamings,
+            List<String> sourceDirectories) {
         this.name = name;
         this.options = options;
         this.files = files;
         this.earlierNamings = earlierNamings;
+        this.sourceDirectories = sourceDirectories;
         durationUnits = DurationUnits.mergeUnits(Lists.transform(files, SourceFile::durationUnits));
         Map<String, Type> partitionTypes =
                 Partitions.inferTypes(Lists.transform(files, file -> file.file().name()), options.knownColumns());
@@ -97,7 +110,7 @@ public final class SourceTable {
 
     static SourceTable open(String name, Path source, ImportOptions options) {
         List<Path> paths = SourceDirectory.listFiles(source);
-        Path directory = Files.isDirectory(source) ? source : source.resolveSibling("");
+        Path directory = SourceDirectory.getDirectory(source);
         if (paths.isEmpty()) {
             throw SourceDirectory.createEmptySourceError(directory);
         }
@@ -107,7 +120,20 @@ public final class SourceTable {
                 (namesByPath, outerPartitions) -> Maps.transformValues(
                         namesByPath,
                         relativeName -> name + "/" + PartitionPaths.prependDirectories(outerPartitions, relativeName));
-        Map<Path, String> names = nameFiles.apply(relativeNames, options.outerPartitions());
+        Map<Path, String> candidateNames = PartitionPaths.addExternalFileLinks(directory, paths, relativeNames);
+        LinkPartitions links = new LinkPartitions(directory, options.isAppend() ? paths : List.of());
+        BiFunction<List<String>, Collection<String>, Map<Path, String>> completeNames =
+                (outerPartitions, columnNames) -> nameFiles.apply(
+                        links.completeNames(
+                                Maps.transformValues(
+                                        candidateNames,
+                                        relativeName ->
+                                                PartitionPaths.prependDirectories(outerPartitions, relativeName)),
+                                columnNames),
+                        List.of());
+        List<String> partitionNames = Lists.transform(options.partitionColumns(), Column::name);
+        links.requireUtf8(partitionNames);
+        Map<Path, String> names = completeNames.apply(options.outerPartitions(), partitionNames);
         List<SourceFile> files = List.copyOf(names.entrySet()).parallelStream()
                 .map(file -> SourceFile.open(file.getKey(), file.getValue()))
                 .toList();
@@ -121,6 +147,17 @@ public final class SourceTable {
             earlierNames.put(key + " with duplicate links", nameFiles.apply(namesWithDuplicates, outer));
         }
         if (options.isAppend()) {
+            List<String> outerDirectories = options.earlierOuterPartitions().stream()
+                    .max(Comparator.comparingInt(List::size))
+                    .orElse(List.of());
+            for (Set<Column> columns :
+                    Sets.powerSet(new LinkedHashSet<>(links.selectColumns(options.knownColumns(), outerDirectories)))) {
+                List<String> columnNames = columns.stream().map(Column::name).toList();
+                earlierNames.put(
+                        columnNames + " with link targets",
+                        completeNames.apply(
+                                PartitionPaths.selectDirectories(outerDirectories, List.copyOf(columns)), columnNames));
+            }
             earlierNames.put(DUPLICATE_LINKS_NAMING, nameFiles.apply(namesWithDuplicates, options.outerPartitions()));
             earlierNames.put(
                     "final targets",
@@ -137,10 +174,10 @@ public final class SourceTable {
             earlierNames.put(prefix + " with hidden files", Maps.toMap(legacyPaths, nameFile::apply));
         }
         Map<Map<Path, String>, Set<Long>> fileIdsByNames = new HashMap<>(Map.of(names, getFileIds(files)));
-        Set<String> valueDirectories = files.stream()
-                .flatMap(file ->
-                        PartitionPaths.streamValueDirectories(file.file().name(), file.columnNames()))
-                .collect(Collectors.toSet());
+        Set<String> valueDirectories = findValueDirectories(files, names);
+        Set<String> unusedDirectories = findOmittedDirectories(
+                findValueDirectories(files, completeNames.apply(options.outerPartitions(), links.getColumnNames())),
+                names);
         return new SourceTable(
                 name,
                 options,
@@ -149,15 +186,28 @@ public final class SourceTable {
                         earlierNames,
                         earlier -> new FileNaming(
                                 fileIdsByNames.computeIfAbsent(earlier, SourceTable::computeFileIds),
-                                findOmittedDirectories(valueDirectories, earlier)))));
+                                findOmittedDirectories(valueDirectories, earlier)))),
+                Stream.concat(options.sourceDirectories().stream(), unusedDirectories.stream())
+                        .distinct()
+                        .toList());
     }
 
+    private static Set<String> findValueDirectories(List<SourceFile> files, Map<Path, String> namesByPath) {
+        return files.stream()
+                .flatMap(file -> PartitionPaths.streamValueDirectories(
+                        namesByPath.getOrDefault(file.path(), file.file().name()), file.columnNames()))
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns only the smallest directory of each column, so that the size of a tag does not depend on the number of links. */
     private static Set<String> findOmittedDirectories(Set<String> directories, Map<Path, String> namesByPath) {
         Set<String> omitted = new HashSet<>(directories);
         namesByPath.values().stream()
                 .flatMap(fileName -> PartitionPaths.streamValueDirectories(fileName, List.of()))
                 .forEach(omitted::remove);
-        return omitted;
+        return new TreeSet<>(omitted.stream()
+                .collect(Collectors.toMap(PartitionPaths::listColumnNames, Function.identity(), Comparators::min))
+                .values());
     }
 
     private static Set<Long> computeFileIds(Map<Path, String> namesByPath) {
@@ -172,7 +222,8 @@ public final class SourceTable {
                 name,
                 options,
                 files.stream().flatMap(file -> file.slice(rowCount).stream()).toList(),
-                earlierNamings);
+                earlierNamings,
+                sourceDirectories);
     }
 
     /** Returns this table as segment files in {@code staging}, which are what a cluster stores. */
@@ -191,7 +242,7 @@ public final class SourceTable {
                     int duplicateCount = countsByFileId.merge(file.file().id(), 1, Integer::sum) - 1;
                     segmentFiles.add(file.withSalt(options.salt() + duplicateCount));
                 }
-                return new SourceTable(name, options, segmentFiles, earlierNamings);
+                return new SourceTable(name, options, segmentFiles, earlierNamings, sourceDirectories);
             } catch (ExecutionException e) {
                 conversions.forEach(conversion -> conversion.cancel(false));
                 Throwables.throwIfInstanceOf(requireNonNull(e.getCause()), IOException.class);
@@ -206,7 +257,8 @@ public final class SourceTable {
                 name,
                 options,
                 files.stream().map(file -> file.withSalt(file.sourceFileId())).toList(),
-                earlierNamings);
+                earlierNamings,
+                sourceDirectories);
     }
 
     /** Returns the columns of a supported type. */
@@ -252,6 +304,11 @@ public final class SourceTable {
     /** Returns the {@link FileNaming#omittedDirectories} for each key of {@link #getEarlierFileIds}. */
     Map<String, Set<String>> getOmittedDirectories() {
         return Map.copyOf(Maps.transformValues(earlierNamings, FileNaming::omittedDirectories));
+    }
+
+    /** Returns {@link ImportOptions#sourceDirectories}, and the directories behind links that gave no value but may in a repeat. */
+    List<String> getSourceDirectories() {
+        return sourceDirectories;
     }
 
     List<FileChecksum> computeChecksums(List<Column> columns) {

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Appends through symbolic links to a table that is partitioned by day and region. */
 class LinkedAppendTest {
@@ -74,9 +73,6 @@ class LinkedAppendTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Outer partitions are found for the source, not for each file",
-            withExceptions = AssertionError.class)
     void aLinkBelowTheSourceHasTheOuterPartitionValuesOfItsTarget() throws IOException {
         createLink("incoming/batch", "../day=2/batch");
 
@@ -86,9 +82,6 @@ class LinkedAppendTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The overridden directory day=3 remains in the file names",
-            withExceptions = AssertionError.class)
     void aLinkFromOnePartitionToAnotherHasTheIdentityOfItsTarget() {
         var _ = appendPath("day=3/previous", false);
 
@@ -96,7 +89,6 @@ class LinkedAppendTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only links to directories give outer partitions", withExceptions = AssertionError.class)
     void aLinkToAFileHasTheOuterPartitionValuesOfItsTarget() {
         equivalentPathsHaveTheSameValuesAndIdentity("new.parquet", "day=2/batch/new.parquet", 2, false);
     }
