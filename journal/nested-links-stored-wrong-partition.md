@@ -13,11 +13,11 @@ ignored links to files.
 An outer directory that the path names itself still takes precedence: another value would rename files that releases have appended.
 
 **Failed attempt.** Following links to files as well stored `day=3/a.parquet` and `latest/a.parquet` twice, as an independent test showed. That part was
-undone, so the NULL remains, with an expected failure.
+undone.
 
 **Cost.** None was seen.
 
-**What remains.** Each has an expected failure. These are analyses; no fix was implemented.
+**What remained.** [The links](link-targets-gave-no-partition-values.md) and [the id](moved-partition-skipped-as-repeat.md) were fixed later.
 
 | case | what a fix needs |
 | --- | --- |

@@ -156,15 +156,27 @@ final class AppendIdentity {
         return !tag.contains(DIRECTORY_SEPARATOR) || isSameSource(naming, tag);
     }
 
-    /** The checksum covers every row, and the sample also the bounds of the partition columns. */
+    /** Compares a checksum of all rows, with their partition values. */
     private boolean hasSameRows(Manifest table, String legacyTag) {
         List<RowSample> samples = files.get().sampleRows();
-        List<Column> columns = samples.stream()
-                .flatMap(sample -> sample.hashedColumns().stream())
-                .distinct()
+        List<Column> columns = Manifest.listStoredColumns(table.schema().columns()).stream()
+                .filter(column -> isComparedColumn(table, legacyTag, samples, column))
                 .toList();
         return !rowSearch.findRows(table, legacyTag::equals, samples).isEmpty()
                 && files.get().sumRowHashes(columns) == rowSearch.sumRowHashes(table, legacyTag, columns);
+    }
+
+    /** 72eaf68 may have ignored a directory of the source's own path, so a value of the whole source also matches only NULLs. */
+    private boolean isComparedColumn(Manifest table, String legacyTag, List<RowSample> samples, Column column) {
+        if (samples.stream().anyMatch(sample -> sample.hashedColumns().contains(column))) {
+            return true;
+        }
+        long valueCount = samples.stream()
+                .flatMap(sample -> Stream.ofNullable(sample.statistics().get(column.name())))
+                .map(statistics -> Optional.ofNullable(statistics.minimum()))
+                .distinct()
+                .count();
+        return valueCount > 1 || (valueCount == 1 && !rowSearch.hasOnlyNulls(table, legacyTag, column));
     }
 
     /** A repeat with an explicit id succeeds after its files were removed. */

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -88,6 +89,12 @@ final class RowSearch {
         return scanEntries(entries, tag::equals, columns, Set.of()).stream()
                 .mapToLong(Matches::rowHashSum)
                 .sum();
+    }
+
+    /** Returns whether {@code column} is NULL in all rows that have {@code tag}, like a column that no file has. */
+    boolean hasOnlyNulls(Manifest table, String tag, Column column) {
+        Column absentColumn = new Column(UUID.randomUUID().toString(), column.type());
+        return sumRowHashes(table, tag, List.of(column)) == sumRowHashes(table, tag, List.of(absentColumn));
     }
 
     private List<Matches> scanEntries(

@@ -116,19 +116,20 @@ final class ShardImport implements FileImport {
 
     /** Handles {@link #COMPUTE_CHECKSUMS} on a worker. */
     static Checksums computeChecksums(ChecksumRequest request, Path nodeDirectory) {
-        DirectoryImport source = request.source();
-        return new Checksums(
-                SourceTable.open(source.tableName(), nodeDirectory.resolve(source.directory()), source.options())
-                        .computeChecksums(request.columns()));
+        return new Checksums(openSource(request.source(), nodeDirectory).computeChecksums(request.columns()));
     }
 
-    /** Handles {@link #IMPORT_DIRECTORY} on a worker. */
-    static Shard storeShard(DirectoryImport request, Path nodeDirectory, FileStore files) throws IOException {
+    private static SourceTable openSource(DirectoryImport request, Path nodeDirectory) {
         Path path = Path.of(request.directory());
         ImportOptions options = request.options().isAppend()
                 ? request.options().withSourcePath(PartitionPaths.expandLinks(nodeDirectory, path))
                 : request.options();
-        SourceTable source = SourceTable.open(request.tableName(), nodeDirectory.resolve(path), options);
+        return SourceTable.open(request.tableName(), nodeDirectory.resolve(path), options);
+    }
+
+    /** Handles {@link #IMPORT_DIRECTORY} on a worker. */
+    static Shard storeShard(DirectoryImport request, Path nodeDirectory, FileStore files) throws IOException {
+        SourceTable source = openSource(request, nodeDirectory);
         try (StagingDirectory staging = new StorageDirectory(nodeDirectory).createStagingDirectory()) {
             SourceTable converted = source.convert(staging).withDistinctIds();
             requireEntriesWithinLimit(converted, request.directory());
@@ -184,10 +185,8 @@ final class ShardImport implements FileImport {
 
     @Override
     public long sumRowHashes(List<Column> columns) {
-        ImportOptions options = ImportOptions.forNewTable(List.of())
-                .withKnownColumns(target.options().knownColumns());
         ChecksumRequest request =
-                new ChecksumRequest(new DirectoryImport(target.tableName(), directory, options), columns);
+                new ChecksumRequest(new DirectoryImport(target.tableName(), directory, target.options()), columns);
         return workerCalls
                 .repeatAfterWorkerLoss(
                         target.drainedWorkerIds(),

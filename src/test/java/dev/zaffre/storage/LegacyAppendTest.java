@@ -104,15 +104,27 @@ class LegacyAppendTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The checksum omits partition columns, and one matching sample suffices",
-            withExceptions = AssertionError.class)
     void aRequestIdIsRefusedAfterOneOfItsFilesMovedToAnotherPartition() {
         writeIds(getSourceDirectory(500).resolve("day=1/b.parquet"), 510);
         var _ = appendIds(500, false, null, null);
         writeIds(getSourceDirectory(400).resolve("day=4/b.parquet"), 410);
 
         assertThatThrownBy(() -> appendIds(400, false, null, REQUEST_ID)).hasMessageContaining("it had other files");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRequestIdIsARepeatIfItsOwnDirectoryGaveNoValue(boolean isOnWorkers) {
+        writeIds(getSourceDirectory(500).resolve("day=1/b.parquet"), 510);
+        var _ = appendIds(500, false, null, null);
+        Path directory = getSourceDirectory(400).resolve("day=4");
+        writeIds(directory.resolve("a.parquet"), 400);
+        writeIds(directory.resolve("b.parquet"), 410);
+        Append request = new Append("t", new Source(directory.toString(), isOnWorkers, 0), null, REQUEST_ID);
+
+        assertThat(cluster.call(WRITER, TableAdministration.APPEND_ROWS, request)
+                        .isRepeat())
+                .isTrue();
     }
 
     @Test
