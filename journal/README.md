@@ -157,6 +157,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [The row sample missed appends of an earlier release](row-sample-missed-earlier-append.md)
 - [An append through a link to an outer partition lost its value, and was stored twice](link-to-outer-partition-stored-twice.md)
 - [A path with two links got the first link's partition value, and was stored twice](nested-links-stored-wrong-partition.md)
+- [Appends through links stored NULL partition values, or their rows twice](link-targets-gave-no-partition-values.md)
+- [A request id of `72eaf68` was a repeat after its files moved to another partition](moved-partition-skipped-as-repeat.md)
 - [Late I/O of a fingerprint log failed a test's cleanup](late-fingerprint-io-failed-cleanup.md)
 - [One NULL timestamp made a new append look like a repeat](null-timestamp-refused-new-append.md)
 - [Ambiguous repeats of earlier releases were skipped or applied](ambiguous-repeats-of-earlier-releases.md)
