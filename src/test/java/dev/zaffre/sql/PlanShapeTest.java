@@ -452,6 +452,9 @@ class PlanShapeTest {
                 "store t LEFT JOIN product p ON p.brand = t.region JOIN sales s ON s.product_id = p.product_id",
                 "product p LEFT JOIN store t ON p.brand = t.region JOIN sales s ON s.store_id = t.store_id",
                 "product p LEFT JOIN store t ON p.brand = t.region JOIN sales s ON s.store_id = coalesce(t.store_id, 0)",
+                "product p LEFT JOIN store t ON p.brand = t.region JOIN sales s ON s.product_id = coalesce(t.store_id, p.product_id)",
+                "product p JOIN store t ON p.brand = t.region JOIN sales s ON s.product_id = t.store_id + p.product_id",
+                "product p JOIN customer_profile c ON c.customer_id = p.product_id JOIN sales s ON s.store_id = birth_year AND amount < unit_cost",
                 "sales WHERE (store_id, channel) NOT IN (SELECT store_id, region FROM store)"
             })
     void everyJoinHasAKey(String source) {
@@ -460,6 +463,13 @@ class PlanShapeTest {
                 .filteredOn(PlanNode.BroadcastJoin.class::isInstance)
                 .isNotEmpty()
                 .noneMatch(join -> ((PlanNode.BroadcastJoin) join).probeKeys().isEmpty());
+    }
+
+    @Test
+    void theLargestTableProbesIfItsJoinWithoutAKeyHasFewRows() {
+        assertThat(describeShape("""
+                SELECT sale_id FROM (VALUES (1, 5), (2, 9)) v(id, bound) LEFT JOIN store t ON t.store_id = v.id
+                JOIN sales s ON s.channel = coalesce(t.region, 'web') AND s.quantity < v.bound""").getFirst()).startsWith("SOURCE: sales");
     }
 
     @Test

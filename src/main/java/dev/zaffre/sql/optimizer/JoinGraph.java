@@ -58,10 +58,11 @@ final class JoinGraph {
     }
 
     /**
-     * Returns whether a chain that starts at the leaf at {@code probeIndex} can join each other of {@code orderedLeaves} on a
-     * condition, which for a lookup table must give its key. A leaf that {@code isSingleRow} needs none.
+     * Returns those of {@code orderedLeaves} that a chain from the leaf at {@code probeIndex} cannot join on a condition. That must
+     * give a key for a lookup table, and with {@code requiresKeys} for any leaf. A leaf that {@code isSingleRow} needs none.
      */
-    boolean reachesAllLeaves(List<Relation> orderedLeaves, int probeIndex, Predicate<Relation> isSingleRow) {
+    List<Relation> listUnreachedLeaves(
+            List<Relation> orderedLeaves, int probeIndex, Predicate<Relation> isSingleRow, boolean requiresKeys) {
         record Leaf(Relation relation, BitSet ids) {}
         List<Leaf> remainingLeaves = orderedLeaves.stream()
                 .map(leaf -> new Leaf(leaf, Relations.findOutputs(leaf)))
@@ -86,17 +87,20 @@ final class JoinGraph {
                     remainingLeaves,
                     leaf -> JoinOrderer.isLookup(leaf.relation())
                             ? suppliesKey(availableIds, leaf.relation())
-                            : adjacentIds.intersects(leaf.ids()));
+                            : adjacentIds.intersects(leaf.ids())
+                                    && (!requiresKeys || suppliesKey(availableIds, leaf.relation())));
         }
-        return remainingLeaves.isEmpty();
+        return remainingLeaves.stream().map(Leaf::relation).toList();
     }
 
-    private boolean suppliesKey(BitSet availableIds, Relation lookup) {
-        BitSet ids = Relations.unite(availableIds, Relations.findOutputs(lookup));
+    private boolean suppliesKey(BitSet availableIds, Relation leaf) {
+        BitSet ids = Relations.unite(availableIds, Relations.findOutputs(leaf));
         List<Expression> conditions = conjuncts.stream()
                 .filter(conjunct -> Scalars.readsOnly(conjunct, ids))
                 .toList();
-        return JoinKey.findLookupKey(lookup, conditions) != null;
+        return JoinOrderer.isLookup(leaf)
+                ? JoinKey.findLookupKey(leaf, conditions) != null
+                : !JoinKey.list(conditions, Relations.findOutputs(leaf)).isEmpty();
     }
 
     private void add(Relation relation) {

@@ -28,8 +28,10 @@ import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.IntBinaryOperator;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +45,8 @@ final class JoinOrderer {
     private static final double CROSS_JOIN_PENALTY = 1e9;
     /** How much larger the right side of an outer join must be to probe, which evaluates it twice. */
     private static final double MIN_SWAP_RATIO = 2;
+    /** A cross join with up to this many rows is preferred to building the largest input. */
+    private static final int MAX_KEYLESS_ROW_COUNT = 100;
 
     private final ColumnRegistry columns;
     private final Estimator estimator;
@@ -184,7 +188,7 @@ final class JoinOrderer {
         }
     }
 
-    /** Avoids a leaf that is joined only to the right side of an outer join or to a looked-up column, because its chain would need a cross join. */
+    /** Avoids a leaf that is joined only to the right side of an outer join, to a looked-up column or to an expression of several tables, because its chain would need a cross join. */
     private int chooseProbeIndex(List<Relation> leaves, JoinGraph graph) {
         IntBinaryOperator choosePreferred =
                 (best, next) -> prefersProbe(leaves.get(next), leaves.get(best), graph.conjuncts) ? next : best;
@@ -192,15 +196,29 @@ final class JoinOrderer {
                 IntStream.range(0, leaves.size()).reduce(choosePreferred).orElseThrow();
         boolean hasDirectedJoins = graph.steps.stream().anyMatch(step -> step.kind() == JoinKind.LEFT)
                 || leaves.stream().anyMatch(JoinOrderer::isLookup);
-        IntPredicate reachesAllLeaves = index ->
-                graph.reachesAllLeaves(leaves, index, leaf -> !isLookup(leaf) && estimator.estimateRowCount(leaf) <= 1);
-        if (!hasDirectedJoins || reachesAllLeaves.test(preferredIndex)) {
-            return preferredIndex;
+        Predicate<Relation> isSingleRow = leaf -> hasAtMostRows(leaf, 1);
+        IntPredicate reachesAllLeaves = index -> !hasDirectedJoins
+                || graph.listUnreachedLeaves(leaves, index, isSingleRow, /* requiresKeys= */ false)
+                        .isEmpty();
+        IntPredicate hasKeys =
+                index -> graph.listUnreachedLeaves(leaves, index, isSingleRow, /* requiresKeys= */ true).stream()
+                        .allMatch(leaf -> hasAtMostRows(leaf, MAX_KEYLESS_ROW_COUNT));
+        for (IntPredicate isSuitable : List.of(reachesAllLeaves.and(hasKeys), reachesAllLeaves)) {
+            if (isSuitable.test(preferredIndex)) {
+                return preferredIndex;
+            }
+            OptionalInt otherIndex = IntStream.range(0, leaves.size())
+                    .filter(index -> !isLookup(leaves.get(index)) && isSuitable.test(index))
+                    .reduce(choosePreferred);
+            if (otherIndex.isPresent()) {
+                return otherIndex.getAsInt();
+            }
         }
-        return IntStream.range(0, leaves.size())
-                .filter(index -> !isLookup(leaves.get(index)) && reachesAllLeaves.test(index))
-                .reduce(choosePreferred)
-                .orElse(preferredIndex);
+        return preferredIndex;
+    }
+
+    private boolean hasAtMostRows(Relation leaf, int maxRowCount) {
+        return !isLookup(leaf) && estimator.estimateRowCount(leaf) <= maxRowCount;
     }
 
     private Step orderRightSide(Step step) {
