@@ -33,7 +33,7 @@ final class PinnedLimits {
     static QueryPlan pinLimits(QueryPlan plan) {
         ResultSequences sequences = new ResultSequences(plan);
         boolean isLarge = plan.estimatedRowCount() > MIN_ROW_COUNT;
-        if (!sequences.mayFailToResume() || (!isLarge && hasSortOrAggregation(plan))) {
+        if (!sequences.mayFailToResume()) {
             return plan;
         }
         QueryPlan pinnedPlan = pinLimits(plan, isLarge ? 0 : MIN_ROW_COUNT, sequences::isLimitOfGroup);
@@ -122,12 +122,6 @@ final class PinnedLimits {
     /** Returns the steps of {@code producer} without the limit of each of its tasks. */
     static PlanNode removeTaskLimit(Fragment producer) {
         return producer.root() instanceof PlanNode.Limit limit ? limit.input() : producer.root();
-    }
-
-    private static boolean hasSortOrAggregation(QueryPlan plan) {
-        return plan.fragments().stream()
-                .flatMap(fragment -> fragment.listSteps().stream())
-                .anyMatch(step -> step instanceof PlanNode.Sort || step instanceof PlanNode.Aggregate);
     }
 
     /** A separate attempt counts the rows of each producer that reads an image, apart from the last. */

@@ -76,6 +76,14 @@ class ResultSequencesTest {
                 UNION ALL SELECT sale_id FROM sales""");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ORDER BY sale_id", "GROUP BY sale_id"})
+    void stepsAboveAnUnderestimatedLimitResume(String clause) {
+        assertResumes(
+                "SELECT sale_id FROM (SELECT sale_id FROM sales WHERE customer_id = 1 AND product_id = 2 LIMIT 150000) s "
+                        + clause);
+    }
+
     @Test
     void aFilterAboveTheLimitOfAnAggregationResumes() {
         assertResumes(
