@@ -318,3 +318,5 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An export without its lookup key did not resume](lookup-export-without-key-failed.md)
 - [Zeroed fingerprints repeated rows before the error](zeroed-fingerprints-repeated-rows.md)
 - [A broadcast test undercounted connections](broadcast-test-undercounted-connections.md)
+- [An equi-join ran as a cross join](equi-join-ran-as-cross-join.md)
+- [A sort over an underestimated limit did not resume](underestimated-limit-did-not-resume.md)
