@@ -122,7 +122,10 @@ final class SpaceScheduler {
         }
         result.discardSkippedRows(fetch);
         long missingBytes = estimateMissingBytes(result.log, fetch.request());
-        if (budget.canCommit(result.account, result.log.getUncommittedBytes(missingBytes), purpose)) {
+        long uncommittedBytes = result.log.getUncommittedBytes(missingBytes);
+        // The headroom of small results can make their share the smaller one.
+        if (budget.canCommit(result.account, uncommittedBytes, purpose)
+                || budget.canCommit(result.account, uncommittedBytes, Purpose.PAGE)) {
             result.reservePage(missingBytes);
             return true;
         }

@@ -148,6 +148,37 @@ class SpoolTest {
     }
 
     @Test
+    void underestimatedResultsLeaveSpaceForPages() {
+        Configuration configuration =
+                new Configuration(Map.of("spool.memory_limit", "8MB", "spool.disk_limit", "60MB"));
+        try (Spool smallSpool = new Spool(new FakeSegmentStore(), configuration, new Metrics())) {
+            SpooledResult result = NumberedRows.admitResult(smallSpool, 16 << 10);
+            List<SpooledResult> idleResults = IntStream.range(0, 3)
+                    .mapToObj(_ -> NumberedRows.admitResult(smallSpool, 16 << 10))
+                    .toList();
+            for (long expectedBytes : new long[] {1 << 30, 16 << 10}) {
+                assertThatThrownBy(() -> IntStream.range(0, 200)
+                                .forEach(_ -> NumberedRows.admitResult(smallSpool, expectedBytes)))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.BUSY);
+            }
+            for (SpooledResult idleResult : idleResults) {
+                for (int row = 0; idleResult.getBlocker() == null; row += 100) {
+                    NumberedRows.appendFrame(idleResult, row, 100);
+                }
+            }
+            Thread.ofVirtual().start(() -> appendRows(result, 60_000));
+
+            // The result is still small at the end of this page, but exceeds its reservation.
+            NumberedRows.assertRows(result, awaitPage(result, 0, 9_000), 0);
+            for (long offset = 0; offset < 60_000; offset += 20_000) {
+                NumberedRows.assertRows(result, awaitPage(result, offset, 20_000), 0);
+            }
+            assertThatCode(() -> smallSpool.admitResult(NumberedRows.TYPES, 1000, ANALYST, Long.MAX_VALUE))
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    @Test
     void theSpoolLimitOfAUserCausesBackpressureAndErrorsThatNameIt() {
         long userLimit = 4 << 20;
         SpooledResult result = spool.admitResult(NumberedRows.TYPES, 30 << 20, ANALYST, userLimit);
