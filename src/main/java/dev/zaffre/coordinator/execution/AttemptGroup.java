@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.execution;
 
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.coordinator.scheduling.AttemptPlacement;
@@ -79,12 +80,13 @@ final class AttemptGroup implements AttemptRace.Cluster {
     AttemptOutcome run(RetryPolicy retries, QueryScope scope, PlanMonitor monitor) {
         int shapeKey = Objects.hash(
                 spec.workload().application(), spec.layout().fragments().size());
-        HedgePolicy.Shape shape =
-                spec.retainsOutputs() ? services.hedging().policy().recordAttempt(shapeKey) : null;
+        HedgePolicy.Shape shape = spec.retainsOutputs() && scope.allowsBackups()
+                ? services.hedging().policy().recordAttempt(shapeKey)
+                : null;
         AttemptRace race = new AttemptRace(this, retries, shape, System::nanoTime);
         scope.addCancellationListener(() -> events.add(new AttemptEvent.Cancelled()));
         try {
-            startPrimary(race, monitor);
+            startPrimary(race, monitor, shape != null);
             while (race.getOutcome() == null) {
                 AttemptEvent event = events.poll(race.getTimeoutNanos(), TimeUnit.NANOSECONDS);
 
@@ -93,6 +95,11 @@ final class AttemptGroup implements AttemptRace.Cluster {
                 } else {
                     race.handleEvent(event);
                 }
+            }
+            if (race.getOutcome() instanceof AttemptOutcome.Failed failed
+                    && failed.failure().getCode() == ErrorCode.BUSY) {
+                // A backup competes with its primary attempt for the memory or spill space that is short.
+                scope.disableBackups();
             }
             return race.getOutcome();
         } catch (InterruptedException e) {
@@ -192,13 +199,13 @@ final class AttemptGroup implements AttemptRace.Cluster {
         }
     }
 
-    private void startPrimary(AttemptRace race, PlanMonitor monitor) {
-        boolean isForced = spec.retainsOutputs() && services.hedging().mode() == HedgingMode.ALWAYS;
+    private void startPrimary(AttemptRace race, PlanMonitor monitor, boolean isHedged) {
+        boolean isForced = isHedged && services.hedging().mode() == HedgingMode.ALWAYS;
         ThreadLocalRandom random = ThreadLocalRandom.current();
         Attempt primary =
                 startAttempt(placement, spec, isForced && random.nextBoolean() ? FORCED_DELAY : Runnable::run);
         monitor.setSource(primary::collectUsage);
-        if (spec.retainsOutputs()) {
+        if (isHedged) {
             var _ = primary.whenHalfAcknowledged().thenRun(() -> events.add(new AttemptEvent.QuorumReached()));
         }
         if (isForced) {

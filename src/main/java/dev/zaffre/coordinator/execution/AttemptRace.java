@@ -225,7 +225,7 @@ final class AttemptRace {
         }
         lastFailure = failure instanceof SuspensionException
                 ? new AttemptOutcome.Suspended()
-                : new AttemptOutcome.Failed(failure, event.workerIndex());
+                : new AttemptOutcome.Failed(convertFailure(failure), event.workerIndex());
         boolean isWorkerFault = event.workerIndex() != WorkerStates.NO_WORKER && RetryPolicy.isWorkerFault(failure);
         // A backup needs memory beside the primary attempt, which may succeed alone.
         boolean isBackupFault = attemptIndex != PRIMARY && failure.getCode() == ErrorCode.MEMORY_LIMIT_EXCEEDED;
@@ -245,6 +245,15 @@ final class AttemptRace {
         if (streamLiveAttempts().findAny().isEmpty() && !(isWorkerFault && tryRecover(failure))) {
             outcome = lastFailure;
         }
+    }
+
+    /** An attempt that shares a node's memory with a backup spills more, so a limit that it has exceeded may suffice for it alone. */
+    private ZaffreException convertFailure(ZaffreException failure) {
+        return failure.getCode() == ErrorCode.MEMORY_LIMIT_EXCEEDED
+                        && state != State.COMMITTED
+                        && replacedByAttempt.size() > 1
+                ? new ZaffreException(ErrorCode.BUSY, "The query does not fit beside its backup attempt", failure)
+                : failure;
     }
 
     /** It is charged to the budget, because under overload the backups would fail too. */

@@ -19,6 +19,7 @@ final class QueryScope {
     private final AtomicInteger retryCount = new AtomicInteger();
     private final AtomicLong workerCpuNanos = new AtomicLong();
     private volatile CompletableFuture<?> releases = CompletableFuture.completedFuture(null);
+    private volatile boolean allowsBackups = true;
 
     QueryScope(QueryOwner owner) {
         this.owner = owner;
@@ -65,6 +66,14 @@ final class QueryScope {
 
     void addCancellationListener(Runnable listener) {
         var _ = cancellation.thenRun(listener);
+    }
+
+    boolean allowsBackups() {
+        return allowsBackups;
+    }
+
+    void disableBackups() {
+        allowsBackups = false;
     }
 
     void countRetry() {

@@ -5,6 +5,7 @@ import static dev.zaffre.coordinator.execution.SimulatedCluster.NEVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.Example;
@@ -87,6 +88,26 @@ class AttemptRaceTest {
 
         assertThat(backupCounts[0]).isLessThan(5);
         assertThat(backupCounts[0] + backupCounts[1]).isBetween(280, 2 * (100 + 1_000 * 5 / 100));
+    }
+
+    @Example
+    void exceedingALimitIsFinalOnlyWithoutABackup() {
+        assertThat(exceedLimit(/* hasBackup= */ false)).isEqualTo(ErrorCode.MEMORY_LIMIT_EXCEEDED);
+        assertThat(exceedLimit(/* hasBackup= */ true)).isEqualTo(ErrorCode.BUSY);
+    }
+
+    private static ErrorCode exceedLimit(boolean hasBackup) {
+        SimulatedCluster cluster = new SimulatedCluster(new Random(5), 8);
+        // A backup replays the outputs of this run.
+        assertThat(cluster.runRace(new HedgePolicy(5))).isInstanceOf(AttemptOutcome.Completed.class);
+        AttemptRace race =
+                new AttemptRace(cluster, new RetryPolicy(() -> 0, true), new HedgePolicy(5).recordAttempt(0), () -> 0);
+        if (hasBackup) {
+            race.forceBackup(0);
+        }
+        race.handleEvent(new AttemptEvent.Failed(
+                AttemptRace.PRIMARY, 1, new ZaffreException(ErrorCode.MEMORY_LIMIT_EXCEEDED, "Simulated")));
+        return ((AttemptOutcome.Failed) race.getOutcome()).failure().getCode();
     }
 
     private static ErrorCode chooseFault(Random random) {
