@@ -40,6 +40,7 @@ public final class QueryMemory implements AutoCloseable {
 
     private volatile long minimumBytes;
     private volatile boolean mayHaveDeliveredRows;
+    private volatile boolean hasQueuedResult;
 
     QueryMemory(
             MemoryArbiter arbiter,
@@ -98,6 +99,11 @@ public final class QueryMemory implements AutoCloseable {
         }
     }
 
+    /** Records that the query's spill files may hold result rows, and so stay until its client reads them. */
+    public void markQueuedResult() {
+        hasQueuedResult = true;
+    }
+
     /** Accounts memory that is allocated elsewhere, once for all callers with an equal {@code key}. It throws like an allocation. */
     public synchronized void reserveSharedBytes(Object key, long byteCount) {
         if (!sharedKeys.contains(key)) {
@@ -140,6 +146,10 @@ public final class QueryMemory implements AutoCloseable {
 
     boolean isEmitting() {
         return mayHaveDeliveredRows;
+    }
+
+    boolean hasQueuedResult() {
+        return hasQueuedResult;
     }
 
     boolean isCheapToRestart() {

@@ -30,6 +30,7 @@ public final class SpillSpace {
     private final String limitName;
     private final long limit;
     private final Semaphore readAheadSemaphore = new Semaphore(1);
+    private volatile Runnable readAheadListener = () -> {};
 
     @GuardedBy("this")
     private final Map<String, Long> bytesByUser = new HashMap<>();
@@ -55,6 +56,11 @@ public final class SpillSpace {
         return new Account(query);
     }
 
+    /** Runs {@code listener} after each {@link Account#releaseReadAheadPermit}. */
+    public void setReadAheadListener(Runnable listener) {
+        readAheadListener = listener;
+    }
+
     public synchronized long getUsedBytes() {
         return usedBytes;
     }
@@ -74,10 +80,15 @@ public final class SpillSpace {
                 || (query.isEmitting() && neededBytes > FAIR_SHARE_THRESHOLD * limit)
                 || bytesByUser.getOrDefault(user, 0L) + byteCount <= computeUserShare(user);
         long maxBytes = mayUseAll ? limit : (long) (FAIR_SHARE_THRESHOLD * limit);
-        if (byteCount > 0 && usedBytes + byteCount > maxBytes) {
+        long missingBytes = usedBytes + byteCount - maxBytes;
+        if (missingBytes > 0 && neededBytes <= maxBytes && neededBytes + countQueuedBytes(query) > maxBytes) {
+            // The query would wait for idle clients, so their results count toward the last tenth of the limit.
+            missingBytes = usedBytes + byteCount - limit;
+        }
+        if (byteCount > 0 && missingBytes > 0) {
             String limitDescription = "the %s of %s".formatted(limitName, Units.formatSize(limit));
             ZaffreException busy = new ZaffreException(ErrorCode.BUSY, "Other queries use " + limitDescription);
-            if (neededBytes > maxBytes || !tryPreempt(query, usedBytes + byteCount - maxBytes, busy)) {
+            if (neededBytes > maxBytes || !tryPreempt(query, missingBytes, busy)) {
                 throw neededBytes > maxBytes
                         ? new ZaffreException(
                                 ErrorCode.MEMORY_LIMIT_EXCEEDED,
@@ -86,6 +97,16 @@ public final class SpillSpace {
             }
         }
         addBytes(query, byteCount);
+    }
+
+    /** Returns the bytes of the queries other than {@code query} that have a queued result. */
+    @GuardedBy("this")
+    private long countQueuedBytes(QueryMemory query) {
+        return bytesByQuery.entrySet().stream()
+                .filter(entry ->
+                        entry.getKey().hasQueuedResult() && !entry.getKey().equals(query))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
     }
 
     private synchronized void addBytes(QueryMemory query, long byteCount) {
@@ -161,9 +182,14 @@ public final class SpillSpace {
                     && getUsedBytes() < RESULT_QUEUE_THRESHOLD * Math.min(limit, getAvailableDiskBytes());
         }
 
-        /** Returns the semaphore that lets one result at a time move to this node's disk, which bounds their network buffers. */
-        public Semaphore getReadAheadSemaphore() {
-            return readAheadSemaphore;
+        /** The permit lets one result at a time move to this node's disk, which bounds their network buffers. */
+        public boolean tryAcquireReadAheadPermit() {
+            return readAheadSemaphore.tryAcquire();
+        }
+
+        public void releaseReadAheadPermit() {
+            readAheadSemaphore.release();
+            readAheadListener.run();
         }
 
         /** Throws if writing {@code byteCount} would nearly fill the disk; BUSY if the spill files of other queries are the cause. */

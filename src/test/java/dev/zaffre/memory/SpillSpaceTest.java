@@ -33,11 +33,33 @@ class SpillSpaceTest {
     }
 
     @Test
+    void queuedResultsUseTheLastTenthOnlyBesideAQueryThatNeedsTheirSpace() {
+        queueResult(100);
+        SpillSpace.Account large = createAccount("user");
+        large.reserveBytes(800);
+        assertFailure(() -> createAccount("user").reserveBytes(1), ErrorCode.BUSY, "execution.spill_limit");
+
+        large.reserveBytes(100);
+
+        assertFailure(() -> large.reserveBytes(1), ErrorCode.MEMORY_LIMIT_EXCEEDED, "execution.spill_limit");
+        assertThat(space.getUsedBytes()).isEqualTo(1_000);
+    }
+
+    @Test
     void aRepeatableSortThatEmitsRowsMayUseTheWholeLimit() {
         QueryMemory query = arbiter.openQuery(Workload.SYSTEM, 1);
         query.markEmitting();
         space.createAccount(query).reserveBytes(990);
         assertThat(space.getUsedBytes()).isEqualTo(990);
+    }
+
+    @Test
+    @ExpectedToFail("A root task that needs over 90% of execution.spill_limit waits for queued results")
+    void queuedResultsDelayNoSortThatFitsAlone() {
+        queueResult(100);
+        QueryMemory sort = arbiter.openQuery(Workload.SYSTEM, 1);
+        sort.markEmitting();
+        assertThatNoException().isThrownBy(() -> space.createAccount(sort).reserveBytes(950));
     }
 
     @Test
@@ -123,6 +145,13 @@ class SpillSpaceTest {
 
         other.releaseBytes(2 * diskSize);
         assertThatIOException().isThrownBy(() -> account.checkDiskSpace(diskSize));
+    }
+
+    private void queueResult(long byteCount) {
+        QueryMemory query = openQuery("user", 0);
+        query.markDelivering();
+        query.markQueuedResult();
+        space.createAccount(query).reserveBytes(byteCount);
     }
 
     private SpillSpace.Account createAccount(String user) {

@@ -128,21 +128,26 @@ final class BufferingSink extends DelegatingFrameSink {
         if (isFinished) {
             releaseWorkers.run();
         } else if (!readsAhead
+                && !frames.hasWriteFailed()
                 && areWorkersNeeded.getAsBoolean()
-                && fragment.spillAccount().getReadAheadSemaphore().tryAcquire()) {
+                && fragment.spillAccount().tryAcquireReadAheadPermit()) {
             hasReadAheadPermit = true;
             // No other query may preempt the only copy of the remaining rows.
             fragment.queryMemory().markDelivering();
             readsAhead = true;
         }
         boolean hasRoom = (readsAhead || !tags.isEmpty()) && tryMakeRoom();
+        if (frames.hasWriteFailed()) {
+            readsAhead = false;
+            releaseReadAheadPermit();
+        }
         return readsAhead && hasRoom ? frames.getBlocker() : blocker;
     }
 
     private void releaseReadAheadPermit() {
         if (hasReadAheadPermit) {
             hasReadAheadPermit = false;
-            fragment.spillAccount().getReadAheadSemaphore().release();
+            fragment.spillAccount().releaseReadAheadPermit();
         }
     }
 
@@ -152,9 +157,11 @@ final class BufferingSink extends DelegatingFrameSink {
             var _ = frames.spillFrames(0);
             return false;
         }
+        if (!fragment.spillAccount().canQueueResults()) {
+            return false;
+        }
+        fragment.queryMemory().markQueuedResult();
         long maxResidentBytes = readsAhead ? 0 : MAX_RESIDENT_BYTES;
-        return fragment.spillAccount().canQueueResults()
-                && (frames.spillFrames(maxResidentBytes) || frames.getResidentBytes() <= maxResidentBytes)
-                && !isFinished;
+        return (frames.spillFrames(maxResidentBytes) || frames.getResidentBytes() <= maxResidentBytes) && !isFinished;
     }
 }

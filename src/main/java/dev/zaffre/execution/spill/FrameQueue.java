@@ -7,6 +7,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class FrameQueue implements AutoCloseable {
     /** Bounds the time for which one write holds an I/O thread. */
     private static final long MAX_WRITE_BYTE_COUNT = 4 << 20;
+
+    /** After a failed write, no other starts for this long. */
+    private static final Duration WRITE_RETRY_INTERVAL = Duration.ofSeconds(3);
 
     private static final long NOT_WRITTEN = -1;
 
@@ -44,7 +48,7 @@ public final class FrameQueue implements AutoCloseable {
     private final SpillChannel channel;
     private final ArrayDeque<Entry> entries = new ArrayDeque<>();
     private long residentBytes;
-    private boolean hasWriteFailed;
+    private long nextWriteNanos = System.nanoTime();
     private @Nullable Transfer transfer;
 
     public FrameQueue(OperatorContext context) {
@@ -61,6 +65,11 @@ public final class FrameQueue implements AutoCloseable {
 
     public long getResidentBytes() {
         return residentBytes;
+    }
+
+    /** Returns whether a write has failed within {@link #WRITE_RETRY_INTERVAL}. */
+    public boolean hasWriteFailed() {
+        return System.nanoTime() - nextWriteNanos < 0;
     }
 
     /** Returns the I/O that is running, or throws the failure of the last one. */
@@ -118,7 +127,7 @@ public final class FrameQueue implements AutoCloseable {
                 freeFrame(entry);
             }
         }
-        if (written.isEmpty() || hasWriteFailed || !channel.hasRoomFor(byteCount)) {
+        if (written.isEmpty() || hasWriteFailed() || !channel.hasRoomFor(byteCount)) {
             return false;
         }
         startWrite(written.reversed());
@@ -150,7 +159,9 @@ public final class FrameQueue implements AutoCloseable {
         if (hasSucceeded) {
             written.forEach(this::freeFrame);
         } else {
-            hasWriteFailed = true;
+            nextWriteNanos = System.nanoTime() + WRITE_RETRY_INTERVAL.toNanos();
+            channel.releaseFailedWrite(
+                    written.stream().mapToLong(entry -> entry.size).sum());
             written.forEach(entry -> entry.position = NOT_WRITTEN);
         }
     }

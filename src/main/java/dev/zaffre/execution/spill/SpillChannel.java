@@ -46,6 +46,7 @@ public final class SpillChannel implements AutoCloseable {
     private final OperatorContext context;
     private final SpillSpace.Account account;
     private long size;
+    private long unwrittenBytes;
 
     @GuardedBy("this")
     private @Nullable FileChannel channel;
@@ -87,6 +88,12 @@ public final class SpillChannel implements AutoCloseable {
         }));
     }
 
+    /** Releases the reservation of a write of {@code byteCount} that has failed. Its range stays a hole in the file. */
+    void releaseFailedWrite(long byteCount) {
+        unwrittenBytes += byteCount;
+        account.releaseBytes(byteCount);
+    }
+
     /** Fills {@code frame} from {@code position} on, and verifies that it has {@code checksum}. */
     CompletableFuture<?> startRead(long position, Buffer frame, int checksum) {
         return context.runIo(() -> {
@@ -118,9 +125,10 @@ public final class SpillChannel implements AutoCloseable {
     /** Deletes the file on another thread, since the kernel takes long to drop its pages. No I/O may be running. */
     @Override
     public void close() {
-        long byteCount = size;
-        size = 0;
-        if (byteCount > 0) {
+        if (size > 0) {
+            long byteCount = size - unwrittenBytes;
+            size = 0;
+            unwrittenBytes = 0;
             var _ = context.runIo(addStallTimeout(Duration.ZERO, () -> {
                 try {
                     closeChannel();

@@ -21,6 +21,8 @@ import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.memory.SpillSpace;
 import dev.zaffre.testing.OperatorHarness;
 import dev.zaffre.testing.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BufferingSinkTest {
     private static final List<Type> TYPES = List.of(Type.BIGINT, Type.VARCHAR);
@@ -175,26 +176,34 @@ class BufferingSinkTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A root task that needs nearly all of execution.spill_limit waits for queued results",
-            withExceptions = AssertionError.class)
+    void aFailedWriteReleasesTheReadAheadPermitAndItsSpillSpace() throws IOException {
+        SpillSpace space =
+                new SpillSpace(Files.createFile(directory.resolve("spill")), "execution.spill_limit", SPILL_LIMIT);
+        spool.space = new CompletableFuture<>();
+        areWorkersNeeded = true;
+        CompletableFuture<Boolean> permitRelease = new CompletableFuture<>();
+        space.setReadAheadListener(() -> permitRelease.complete(true));
+        openContext("query-0", space);
+        writeFrames(createSink(List.of()), 0, 50);
+        assertThat(frameCount).isLessThan(50);
+        assertThat(permitRelease).isDone();
+
+        openContext("query-1", space);
+        assertThat(tryFlush(createSink(List.of()))).isTrue();
+        assertThat(space.getUsedBytes()).isZero();
+    }
+
+    @Test
     void idleResultsDelayNoQueryThatFitsAlone() {
         assertSpillFitsBesideIdleResults(/* isUnion= */ true, SPILL_LIMIT * 85 / 100);
     }
 
     private void assertSpillFitsBesideIdleResults(boolean isUnion, long byteCount) {
         SpillSpace space = new SpillSpace(directory, "execution.spill_limit", SPILL_LIMIT);
-        FragmentContext fragment = harness.getFragment();
         spool.space = new CompletableFuture<>();
         areWorkersNeeded = !isUnion;
         for (int index = 0; index < 3; index++) {
-            openContext(new FragmentContext(
-                    "query-" + index,
-                    fragment.batchSize(),
-                    fragment.queryMemory(),
-                    fragment.cpuAccount(),
-                    fragment.ioExecutor(),
-                    space.createAccount(fragment.queryMemory())));
+            openContext("query-" + index, space);
             writeFrames(createSink(isUnion ? List.of(1) : List.of()), 0, 200);
         }
 
@@ -202,6 +211,17 @@ class BufferingSinkTest {
                 space.createAccount(new MemoryArbiter(new MemoryPool("coordinator.memory_limit", MEMORY_LIMIT))
                         .openQuery(Workload.SYSTEM, 1));
         assertThatNoException().isThrownBy(() -> account.reserveBytes(byteCount));
+    }
+
+    private void openContext(String queryId, SpillSpace space) {
+        FragmentContext fragment = harness.getFragment();
+        openContext(new FragmentContext(
+                queryId,
+                fragment.batchSize(),
+                fragment.queryMemory(),
+                fragment.cpuAccount(),
+                fragment.ioExecutor(),
+                space.createAccount(fragment.queryMemory())));
     }
 
     private void openContext(FragmentContext fragment) {

@@ -63,6 +63,25 @@ final class FrameQueueTest {
     }
 
     @Test
+    void aFailedWriteIsRetried(@TempDir Path directory) throws IOException {
+        Path spillDirectory = Files.createFile(directory.resolve("spill"));
+        try (OperatorHarness harness = new OperatorHarness(16, 1 << 20, spillDirectory)) {
+            OperatorContext context = new OperatorContext(harness.getFragment());
+            Buffer frame = encodeFrame(harness);
+            try (SpillChannel _ = context.getSpillChannel();
+                    FrameQueue queue = new FrameQueue(context)) {
+                queue.add(frame);
+                Polling.waitUntil("the write has failed", () -> !queue.spillFrames(0));
+
+                Files.delete(spillDirectory);
+
+                Polling.waitUntil("the frame is on disk", () -> !queue.spillFrames(0) && queue.getResidentBytes() == 0);
+                assertFirstFrame(queue, frame);
+            }
+        }
+    }
+
+    @Test
     void deletedSpillDirectoryIsCreatedAgain(@TempDir Path directory) {
         assertThat(spillAndReadFrame(directory.resolve("spill"))).isZero();
     }
