@@ -184,6 +184,9 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Half-open Redis connections failed a query](half-open-redis-connections.md)
 - [Idle results that cannot be recomputed keep their space](idle-unrepeatable-results.md)
 - [Queued results took the coordinator's spill space and memory](queued-results-starved-the-coordinator.md)
+- [One failed write ended all read-ahead](failed-write-ended-read-ahead.md)
+- [A backup attempt took the spill space of its own query](backup-starved-its-own-query.md)
+- [Small results took the spool's reserve for pages](small-results-took-the-page-reserve.md)
 - [Idle sorts blocked large queries](idle-sorts-blocked-large-queries.md)
 - [Imports dropped, invented or changed values](imports-change-values.md)
 - [In an outage of the lookup store, queries took minutes to fail](lookup-outage-failed-queries-late.md)

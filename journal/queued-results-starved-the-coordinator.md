@@ -13,8 +13,13 @@ and the aggregation takes 0.9 s without a restart.
 
 **Cost.** Fewer results fit. The others keep their workers, and a union then delivers its first rows early, both as before the queue existed.
 
-**Still open.** A root task that needs about 80% to 90% of the limit waits until the queued results are read, deleted or expired. This is an analysis
-with a unit test: any bound above zero leaves such a range, and without the queue, unions fail with `WORKER_LOST` again.
+**Second fix.** A root task that needed 80% to 90% of the limit still waited for the queued results. Beside such a task, they now count toward the
+last tenth of the limit. With a limit of 44MB, an aggregation that spills 36.7 MB had no row after 45 s and 109 restarts, and now takes 1.4 s without one.
+While it runs, less of that tenth is left for other users.
+
+**Still open.** A sort that already emits may use the whole limit, so it waits if it needs over 90% of it. So does a root task that needs over 90% of the
+free disk. Queues can exceed their tenth by a few frames, which lowers both thresholds by as much. Moving such a root task to a worker was analysed without code:
+a worker with a smaller limit would turn the wait into a failure.
 
 ## Memory
 
@@ -27,9 +32,10 @@ A drain beside 24 idle exports left up to 14.7 MB of a `coordinator.memory_limit
 
 **Fix.** A queue spills all its frames when it reads ahead or memory is scarce, and only one result of a coordinator reads ahead at a time.
 The drains end after 28 s (24 exports) and 58 s (56 exports), without a restart, and leave no root memory allocated.
-In one of two runs with 56 exports, one fetch of 20,000 rows got `PAGE_TOO_LARGE` from the spool, which had committed 58 of its 60 MB. That was not investigated.
+In one of two runs with 56 exports, one fetch of 20,000 rows got `PAGE_TOO_LARGE` from the spool, which had committed 58 of its 60 MB. That was [another bug](small-results-took-the-page-reserve.md).
 
-**Cost.** A drain takes about 1 s for each such export of 8 MB. With ample memory, 24 of them took 8 s when they read ahead together.
+**Second fix.** Such a drain took about 1 s for each export, because the next result noticed the free permit only at its task's periodic check.
+Releasing the permit now wakes the blocked tasks. The drain beside 24 exports takes 5.6 s instead of 25 s.
 
 **Tests.** `BufferingSinkTest`: `idleResultsLeaveMostSpillSpaceToOtherQueries`, `anIdleQueueReleasesScarceMemory`, `oneResultReadsAheadAtATime`,
-and the expected failure `idleResultsDelayNoQueryThatFitsAlone`.
+and `idleResultsDelayNoQueryThatFitsAlone`. `SpillSpaceTest.queuedResultsDelayNoSortThatFitsAlone` is the expected failure.
