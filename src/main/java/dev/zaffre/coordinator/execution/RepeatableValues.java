@@ -74,12 +74,9 @@ record RepeatableValues(QueryPlan plan) {
             case PlanNode.RandomColumn random ->
                 random.seed() != 0 && (random.listSteps().getFirst() instanceof PlanNode.Scan || hasTotalOrder(random));
             case PlanNode.Sort _, PlanNode.Limit _ -> hasTotalOrder(step);
-            // A plan reads ANY_VALUE only for groups with one distinct value.
+            // Keys have one representation of zero.
             case PlanNode.Aggregate aggregate ->
-                aggregate.getOutputTypes().stream().noneMatch(Types::isApproximate)
-                        && aggregate.calls().stream()
-                                .map(AggregateCall::function)
-                                .noneMatch(function -> function == AggregateCall.Function.POWER_SUMS);
+                aggregate.calls().stream().noneMatch(RepeatableValues::dependsOnRowOrder);
             case PlanNode.Window window ->
                 window.calls().stream().noneMatch(RepeatableValues::isFloatingPointSum)
                         && (!WindowTies.dependsOnTieOrder(window) || hasTotalOrder(window));
@@ -101,6 +98,15 @@ record RepeatableValues(QueryPlan plan) {
         return spec instanceof ImageSpec.QueryImage image
                 && new RepeatableValues(image.plan())
                         .hasTotalOrder(image.plan().getRoot().root());
+    }
+
+    /** Extremes order -0.0 below 0.0. A plan reads ANY_VALUE only for groups with one distinct value, which may be either zero. */
+    private static boolean dependsOnRowOrder(AggregateCall call) {
+        return switch (call.function()) {
+            case MIN, MAX -> false;
+            case POWER_SUMS -> true;
+            default -> Types.isApproximate(call.type());
+        };
     }
 
     private static boolean isFloatingPointSum(WindowCall call) {

@@ -84,6 +84,27 @@ class ResultSequencesTest {
                         + clause);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT DISTINCT sale_id, amount::double FROM sales",
+                "SELECT customer_id, min(amount::double), max(amount::real) FROM sales GROUP BY 1",
+                "SELECT customer_id FROM sales WHERE amount < (SELECT max(unit_cost::double) FROM product) GROUP BY 1"
+            })
+    void floatingPointKeysAndExtremesResume(String sql) {
+        assertResumes(sql);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The plan does not show that the subquery has no ties",
+            withExceptions = AssertionError.class)
+    void anAggregationThatATopNSubqueryFiltersResumes() {
+        assertResumes("""
+                SELECT customer_id FROM sales WHERE store_id NOT IN (SELECT store_id FROM store ORDER BY store_name LIMIT 10)
+                GROUP BY 1""");
+    }
+
     @Test
     void aFilterAboveTheLimitOfAnAggregationResumes() {
         assertResumes(
