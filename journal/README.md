@@ -323,3 +323,4 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A broadcast test undercounted connections](broadcast-test-undercounted-connections.md)
 - [An equi-join ran as a cross join](equi-join-ran-as-cross-join.md)
 - [A sort over an underestimated limit did not resume](underestimated-limit-did-not-resume.md)
+- [Groups with a floating-point column did not resume](floating-point-groups-did-not-resume.md)
