@@ -26,5 +26,13 @@ to a factor get 18 places. It costs one more pass over the tree of such a query.
 
 **Tests.** `intervalFactorDoesNotOverflowOtherQuotients`, and `quotientEqualsThatOfAnIntervalFactor` for what must stay equal.
 
-**Open.** The products of a connected quotient still overflow from 10^20. Giving only products 10 places was rejected: `w * n` would differ from
-`w` for `n = 1`, a wrong answer instead of an error. `intervalFactorDoesNotOverflowItsOwnProducts` is expected to fail.
+## A factor's own products overflowed
+
+The products of a connected quotient still overflowed from 10^20. Giving all products 10 places was rejected: `w * n` would differ from
+`w` for `n = 1`, a wrong answer instead of an error.
+
+**Fix.** `FactorQuotients` also follows the direction of the values. A product whose result neither reaches a factor nor meets another quotient gives up
+as many of the 8 added places as its integer digits need, and a further division of that kind gets none. Speed was not measured.
+
+**Tests.** `intervalFactorDoesNotOverflowItsOwnProducts`, which was expected to fail. For the other products,
+`intervalFactorDoesNotOverflowAProductThatIsComparedWithIt` is.

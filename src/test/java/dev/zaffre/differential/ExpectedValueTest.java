@@ -138,7 +138,7 @@ class ExpectedValueTest {
                 "SELECT UUID '00000000-0000-0000-0000-000000000017'::text::bytea = '00000000-0000-0000-0000-000000000017'",
                 "SELECT DATE '2024-01-01' + floor(n / 2) + ceil(n) * INTERVAL '1 day' = '2024-01-08' FROM numbers WHERE n = 5",
                 "SELECT regexp_replace('éaac', 'a*', '<\\&>', 'g') = '<>é<aa><>c<>'",
-                "SELECT bool_and(to_char(to_timestamp(n * 9973), 'YYYY-MM-DD HH24:MI:SS') = to_timestamp(n * 9973)::text)"
+                "SELECT bool_and(to_char(to_timestamp(n * 9973), 'YYYY-MM-DD HH24:MI:SS') || '+00' = to_timestamp(n * 9973)::text)"
                         + " FROM numbers",
                 "SELECT public.numbers.n = 0 FROM numbers ORDER BY n FETCH FIRST ROW ONLY",
                 "WITH t AS NOT MATERIALIZED (SELECT n FROM numbers LIMIT NULL) SELECT count(*) = 40000 FROM t"
@@ -242,12 +242,31 @@ class ExpectedValueTest {
                 + condition + " FROM (SELECT n, n / 7.0 AS w, 2 * n / 14.0 AS v FROM generate_series(2, 2) g(n)) s");
     }
 
-    @Test
-    @ExpectedToFail("The products of a quotient that is also the factor of an interval have 20 integer digits")
-    void intervalFactorDoesNotOverflowItsOwnProducts() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"a * s > 0", "round(2 * a * s / 1000) > 0", "sum(a * s) OVER () > 0"})
+    void intervalFactorDoesNotOverflowItsOwnProducts(String condition) throws IOException {
         statementReturnsTrue(
-                "SELECT a * s > 0 AND DATE '2024-01-01' + a * INTERVAL '1 ms' > DATE '2024-01-01'"
+                "SELECT " + condition + " AND DATE '2024-01-01' + a * INTERVAL '1 ms' > DATE '2024-01-01'"
                         + " FROM (SELECT avg(n + 1700000000000) AS a, sum(n + 1700000000000) AS s FROM numbers WHERE n < 10) t");
+    }
+
+    @Test
+    @ExpectedToFail("A product that meets the factor of an interval has 20 integer digits")
+    void intervalFactorDoesNotOverflowAProductThatIsComparedWithIt() throws IOException {
+        intervalFactorDoesNotOverflowItsOwnProducts("a * s > a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sum(amount * (1 + tax / 100.0) * (1 + fee / 100.0) * (1 - discount / 100.0)) = 2179590",
+                "sum(amount * (tax / 100.0) * (fee / 100.0) * (discount / 100.0) * (tax / 2.0)) = 735",
+                "avg(amount) * avg(tax * 10) * avg(fee) = 700000000",
+                "avg(amount) * avg(amount) * avg(fee) * avg(amount) = 40000000000000000000"
+            })
+    void productOfSeveralQuotientsKeepsItsIntegerDigits(String condition) throws IOException {
+        statementReturnsTrue(
+                "SELECT " + condition + " FROM (VALUES (2000000.00, 7, 5, 3)) v(amount, tax, fee, discount)");
     }
 
     @Test
@@ -261,11 +280,29 @@ class ExpectedValueTest {
         statementReturnsTrue("SELECT '5' NOT IN (n, n + 0.5, '05') FROM numbers WHERE n = 1");
     }
 
-    @Test
-    @ExpectedToFail("A join whose condition has a subquery is not moved below a comma")
-    void onWithASubqueryDoesNotSeeTheTablesBeforeAComma() throws IOException {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "JOIN (SELECT 2 AS j) c ON j = k AND j > (SELECT 0)",
+                "LEFT JOIN (SELECT 2 AS j) c ON j = k AND k IN (SELECT 2) WHERE j = 2",
+                "JOIN (SELECT 2 AS j) c ON j > (SELECT 0) CROSS JOIN (SELECT 3) d JOIN (SELECT 2 AS i) e ON i = k"
+            })
+    void onWithASubqueryDoesNotSeeTheTablesBeforeAComma(String joins) throws IOException {
+        statementReturnsTrue("SELECT count(*) = 1 FROM (SELECT 1 AS k) a, (SELECT 2 AS k) b " + joins);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"j = a.k", "j = k AND j > (SELECT 0)"})
+    void onPrefersAnOuterColumnToATableBeforeAComma(String condition) throws IOException {
+        statementReturnsTrue("SELECT (SELECT count(*) FROM (SELECT 1 AS k) a, (SELECT 0) b JOIN (SELECT 2 AS j) c ON "
+                + condition + ") = 1 FROM (SELECT 2 AS k) a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"j = a.k", "j = k AND j > (SELECT 0)"})
+    void onReadsATableBeforeACommaIfNoOtherHasTheColumn(String condition) throws IOException {
         statementReturnsTrue(
-                "SELECT count(*) = 1 FROM (SELECT 1 AS k) a, (SELECT 2 AS k) b JOIN (SELECT 2 AS j) c ON j = k AND j > (SELECT 0)");
+                "SELECT count(*) = 1 FROM (SELECT 2 AS k) a, (SELECT 0) b JOIN (SELECT 2 AS j) c ON " + condition);
     }
 
     @Test

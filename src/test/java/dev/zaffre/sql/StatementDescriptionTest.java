@@ -38,7 +38,7 @@ class StatementDescriptionTest {
             SELECT 1 FROM sales WHERE (sale_time, sale_id) > (?, ?)             | TIMESTAMP BIGINT
             SELECT 1 FROM sales WHERE $1 IS NULL OR $1 IN (SELECT sale_date FROM sales) | DATE
             SELECT sale_time FROM sales INTERSECT SELECT ?                      | TIMESTAMP
-            SELECT * FROM generate_series(?, ?, INTERVAL '1 hour')              | TIMESTAMP TIMESTAMP
+            SELECT * FROM generate_series(?, ?, INTERVAL '1 hour')              | zoned zoned
             SELECT lead(sale_time, 1, ?) OVER (ORDER BY sale_id) FROM sales     | TIMESTAMP
             SELECT least(now(), ?), (?)::timestamptz, now() - ? > INTERVAL '1 day' | zoned zoned zoned
             SELECT 1 FROM sales WHERE sale_time BETWEEN ? AND now()             | TIMESTAMP

@@ -43,6 +43,8 @@ final class PreparedStatement {
     private final Command command;
     private final List<Integer> parameterOids;
     private final BitSet arrayIndexes = new BitSet();
+    private final BitSet referencedIndexes = new BitSet();
+    private final BitSet repeatedIndexes = new BitSet();
     private final BitSet inferredIndexes = new BitSet();
     /** The inferred parameters of pgjdbc that are used as local times, whatever their types. */
     private final BitSet localTimeIndexes = new BitSet();
@@ -114,10 +116,12 @@ final class PreparedStatement {
         areParametersDescribed = true;
         // A smallint value is planned as an integer, which can widen a column, and a timestamptz can make one an
         // instant. Beside an extracted field, a numeric makes a BIGINT column a DECIMAL.
+        // The references to a repeated parameter may have had different types.
         return inferredIndexes.stream()
                         .anyMatch(index -> parameterOids.get(index) == PostgresType.INT2.getOid()
                                 || parameterOids.get(index) == PostgresType.NUMERIC.getOid()
-                                || parameterOids.get(index) == PostgresType.TIMESTAMPTZ.getOid())
+                                || parameterOids.get(index) == PostgresType.TIMESTAMPTZ.getOid()
+                                || repeatedIndexes.get(index))
                 ? runner.describeQuery(this, createNulls()).columns()
                 : columns;
     }
@@ -344,6 +348,8 @@ final class PreparedStatement {
         while (parameterOids.size() <= placeholder.index()) {
             parameterOids.add(UNSPECIFIED_OID);
         }
+        repeatedIndexes.set(placeholder.index(), referencedIndexes.get(placeholder.index()));
+        referencedIndexes.set(placeholder.index());
         if (placeholder.isArray()) {
             arrayIndexes.set(placeholder.index());
         }

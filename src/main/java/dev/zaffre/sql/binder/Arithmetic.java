@@ -6,16 +6,17 @@ import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 
+import com.google.common.primitives.Ints;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.binder.TrackedValue.Origin;
 import dev.zaffre.sql.logical.Types;
+import dev.zaffre.sql.parser.ParameterContexts;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -28,17 +29,22 @@ final class Arithmetic {
 
     private static final ScopedValue<Integer> QUOTIENT_SCALE = ScopedValue.newInstance();
 
-    private static final ScopedValue<Set<Integer>> EXTENDED_LINE_NUMBERS = ScopedValue.newInstance();
+    private static final ScopedValue<FactorQuotients.Scales> EXTENDED_SCALES = ScopedValue.newInstance();
 
     private Arithmetic() {}
 
-    /** Runs {@code binding} with the quotients at {@code lineNumbers} precise enough for the microseconds of an interval. */
-    static <T> T extendQuotients(Set<Integer> lineNumbers, Supplier<T> binding) {
-        return ScopedValue.where(EXTENDED_LINE_NUMBERS, lineNumbers).call(binding::get);
+    /** Runs {@code binding} with the quotients of {@code scales} precise enough for the microseconds of an interval. */
+    static <T> T extendQuotients(FactorQuotients.Scales scales, Supplier<T> binding) {
+        return ScopedValue.where(EXTENDED_SCALES, scales).call(binding::get);
     }
 
     static boolean hasExtendedQuotients() {
-        return EXTENDED_LINE_NUMBERS.isBound();
+        return EXTENDED_SCALES.isBound();
+    }
+
+    private static boolean isExtended(int lineNumber) {
+        return hasExtendedQuotients()
+                && EXTENDED_SCALES.get().extendedLineNumbers().contains(lineNumber);
     }
 
     /** Returns {@code binding} with the scale of quotients that the operation at {@code lineNumber} has. */
@@ -46,7 +52,10 @@ final class Arithmetic {
         if (!hasExtendedQuotients()) {
             return binding;
         }
-        int scale = EXTENDED_LINE_NUMBERS.get().contains(lineNumber) ? EXTENDED_QUOTIENT_SCALE : MIN_QUOTIENT_SCALE;
+        int scale = isExtended(lineNumber)
+                        && EXTENDED_SCALES.get().preciseLineNumbers().contains(lineNumber)
+                ? EXTENDED_QUOTIENT_SCALE
+                : MIN_QUOTIENT_SCALE;
         return () -> ScopedValue.where(QUOTIENT_SCALE, scale).call(binding::get);
     }
 
@@ -58,25 +67,52 @@ final class Arithmetic {
     }
 
     /** Rounds a product of extended quotients, whose added places would otherwise displace its integer digits. */
-    static Expression multiplyQuotients(TrackedValue left, TrackedValue right) {
+    static Expression multiplyQuotients(int lineNumber, TrackedValue left, TrackedValue right) {
         int extendedCount = (int) Stream.of(left, right)
                 .filter(operand -> operand.origins().contains(Origin.QUOTIENT)
                         && operand.value().type().scale() >= EXTENDED_QUOTIENT_SCALE)
                 .count();
         Expression product = multiply(left.value(), right.value());
-        if (QUOTIENT_SCALE.orElse(MIN_QUOTIENT_SCALE) == MIN_QUOTIENT_SCALE
-                || extendedCount == 0
-                || !product.type().isExactNumeric()) {
-            return product;
+        if (!isExtended(lineNumber) || extendedCount == 0 || !product.type().isExactNumeric()) {
+            return left.origins().contains(Origin.QUOTIENT) && right.origins().contains(Origin.QUOTIENT)
+                    ? limitProductScale(product, left.value(), right.value())
+                    : product;
         }
         List<Expression> operands = Coercions.makeCompatible(left.value(), right.value());
         Type first = measure(operands.getFirst());
         Type second = measure(operands.getLast());
         int scale = first.scale() + second.scale() - extendedCount * (EXTENDED_QUOTIENT_SCALE - MIN_QUOTIENT_SCALE);
-        Type type = createProductType(
-                Types.countIntegerDigits(first) + Types.countIntegerDigits(second),
-                Math.max(EXTENDED_QUOTIENT_SCALE, scale));
+        int integerDigitCount = Types.countIntegerDigits(first) + Types.countIntegerDigits(second);
+        int minScale = Math.clamp(
+                (long) Type.MAX_PRECISION - integerDigitCount, QUOTIENT_SCALE.get(), EXTENDED_QUOTIENT_SCALE);
+        Type type = createProductType(integerDigitCount, Math.max(minScale, scale));
         return call(ScalarFunction.MULTIPLY, type, operands);
+    }
+
+    /** Rounds a {@code product} with the decimal places of three quotients, which would leave at most eight integer digits. */
+    private static Expression limitProductScale(Expression product, Expression left, Expression right) {
+        if (product.type().scale() < 3 * MIN_QUOTIENT_SCALE
+                || !left.type().isExactNumeric()
+                || !right.type().isExactNumeric()) {
+            return product;
+        }
+        int scale = isRoundedProduct(left) || isRoundedProduct(right)
+                ? MIN_QUOTIENT_SCALE
+                : Ints.max(
+                        2 * MIN_QUOTIENT_SCALE,
+                        left.type().scale(),
+                        right.type().scale());
+        return call(ScalarFunction.MULTIPLY, Type.decimal(Type.MAX_PRECISION, scale), left, right);
+    }
+
+    /** With one more quotient, the exact scale of such a product exceeds 38. */
+    private static boolean isRoundedProduct(Expression value) {
+        return value instanceof Expression.Call call
+                && call.function() == ScalarFunction.MULTIPLY
+                && call.type().scale()
+                        < call.arguments().stream()
+                                .mapToInt(factor -> factor.type().scale())
+                                .sum();
     }
 
     /** Binds {@code /}, which truncates only if PostgreSQL gives both {@code operands} an integer type. */
@@ -96,6 +132,9 @@ final class Arithmetic {
     static Expression bind(ScalarFunction operator, Expression left, Expression right) {
         if (Types.isTemporal(left.type()) || Types.isTemporal(right.type())) {
             return bindDateArithmetic(operator, left, right);
+        }
+        if (ParameterContexts.isInferredDate(left)) {
+            return bindDateArithmetic(operator, Coercions.coerce(left, Type.DATE), right);
         }
         Expression first =
                 Coercions.requireNumber(Coercions.isUntyped(right) ? left : Coercions.adapt(left, right.type()));

@@ -48,6 +48,10 @@ final class BindContext {
     final ClientTimes clientTimes = new ClientTimes(this);
     /** Whether a rounded quotient reaches the factor of an interval. */
     boolean hasQuotientFactor;
+    /** Whether {@link LocalFields} has found a series for which the query must be bound again. */
+    boolean needsLocalFields;
+    /** Whether this binding reads the fields of instants in the client's zone. */
+    boolean usesLocalFields;
     /** The outer value of each dynamic parameter of a subquery. */
     final Map<Integer, Expression> parameters = new HashMap<>();
 
@@ -114,8 +118,7 @@ final class BindContext {
     }
 
     /** A client that binds a local time beside a column with the clock as its default must also read one. */
-    boolean isReadAsInstant(ColumnReference output) {
-        TrackedValue value = trackColumn(output);
+    boolean isReadAsInstant(TrackedValue value) {
         return value.isInstant()
                 && !(value.isLocalTime() && source.parameters().getOffsets().usesLocalZone());
     }
@@ -124,7 +127,9 @@ final class BindContext {
     BindContext restartWith(ParsedQuery replacement) {
         withSnapshots.discardSnapshots();
         ParameterContexts.discardTimes();
-        return new BindContext(replacement, columns, uniqueKeys, estimator, withSnapshots);
+        BindContext context = new BindContext(replacement, columns, uniqueKeys, estimator, withSnapshots);
+        context.usesLocalFields = usesLocalFields || needsLocalFields;
+        return context;
     }
 
     /** Returns the time in UTC, which is the same throughout the query. */

@@ -17,9 +17,12 @@ import dev.zaffre.sql.parser.TypeName;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 
 /** Explicit casts, with PostgreSQL's type names. */
 final class Casts {
+    static final Set<String> TEXT_TYPE_NAMES = Set.of("varchar", "text", "string", "char", "character");
+
     /** The scale of a NUMERIC without parameters whose operand is not exact. */
     private static final int DEFAULT_SCALE = 12;
 
@@ -95,7 +98,7 @@ final class Casts {
             case "double", "float8" -> Type.DOUBLE;
             case "float" -> target.parameters().stream().anyMatch(bitCount -> bitCount <= 24) ? Type.REAL : Type.DOUBLE;
             case "decimal", "numeric", "dec" -> resolveDecimal(target.parameters(), value);
-            case "varchar", "text", "string", "char", "character" -> Type.VARCHAR;
+            case String name when TEXT_TYPE_NAMES.contains(name) -> Type.VARCHAR;
             case "varbinary", "bytea", "blob" -> Type.VARBINARY;
             case ExtractedFields.TYPE_NAME -> value.type();
             case "uuid" -> Type.UUID;

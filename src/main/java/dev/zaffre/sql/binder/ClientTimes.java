@@ -1,13 +1,14 @@
 package dev.zaffre.sql.binder;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.parser.ClientOffsets;
 import dev.zaffre.sql.parser.Operation;
 import dev.zaffre.sql.parser.ParameterContexts;
@@ -16,7 +17,9 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -76,6 +79,11 @@ final class ClientTimes {
                     .ifPresent(source ->
                             recordSource(value, origins.getValue(source).value()));
         }
+    }
+
+    /** Tracks {@code time}, whose fields are in the client's zone. */
+    void recordClientTime(Expression time) {
+        constantsByTime.put(time, findConstant(time).orElse(time));
     }
 
     /** Tracks {@code value} if {@code source}, from which it is computed, is tracked. */
@@ -157,44 +165,74 @@ final class ClientTimes {
             constantsByTime.put(values.getFirst(), values.getFirst());
         }
         TrackedValue first = bounds.getFirst();
+        if (context.usesLocalFields
+                && LocalComparison.endsWithOffset(first.value())
+                && isClientInstant(bounds.getLast())) {
+            return convertToLocalTimes(bounds);
+        }
         boolean isLocalStart = isClientTime(first)
-                || (getOffsets().usesLocalZone()
-                        && first.isLocalTime()
-                        && !first.isInstant()
-                        && !containsUtcDay(start, origins));
+                || (getOffsets().usesLocalZone() && first.isLocalTime() && !first.isInstant())
+                || (context.usesLocalFields && first.hasOrigin() && !isInstantInAllRows(first));
         if (isLocalStart && isInstantInAllRows(bounds.getLast())) {
-            return List.of(values.getFirst(), applyZone(ScalarFunction.TO_LOCAL_TIME, values.getLast()));
+            return List.of(values.getFirst(), convertFromUtc(values.getLast()));
         }
         return isInstantInAllRows(bounds.getFirst()) ? convertOperands(values, bounds) : values;
     }
 
-    /** Returns whether {@code node} truncates an instant other than a parameter to its day, which is the day in UTC. */
-    private static boolean containsUtcDay(RexNode node, ValueOrigins origins) {
-        List<RexNode> operands = ExpressionBinder.getOperands(node);
-        return ExpressionBinder.hasName(node, "date_trunc")
-                ? origins.getValue(operands.getFirst()).value() instanceof Literal unit
-                        && String.valueOf(unit.text()).matches("(?i)days?")
-                        && origins.getValue(operands.getLast()).isInstant()
-                        && !origins.getValue(operands.getLast()).origins().contains(TrackedValue.Origin.LOCAL_TIME)
-                        && !isDerivedFromPlaceholder(node)
-                : operands.stream().anyMatch(operand -> containsUtcDay(operand, origins));
+    /** Converts the tracked fields of {@code inputs} to UTC where another input of their set operation has an instant. */
+    List<BoundRelation> convertSetOperands(List<BoundRelation> inputs) {
+        if (!context.usesLocalFields) {
+            return inputs;
+        }
+        List<Integer> instantIndexes = IntStream.range(
+                        0, inputs.getFirst().fields().size())
+                .filter(index -> inputs.stream()
+                        .map(input -> context.trackColumn(input.fields().get(index)))
+                        .anyMatch(this::isInstantInAllRows))
+                .boxed()
+                .toList();
+        return inputs.stream()
+                .map(input -> convertFieldsToUtc(input, instantIndexes))
+                .toList();
+    }
+
+    private BoundRelation convertFieldsToUtc(BoundRelation input, List<Integer> indexes) {
+        Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
+        List<ColumnReference> fields = new ArrayList<>(input.fields());
+        for (int index : indexes) {
+            if (isClientTime(context.trackColumn(fields.get(index)))) {
+                fields.set(index, context.columns.assign(convertToUtc(fields.get(index)), assignments));
+                context.originsByColumn.put(fields.get(index), Set.of(TrackedValue.Origin.INSTANT));
+            }
+        }
+        return new BoundRelation(Relations.extend(input.relation(), assignments), fields);
     }
 
     /** Converts {@code values}, the sides of a {@code mergedColumn} of USING, to UTC if both are instants. */
     List<Expression> convertSides(List<Expression> values, RexNode mergedColumn, ValueOrigins origins) {
         List<TrackedValue> sides = origins.listValues(ExpressionBinder.getOperands(mergedColumn));
+        if (context.usesLocalFields) {
+            return convertOperands(values, sides);
+        }
         return sides.stream().anyMatch(this::isInstantInAllRows) ? convertInstants(sides) : values;
     }
 
     /** Returns a tracked {@code timestamptz} among {@code operands} if the call {@code name} selects between it and other instants. */
     Optional<TrackedValue> findSelectedInstant(String name, List<TrackedValue> operands) {
-        if (constantsByTime.isEmpty() || !name.matches("least|greatest|coalesce|case|lag|lead")) {
+        if (constantsByTime.isEmpty()
+                || !(name.matches("least|greatest|coalesce|case|lag|lead")
+                        || (context.usesLocalFields && name.equals("nullif")))) {
             return Optional.empty();
         }
         boolean hasKnownZones = operands.stream()
                 .filter(operand -> operand.value().type().equals(Type.TIMESTAMP))
                 .allMatch(time -> isClientTime(time) || isInstantInAllRows(time));
-        return operands.stream().filter(this::isClientInstant).findFirst().filter(_ -> hasKnownZones);
+        boolean convertsLocalTimes =
+                context.usesLocalFields && operands.stream().anyMatch(TrackedValue::isInstant);
+        return operands.stream()
+                .filter(convertsLocalTimes ? this::isClientTime : this::isClientInstant)
+                .findFirst()
+                .filter(_ -> hasKnownZones);
     }
 
     /** Converts {@code values}, the {@code arguments} of a call {@code name} that is no comparison, to the zone that it needs. */
@@ -202,11 +240,16 @@ final class ClientTimes {
         if (findSelectedInstant(name, arguments).isEmpty()) {
             return readsEpoch(name, arguments) ? convertInstants(arguments) : values;
         }
-        return Streams.zip(
-                        values.stream(),
-                        arguments.stream(),
-                        (value, argument) ->
-                                isInstantInAllRows(argument) ? applyZone(ScalarFunction.TO_LOCAL_TIME, value) : value)
+        return convertToLocalTimes(arguments);
+    }
+
+    /** Returns the values of {@code times}, with each instant in the client's zone. */
+    private List<Expression> convertToLocalTimes(List<TrackedValue> times) {
+        return times.stream()
+                .map(time -> isInstantInAllRows(time)
+                                || (context.usesLocalFields && LocalComparison.endsWithOffset(time.value()))
+                        ? convertFromUtc(time.value())
+                        : time.value())
                 .toList();
     }
 
@@ -280,13 +323,20 @@ final class ClientTimes {
         };
     }
 
+    Expression convertFromUtc(Expression instant) {
+        return applyZone(ScalarFunction.TO_LOCAL_TIME, instant);
+    }
+
     private Expression convertToUtc(Expression time) {
         return applyZone(ScalarFunction.FROM_LOCAL_TIME, time);
     }
 
     private Expression applyZone(ScalarFunction conversion, Expression time) {
         return Scalars.call(
-                conversion, Type.TIMESTAMP, time, Scalars.toLiteral(getOffsets().zoneId()));
+                conversion,
+                Type.TIMESTAMP,
+                Coercions.coerce(time, Type.TIMESTAMP),
+                Scalars.toLiteral(getOffsets().zoneId()));
     }
 
     /** Adds the offset of the client's zone at {@code clientTime} to the rows in which {@code operand} is an instant. */
@@ -305,7 +355,7 @@ final class ClientTimes {
         return comparison.rejectAmbiguity(comparison.convertOperand(operand));
     }
 
-    private boolean isInstantInAllRows(TrackedValue operand) {
+    boolean isInstantInAllRows(TrackedValue operand) {
         return operand.isInstant() && !operand.isLocalTime() && !isClientTime(operand);
     }
 
@@ -314,8 +364,8 @@ final class ClientTimes {
         return operand.isInstant() && isClientTime(operand);
     }
 
-    private boolean isClientTime(TrackedValue operand) {
-        return operand.value().type().equals(Type.TIMESTAMP)
+    boolean isClientTime(TrackedValue operand) {
+        return Types.isTemporal(operand.value().type())
                 && findConstant(operand.value()).isPresent();
     }
 

@@ -3,8 +3,6 @@ package dev.zaffre.sql.binder;
 import static dev.zaffre.sql.logical.Scalars.TRUE;
 import static dev.zaffre.sql.logical.Scalars.call;
 import static dev.zaffre.sql.logical.Scalars.cast;
-import static dev.zaffre.sql.logical.Scalars.not;
-import static dev.zaffre.sql.logical.Scalars.or;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static java.util.Objects.requireNonNull;
@@ -21,7 +19,6 @@ import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.parser.Operation;
 import dev.zaffre.sql.parser.ParameterContexts;
-import dev.zaffre.sql.parser.ParameterType;
 import dev.zaffre.sql.parser.TypeName;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -68,6 +64,7 @@ final class ExpressionBinder {
     private final LocalTimeParameters localTimeParameters;
     private final Map<RexNode, Expression> windowResults;
     private final ValueOrigins origins;
+    private final LocalFields localFields;
     /** True for the rows that reach the branch of CASE or COALESCE that is being bound, if it has a subquery. */
     private Expression branchCondition = TRUE;
     /** The comparison that the value of the node being bound reaches, if it converts instants. */
@@ -90,6 +87,7 @@ final class ExpressionBinder {
         this.context = context;
         this.fields = fields;
         this.localTimeParameters = new LocalTimeParameters(context, origins);
+        this.localFields = new LocalFields(context, origins);
         this.parameterPeers = new ParameterPeers(context, origins, fields);
         this.subqueries = new SubqueryBinder(context, inputs);
     }
@@ -101,7 +99,9 @@ final class ExpressionBinder {
 
     /** Returns the operands of the ANDs at the top of {@code condition}. */
     static List<RexNode> splitCondition(RexNode condition) {
-        return hasName(condition, Operation.CONDITION) || hasName(condition, "and")
+        return hasName(condition, Operation.CONDITION)
+                        || hasName(condition, Operation.AFTER_COMMA)
+                        || hasName(condition, "and")
                 ? getOperands(condition).stream()
                         .flatMap(operand -> splitCondition(operand).stream())
                         .toList()
@@ -116,7 +116,7 @@ final class ExpressionBinder {
     /** Binds {@code conjuncts}, which are operands of {@code condition}. */
     List<Expression> bindConjuncts(List<RexNode> conjuncts, RexNode condition) {
         List<Expression> values = bindAll(conjuncts);
-        suggestParameterTypes(conjuncts, _ -> Optional.of(ParameterTypes.CONDITION));
+        parameterPeers.suggestTypes(conjuncts, _ -> Optional.of(ParameterTypes.CONDITION));
         int lineNumber = findOperation(condition) instanceof Operation.Named named ? named.lineNumber() : 1;
         return context.locateErrors(lineNumber, () -> Scalars.toConjuncts(Operators.bind("and", values)));
     }
@@ -161,6 +161,7 @@ final class ExpressionBinder {
         origins.recordNode(node, value);
         localTimeParameters.recordNode(node, value);
         context.clientTimes.recordNode(node, origins);
+        localFields.recordNode(node);
         return value;
     }
 
@@ -172,10 +173,12 @@ final class ExpressionBinder {
                 yield literal.type().equals(Type.TIMESTAMPTZ) ? new Literal(Type.TIMESTAMP, literal.text()) : literal;
             }
             case Operation.Cast conversion -> {
-                Expression value = bind(call.getOperands().getFirst());
+                Expression value = convertInstants(
+                                call, List.of(bind(call.getOperands().getFirst())))
+                        .getFirst();
                 Expression result =
                         context.locateErrors(conversion.lineNumber(), () -> Casts.bind(value, conversion.target()));
-                suggestParameterTypes(
+                parameterPeers.suggestTypes(
                         call.getOperands(), _ -> Optional.of(ParameterTypes.deriveCastType(result.type())));
                 yield result;
             }
@@ -235,13 +238,13 @@ final class ExpressionBinder {
                     subqueries.setInput(0, series.relation());
                     return series.fields().getFirst();
                 };
-            case "in array" -> prepareOperator("in", call);
-            case "not in array" -> prepareOperator("not in", call);
-            default -> prepareOperator(function.name(), call);
+            case "in array" -> prepareOperator("in", function.lineNumber(), call);
+            case "not in array" -> prepareOperator("not in", function.lineNumber(), call);
+            default -> prepareOperator(function.name(), function.lineNumber(), call);
         };
     }
 
-    private Supplier<Expression> prepareOperator(String name, RexCall call) {
+    private Supplier<Expression> prepareOperator(String name, int lineNumber, RexCall call) {
         List<RexNode> operands = call.getOperands();
         Matcher quantified = QUANTIFIED_COMPARISON.matcher(name);
         boolean endsWithSubquery =
@@ -274,7 +277,7 @@ final class ExpressionBinder {
                     operands.stream().map(this::trackRow).toList();
             localTimeParameters.recordRowComparison(trackedRows);
             parameterPeers.recordRows(operands);
-            return () -> compareRows(
+            return () -> Operators.compareRows(
                     name,
                     localComparison == null
                             ? context.clientTimes.convertRows(rows, trackedRows)
@@ -291,14 +294,16 @@ final class ExpressionBinder {
         boolean comparesDurations = (Operators.isComparison(name) || name.contains("between"))
                 && operands.stream().anyMatch(ExpressionBinder::isInterval)
                 && operands.stream().allMatch(operand -> isInterval(operand) || isDifference(operand));
-        List<Expression> values =
-                comparesDurations ? operands.stream().map(this::bindDuration).toList() : bindOperands(name, operands);
-        suggestParameterTypes(operands, index -> new ParameterTypes(context.columns).deriveType(name, values, index));
+        List<Expression> values = comparesDurations
+                ? operands.stream().map(this::bindDuration).toList()
+                : convertInstants(call, bindOperands(name, operands));
+        parameterPeers.suggestTypes(
+                operands, index -> new ParameterTypes(context.columns).deriveType(name, values, index));
         if (!context.source.parameters().isEmpty()
                 && (ParameterTypes.isIntegerDivision(name, values)
                         || WidenedIntegers.isIntegerDivision(name, origins.listValues(operands)))
                 && !parameterPeers.hasExtractedField(operands)) {
-            suggestParameterTypes(
+            parameterPeers.suggestTypes(
                     ParameterTypes.findNumericTerms(call).toList(), _ -> Optional.of(ParameterTypes.DIVIDED_NUMBER));
         }
         return () -> switch (name) {
@@ -316,7 +321,8 @@ final class ExpressionBinder {
                 ParameterPeers.recordList(members);
                 yield Operators.bind(name, isArray ? Operators.widenArrayComparand(members) : members);
             }
-            case "*" -> Arithmetic.multiplyQuotients(trackNode(operands.getFirst()), trackNode(operands.getLast()));
+            case "*" ->
+                Arithmetic.multiplyQuotients(lineNumber, trackNode(operands.getFirst()), trackNode(operands.getLast()));
             case "/" ->
                 Arithmetic.bindDivision(origins.listValues(operands), parameterPeers.hasExtractedField(operands));
             case "||" -> Operators.bind(name, Operators.castBesideText(operands, values));
@@ -329,8 +335,14 @@ final class ExpressionBinder {
         };
     }
 
+    /** A {@link #localComparison} has already converted {@code values}, the operands of {@code call}, to local times. */
+    private List<Expression> convertInstants(RexCall call, List<Expression> values) {
+        List<Expression> times = localComparison == null ? localFields.convertOperands(call, values) : values;
+        return new InstantText(context, origins).convertOperands(call, times);
+    }
+
     private Expression readLocalClock() {
-        return localComparison == null ? context.readClock() : localComparison.addOffset(context.readClock());
+        return localComparison == null ? localFields.readClock() : localComparison.addOffset(context.readClock());
     }
 
     /** Converts the fields of {@code query} for their comparison with {@code row}. A UUID parameter is a string. */
@@ -378,6 +390,9 @@ final class ExpressionBinder {
                 return values;
             }
             return isComparison
+                            && context.clientTimes
+                                    .findSelectedInstant(name, origins.listValues(operands))
+                                    .isEmpty()
                     ? context.clientTimes.convertOperands(values, origins.listValues(operands))
                     : context.clientTimes.convertArguments(name, values, origins.listValues(operands));
         }
@@ -413,29 +428,6 @@ final class ExpressionBinder {
         }
         branchCondition = enclosingCondition;
         return values;
-    }
-
-    private void suggestParameterTypes(List<RexNode> operands, IntFunction<Optional<ParameterType>> typeOfOperand) {
-        for (int index = 0; index < operands.size(); index++) {
-            if (findOperation(operands.get(index)) instanceof Operation.Placeholder placeholder) {
-                int operandIndex = index;
-                context.source.suggestParameterType(placeholder.lineNumber(), () -> typeOfOperand.apply(operandIndex));
-            }
-        }
-    }
-
-    private static Expression compareRows(String name, List<List<Expression>> rows) {
-        if (Operators.isComparison(name)) {
-            return Operators.compareRows(name, rows.getFirst(), rows.getLast());
-        }
-        if (!name.matches("(not )?in")) {
-            throw createUnsupportedError("The operator " + name + " is not supported for row values");
-        }
-        Expression isMember = or(rows.stream()
-                .skip(1)
-                .map(row -> Operators.compareRows("=", rows.getFirst(), row))
-                .toList());
-        return name.equals("in") ? isMember : not(isMember);
     }
 
     private Supplier<Expression> prepareIntervalArithmetic(String operator, List<RexNode> operands) {

@@ -29,9 +29,17 @@ import org.apache.calcite.rex.RexNode;
 
 /**
  * Finds the quotients that reach the factor of an interval, and those that are compared or combined with them, which must
- * have the same scale to stay equal. A value that derives from quotients is represented by the line number of one of them.
+ * have the same scale to stay equal. A value that derives from quotients is represented by the line number of its operation.
  */
 final class FactorQuotients {
+    /**
+     * The operations that need more decimal places.
+     *
+     * @param extendedLineNumbers the quotients, and the operations on their results
+     * @param preciseLineNumbers the operations whose own results reach a factor or meet another quotient
+     */
+    record Scales(Set<Integer> extendedLineNumbers, Set<Integer> preciseLineNumbers) {}
+
     /** Line numbers start at 1. */
     private static final int NO_QUOTIENT = 0;
 
@@ -42,18 +50,23 @@ final class FactorQuotients {
     private final MutableGraph<Integer> graph =
             GraphBuilder.undirected().allowsSelfLoops(true).build();
 
+    /** An edge leads from an operation to its operand, or from FACTOR to a value that must keep its decimal places. */
+    private final MutableGraph<Integer> dependencies =
+            GraphBuilder.directed().allowsSelfLoops(true).build();
+
     private final Map<Integer, Integer> quotientsByParameterIndex = new HashMap<>();
     /** Equal calls of a window function are bound only once. */
     private final Map<RexNode, Integer> lineNumbersByWindow = new HashMap<>();
 
     private FactorQuotients() {}
 
-    /** Returns the line numbers of those quotients in {@code query}, and of the operations on their results. */
-    static Set<Integer> findLineNumbers(RelRoot query) {
+    static Scales findScales(RelRoot query) {
         FactorQuotients quotients = new FactorQuotients();
         quotients.graph.addNode(FACTOR);
+        quotients.dependencies.addNode(FACTOR);
         quotients.visitRelation(query.rel);
-        return Graphs.reachableNodes(quotients.graph, FACTOR);
+        return new Scales(
+                Graphs.reachableNodes(quotients.graph, FACTOR), Graphs.reachableNodes(quotients.dependencies, FACTOR));
     }
 
     /** Returns the quotient of each field of {@code node}. */
@@ -105,6 +118,7 @@ final class FactorQuotients {
                 if (quotient != NO_QUOTIENT
                         && (ExpressionBinder.isInterval(node) || named.name().equals("date_add"))) {
                     graph.putEdge(quotient, FACTOR);
+                    dependencies.putEdge(FACTOR, quotient);
                 }
                 boolean isCondition =
                         ExpressionBinder.comparesOperands(named.name(), ExpressionBinder.getOperands(node))
@@ -112,7 +126,10 @@ final class FactorQuotients {
                 yield isCondition ? NO_QUOTIENT : quotient;
             }
             case Operation.Window window -> {
-                graph.putEdge(window.lineNumber(), lineNumbersByWindow.computeIfAbsent(node, _ -> window.lineNumber()));
+                int firstLineNumber = lineNumbersByWindow.computeIfAbsent(node, _ -> window.lineNumber());
+                graph.putEdge(window.lineNumber(), firstLineNumber);
+                dependencies.putEdge(window.lineNumber(), firstLineNumber);
+                dependencies.putEdge(firstLineNumber, window.lineNumber());
                 yield connectOperation(window.definition().name(), window.lineNumber(), operands);
             }
             case Operation.Subquery subquery -> {
@@ -134,9 +151,12 @@ final class FactorQuotients {
 
     private int connectOperation(String name, int lineNumber, List<Integer> operands) {
         int quotient = connectAll(operands);
-        return quotient != NO_QUOTIENT || QUOTIENT_NAMES.contains(name)
-                ? connectAll(List.of(quotient, lineNumber))
-                : NO_QUOTIENT;
+        if (quotient == NO_QUOTIENT) {
+            return QUOTIENT_NAMES.contains(name) ? lineNumber : NO_QUOTIENT;
+        }
+        graph.putEdge(lineNumber, quotient);
+        dependencies.putEdge(lineNumber, quotient);
+        return lineNumber;
     }
 
     /** Returns any of {@code quotients}, or NO_QUOTIENT if all are. */
@@ -144,6 +164,9 @@ final class FactorQuotients {
         List<Integer> lineNumbers =
                 quotients.stream().filter(quotient -> quotient != NO_QUOTIENT).toList();
         lineNumbers.forEach(lineNumber -> graph.putEdge(lineNumbers.getFirst(), lineNumber));
+        if (lineNumbers.size() > 1) {
+            lineNumbers.forEach(lineNumber -> dependencies.putEdge(FACTOR, lineNumber));
+        }
         return lineNumbers.isEmpty() ? NO_QUOTIENT : lineNumbers.getFirst();
     }
 

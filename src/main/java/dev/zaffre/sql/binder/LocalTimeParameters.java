@@ -84,10 +84,6 @@ final class LocalTimeParameters {
                                     clientTimes.findSeriesField(time).ifPresent(ParameterContexts::recordFieldAccess));
                 }
                 if (FORWARDING_NAMES.contains(named.name())) {
-                    if (named.name().equals("nullif")
-                            || findValues(operands).anyMatch(LocalComparison::endsWithOffset)) {
-                        recordUnconvertedOperands(origins.listValues(operands));
-                    }
                     addSources(value, operands);
                     if (value.type().equals(Type.VARCHAR)) {
                         // The call may have folded to a parameter, which an enclosing cast must not give a type.
@@ -180,29 +176,6 @@ final class LocalTimeParameters {
     /** Records that the times among {@code operands} get a common type. Call it before they are converted. */
     void recordUnification(List<TrackedValue> operands) {
         recordInstants(operands, operands);
-    }
-
-    /** Records the {@code sources} of one column of a set operation. */
-    void recordSetOperation(List<TrackedValue> sources) {
-        recordUnification(sources);
-        recordUnconvertedOperands(sources);
-    }
-
-    /** Gives the series among {@code operands}, which {@link ClientTimes} does not convert, one zone: UTC beside another instant. */
-    private void recordUnconvertedOperands(List<TrackedValue> operands) {
-        if (!usesLocalZone) {
-            return;
-        }
-        List<Expression> seriesFields = operands.stream()
-                .flatMap(operand -> clientTimes.findSeriesField(operand.value()).stream())
-                .toList();
-        ParameterContexts.recordSameZone(seriesFields);
-        if (operands.stream()
-                .filter(operand -> operand.isInstant() || LocalComparison.endsWithOffset(operand.value()))
-                .anyMatch(instant -> !instant.isLocalTime()
-                        && clientTimes.findSeriesField(instant.value()).isEmpty())) {
-            seriesFields.forEach(ParameterContexts::recordUtcUse);
-        }
     }
 
     /** The untyped {@code operands} are instants if one of {@code peers} is. */

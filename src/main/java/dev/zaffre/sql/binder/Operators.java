@@ -94,6 +94,21 @@ final class Operators {
         };
     }
 
+    /** Applies the comparison or IN {@code name} to the first of {@code rows} and the others. */
+    static Expression compareRows(String name, List<List<Expression>> rows) {
+        if (isComparison(name)) {
+            return compareRows(name, rows.getFirst(), rows.getLast());
+        }
+        if (!name.matches("(not )?in")) {
+            throw createUnsupportedError("The operator " + name + " is not supported for row values");
+        }
+        Expression isMember = or(rows.stream()
+                .skip(1)
+                .map(row -> compareRows("=", rows.getFirst(), row))
+                .toList());
+        return name.equals("in") ? isMember : not(isMember);
+    }
+
     /** Compares two rows field by field. Rows of one field stand for that field. */
     static Expression compareRows(String operator, List<? extends Expression> left, List<? extends Expression> right) {
         if (left.size() != right.size()) {

@@ -8,8 +8,11 @@ import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.parser.Operation;
 import dev.zaffre.sql.parser.ParameterContexts;
+import dev.zaffre.sql.parser.ParameterType;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
@@ -39,14 +42,19 @@ record ParameterPeers(BindContext context, ValueOrigins origins, List<ColumnRefe
     /** Applies {@link #widenUntyped} to the {@code values} of IN. PostgreSQL compares a member that is no constant separately. */
     static List<Expression> widenList(List<Expression> values, boolean isArray) {
         Expression first = values.getFirst();
-        boolean hasUntypedMember = values.stream().skip(1).anyMatch(Coercions::isUntyped);
+        List<Expression> constants = values.stream()
+                .skip(1)
+                .filter(Expression.Literal.class::isInstance)
+                .toList();
+        boolean comparesText = !ParameterContexts.isUnresolved(first)
+                && !constants.isEmpty()
+                && constants.stream().allMatch(Coercions::isUntyped);
         if (!isArray
                 && Coercions.isUntyped(first)
                 && values.stream()
                         .filter(member -> !(member instanceof Expression.Literal))
                         .map(Expression::type)
-                        .anyMatch(
-                                type -> hasUntypedMember || (!Types.isNumeric(type) && !type.equals(Type.TIMESTAMP)))) {
+                        .anyMatch(type -> comparesText || (!Types.isNumeric(type) && !type.equals(Type.TIMESTAMP)))) {
             return values;
         }
         return widenUntyped(
@@ -86,11 +94,25 @@ record ParameterPeers(BindContext context, ValueOrigins origins, List<ColumnRefe
         } else if ((ParameterTypes.unifiesOperands(name) || name.equals("ifnull") || name.equals(Operation.SERIES))
                 && hasExtractedField(operands)) {
             values.forEach(ParameterPeers::recordNumeric);
-        } else if (name.equals(Operation.SERIES)
-                && values.stream().anyMatch(bound -> bound.type().equals(Type.DATE))
-                && !context.source.parameters().getOffsets().usesLocalZone()) {
-            // PostgreSQL infers timestamptz. Outside UTC, the parameter must keep local fields, like the date.
-            values.forEach(ParameterContexts::recordInstant);
+        } else if (name.equals("date")) {
+            recordTimeArguments(operands);
+        }
+    }
+
+    /**
+     * Infers {@code timestamptz}, which PostgreSQL prefers unless one of the {@code arguments} of a function is a {@code timestamp}.
+     * Outside UTC, a parameter must keep its local fields.
+     */
+    void recordTimeArguments(List<RexNode> arguments) {
+        List<TrackedValue> times = origins.listValues(arguments);
+        if (!context.source.parameters().getOffsets().usesLocalZone()
+                && times.stream()
+                        .allMatch(time -> !time.value().type().equals(Type.TIMESTAMP)
+                                || time.origins().contains(TrackedValue.Origin.ZONED_DATE))) {
+            for (TrackedValue time : times) {
+                ParameterContexts.recordInstant(time.value());
+                ParameterContexts.recordCoercion(time.value(), Type.TIMESTAMP);
+            }
         }
     }
 
@@ -133,6 +155,15 @@ record ParameterPeers(BindContext context, ValueOrigins origins, List<ColumnRefe
                         && origins.containsParameter(call.getOperands().getFirst())
                 ? Arithmetic.castToDecimal(result)
                 : result;
+    }
+
+    void suggestTypes(List<RexNode> operands, IntFunction<Optional<ParameterType>> typeOfOperand) {
+        for (int index = 0; index < operands.size(); index++) {
+            if (ExpressionBinder.findOperation(operands.get(index)) instanceof Operation.Placeholder placeholder) {
+                int operandIndex = index;
+                context.source.suggestParameterType(placeholder.lineNumber(), () -> typeOfOperand.apply(operandIndex));
+            }
+        }
     }
 
     boolean hasExtractedField(List<RexNode> nodes) {

@@ -108,13 +108,16 @@ public final class RelationBinder {
         ParsedQuery query = context.query;
         ColumnRegistry columns = context.columns;
         BoundRelation root = new RelationBinder(context).bindRoot(query.root());
+        if (context.needsLocalFields) {
+            return bindQuery(context.restartWith(query));
+        }
         Optional<ParsedQuery> withCasts = query.castMergedColumns().apply(context.mergedColumnTypes);
         if (withCasts.isPresent()) {
             return bindQuery(context.restartWith(withCasts.get()));
         }
         if (context.hasQuotientFactor && !Arithmetic.hasExtendedQuotients()) {
             return Arithmetic.extendQuotients(
-                    FactorQuotients.findLineNumbers(query.root()), () -> bindQuery(context.restartWith(query)));
+                    FactorQuotients.findScales(query.root()), () -> bindQuery(context.restartWith(query)));
         }
         Relations.checkSize(root.relation());
         return new LogicalQuery(
@@ -122,7 +125,8 @@ public final class RelationBinder {
                 root.fields(),
                 query.columnNames(),
                 IntStream.range(0, root.fields().size())
-                        .filter(index -> context.isReadAsInstant(root.fields().get(index)))
+                        .filter(index -> context.isReadAsInstant(
+                                context.trackColumn(root.fields().get(index))))
                         .boxed()
                         .toList(),
                 context.isVolatile(),
@@ -300,13 +304,38 @@ public final class RelationBinder {
 
     private BoundRelation bindJoin(LogicalJoin join) {
         BoundRelation left = bindNode(join.getLeft()).removeOrder();
-        BoundRelation right = bindNode(join.getRight()).removeOrder();
-        List<ColumnReference> fields = concatenate(left.fields(), right.fields());
+        return join.getRight() instanceof LogicalJoin later && isAfterComma(later)
+                ? bindAfterComma(left, later)
+                : joinRightInput(left, join);
+    }
 
+    /** Binds {@code a, b JOIN c} as {@code (a, b) JOIN c}, so that {@code earlierTables} can supply the keys of a lookup table {@code b}. */
+    private BoundRelation bindAfterComma(BoundRelation earlierTables, LogicalJoin join) {
+        BoundRelation left = join.getLeft() instanceof LogicalJoin inner && isAfterComma(inner)
+                ? bindAfterComma(earlierTables, inner)
+                : createProduct(earlierTables, bindNode(join.getLeft()).removeOrder());
+        List<ColumnReference> visibleFields = left.fields()
+                .subList(earlierTables.fields().size(), left.fields().size());
+        BoundRelation result = joinRightInput(new BoundRelation(left.relation(), visibleFields), join);
+        return new BoundRelation(result.relation(), concatenate(earlierTables.fields(), result.fields()));
+    }
+
+    private static boolean isAfterComma(LogicalJoin join) {
+        return ExpressionBinder.hasName(join.getCondition(), Operation.AFTER_COMMA);
+    }
+
+    private static BoundRelation createProduct(BoundRelation left, BoundRelation right) {
+        return new BoundRelation(
+                new Join(JoinKind.INNER, left.relation(), right.relation(), List.of()),
+                concatenate(left.fields(), right.fields()));
+    }
+
+    private BoundRelation joinRightInput(BoundRelation left, LogicalJoin join) {
+        BoundRelation right = bindNode(join.getRight()).removeOrder();
         if (join.getJoinType() == JoinRelType.INNER) {
-            Relation product = new Join(JoinKind.INNER, left.relation(), right.relation(), List.of());
-            return bindCondition(new BoundRelation(product, fields), join.getCondition());
+            return bindCondition(createProduct(left, right), join.getCondition());
         }
+        List<ColumnReference> fields = concatenate(left.fields(), right.fields());
         List<Relation> sides = List.of(left.relation(), right.relation());
         ExpressionBinder binder = new ExpressionBinder(
                 context, fields, join.getJoinType() == JoinRelType.RIGHT ? sides.reversed() : sides);
@@ -342,16 +371,16 @@ public final class RelationBinder {
 
     private BoundRelation bindSetOperation(SetOp operation) {
 
-        List<BoundRelation> inputs = listOperands(operation)
+        List<BoundRelation> inputs = context.clientTimes.convertSetOperands(listOperands(operation)
                 .map(input -> bindNode(input).removeOrder())
-                .toList();
+                .toList());
         List<List<TrackedValue>> sourcesByField = IntStream.range(
                         0, inputs.getFirst().fields().size())
                 .mapToObj(index -> inputs.stream()
                         .map(input -> context.trackColumn(input.fields().get(index)))
                         .toList())
                 .toList();
-        sourcesByField.forEach(new LocalTimeParameters(context, new ValueOrigins(context))::recordSetOperation);
+        sourcesByField.forEach(new LocalTimeParameters(context, new ValueOrigins(context))::recordUnification);
         BoundRelation result = combineInputs(operation, inputs);
         inputs.forEach(input -> context.extractedFields.addCopies(input.fields(), result.fields()));
         Streams.forEachPair(result.fields().stream(), sourcesByField.stream(), context.clientTimes::recordUnion);

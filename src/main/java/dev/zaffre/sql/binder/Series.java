@@ -48,6 +48,7 @@ final class Series {
         UnaryOperator<Expression> computeElement;
         if (ExpressionBinder.isInterval(operands.getLast())
                 || (operands.size() == 3 && arguments.stream().anyMatch(bound -> Types.isTemporal(bound.type())))) {
+            binder.parameterPeers.recordTimeArguments(operands.subList(0, 2));
             bounds = Coercions.unify(arguments.stream()
                     .map(bound -> Coercions.adapt(bound, Type.TIMESTAMP))
                     .toList());

@@ -63,7 +63,9 @@ final class OpaqueFunction extends SqlFunction {
     }
 
     private static RelDataType createType(RelDataTypeFactory typeFactory, String name) {
-        return name.equals(Operation.CONDITION) || name.equals(Operation.WINDOW_FILTERS)
+        return name.equals(Operation.CONDITION)
+                        || name.equals(Operation.AFTER_COMMA)
+                        || name.equals(Operation.WINDOW_FILTERS)
                 ? typeFactory.createSqlType(SqlTypeName.BOOLEAN)
                 : createValueType(typeFactory);
     }

@@ -17,6 +17,9 @@ public sealed interface Operation {
     /** The name of a condition that keeps every row, and marks a query block that calls {@code random} but reads no outer column. */
     String UNCORRELATED = "?uncorrelated";
 
+    /** The name of the identity function around the ON of a join that is planned above the tables before a comma, but does not see them. */
+    String AFTER_COMMA = "?after comma";
+
     /** The name of a group key that only makes a grouping set unique. It has no value. */
     String GROUPING_SET_TAG = "?tag";
 

@@ -58,9 +58,6 @@ public final class ParameterContexts {
         /** Whether the instant beside the reference is a local time with the clock as its default. */
         boolean isBesideLocalTime;
 
-        boolean hasFieldAccess;
-        boolean hasUtcUse;
-
         Comparand comparand = Comparand.OTHER;
 
         Reference(int parameterIndex) {
@@ -91,9 +88,8 @@ public final class ParameterContexts {
     public List<ContextType> listTypes(List<ParameterType> suggestedTypes) {
         Map<Integer, ContextType> typesByIndex = new HashMap<>();
         Set<Integer> localTimeIndexes = references.stream()
-                .filter(reference -> reference.isLocalTime
-                        || (reference.hasFieldAccess && !reference.hasUtcUse)
-                        || (reference.isBesideLocalTime && Type.TIMESTAMP.equals(reference.type)))
+                .filter(reference ->
+                        reference.isLocalTime || (reference.isBesideLocalTime && Type.TIMESTAMP.equals(reference.type)))
                 .map(reference -> reference.parameterIndex)
                 .collect(Collectors.toSet());
         Map<Integer, Comparand> comparandsByIndex = references.stream()
@@ -128,6 +124,16 @@ public final class ParameterContexts {
     /** Returns whether {@code value} is a parameter that is being described, and whose type is still open. */
     public static boolean isUnresolved(Expression value) {
         return findUnresolved(value).isPresent();
+    }
+
+    /** Returns whether {@code value} is an unresolved parameter whose first typed reference is a DATE. */
+    public static boolean isInferredDate(Expression value) {
+        return findUnresolved(value)
+                .flatMap(current -> CURRENT.get().references.stream()
+                        .filter(reference -> reference.parameterIndex == current.parameterIndex && reference.isResolved)
+                        .findFirst())
+                .filter(reference -> Type.DATE.equals(reference.type))
+                .isPresent();
     }
 
     /** Records an implicit conversion. One to VARCHAR leaves {@code value} untyped, so a later one overrides it. */
@@ -194,29 +200,10 @@ public final class ParameterContexts {
         }
     }
 
-    /** Records that the fields of {@code value} are read, which makes its sources local times unless {@link #recordUtcUse} applies. */
+    /** Records that the fields of {@code value} are read, which makes its sources local times. */
     public static void recordFieldAccess(Expression value) {
-        markSources(value, reference -> reference.hasFieldAccess = true);
-    }
-
-    /** Records that {@code value} meets an instant without a conversion. */
-    public static void recordUtcUse(Expression value) {
-        markSources(value, reference -> reference.hasUtcUse = true);
-    }
-
-    /** Records that a field access to one of {@code values}, earlier or later, applies to all. */
-    public static void recordSameZone(List<Expression> values) {
-        List<Reference> sources = new ArrayList<>();
-        values.forEach(value -> markSources(value, sources::add));
-        values.forEach(value -> recordSources(value, values));
-        if (sources.stream().anyMatch(source -> source.hasFieldAccess)) {
-            recordFieldAccess(values.getFirst());
-        }
-    }
-
-    private static void markSources(Expression value, Consumer<Reference> marker) {
         if (CURRENT.isBound()) {
-            markReferences(value, _ -> List.of(), Sets.newIdentityHashSet(), marker);
+            markReferences(value, _ -> List.of(), Sets.newIdentityHashSet(), reference -> reference.isLocalTime = true);
         }
     }
 

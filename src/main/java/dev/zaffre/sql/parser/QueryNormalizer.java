@@ -5,8 +5,10 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -37,12 +39,23 @@ final class QueryNormalizer {
     private final RewrittenSql source;
     private final ColumnNames columnNames;
     private final ExpressionNormalizer expressions;
-    private int withQueryCount;
+    /** Whether an ON with a subquery, or with a column that is qualified by a table before a comma, sees those tables. */
+    private final boolean extendsJoinScope;
 
-    QueryNormalizer(RewrittenSql source, ColumnNames columnNames, FunctionNames functionNames) {
+    private int withQueryCount;
+    private boolean hasRestrictedJoinScope;
+
+    QueryNormalizer(
+            RewrittenSql source, ColumnNames columnNames, FunctionNames functionNames, boolean extendsJoinScope) {
+        this.extendsJoinScope = extendsJoinScope;
         this.source = source;
         this.columnNames = columnNames;
         this.expressions = new ExpressionNormalizer(source, columnNames, functionNames, this::normalizeSubquery);
+    }
+
+    /** Returns whether {@link #extendsJoinScope} would make more tables visible in the normalized query. */
+    boolean hasRestrictedJoinScope() {
+        return hasRestrictedJoinScope;
     }
 
     /** Normalizes a query or an item of FROM. */
@@ -203,11 +216,40 @@ final class QueryNormalizer {
                         : expressions.normalizeCondition(condition));
         boolean dependsOnPrecedence =
                 join.getJoinType().generatesNullsOnLeft() || join.isNatural() || condition instanceof SqlNodeList;
-        // PostgreSQL refuses an ON that names a table before the comma, but its meaning is clear.
-        boolean followsComma = copy.getLeft() instanceof SqlJoin comma
-                && comma.getJoinType() == JoinType.COMMA
-                && !mayReadTableOf(copy.getCondition(), comma.getLeft());
-        return dependsOnPrecedence || followsComma ? moveBelowComma(copy) : copy;
+        if (dependsOnPrecedence) {
+            return moveBelowComma(copy);
+        }
+        if (copy.getJoinType() == JoinType.COMMA
+                || !(copy.getLeft() instanceof SqlJoin comma)
+                || comma.getJoinType() != JoinType.COMMA) {
+            return copy;
+        }
+        if (mayReadTableOf(copy.getCondition(), comma.getLeft()) || isMarkedAfterComma(comma.getRight())) {
+            return extendsJoinScope ? copy : moveBelowComma(markAfterComma(copy));
+        }
+        return moveBelowComma(copy);
+    }
+
+    /** Returns a copy of {@code join} with {@link Operation#AFTER_COMMA} around its condition, which is TRUE for a cross join. */
+    private SqlJoin markAfterComma(SqlJoin join) {
+        hasRestrictedJoinScope = true;
+        SqlParserPos position = join.getParserPosition();
+        SqlNode condition = Objects.requireNonNullElseGet(
+                join.getCondition(), () -> expressions.normalizeCondition(SqlLiteral.createBoolean(true, position)));
+        return new SqlJoin(
+                position,
+                join.getLeft(),
+                join.isNaturalNode(),
+                (join.getJoinType() == JoinType.CROSS ? JoinType.INNER : join.getJoinType()).symbol(position),
+                join.getRight(),
+                JoinConditionType.ON.symbol(position),
+                OpaqueFunction.createCall(Operation.AFTER_COMMA, condition, List.of(condition)));
+    }
+
+    private static boolean isMarkedAfterComma(SqlNode from) {
+        return from instanceof SqlJoin join
+                && join.getCondition() instanceof SqlCall condition
+                && OpaqueFunction.hasName(condition, Operation.AFTER_COMMA);
     }
 
     /** Returns whether {@code node} has a subquery, or a column that is qualified with the name of a table of {@code from}. */

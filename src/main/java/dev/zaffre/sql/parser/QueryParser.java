@@ -127,7 +127,7 @@ public final class QueryParser {
         TreeKey key = new TreeKey(source.lines(), mergedColumnTypes);
         Tree tree = trees.getIfPresent(key);
         if (tree == null) {
-            tree = convert(source, mergedColumnTypes);
+            tree = convert(source, mergedColumnTypes, /* extendsJoinScope= */ false);
             if (source.lines().size() <= MAX_CACHED_LINE_COUNT) {
                 trees.put(key, tree);
             }
@@ -149,17 +149,22 @@ public final class QueryParser {
                 .toList();
     }
 
-    private Tree convert(RewrittenSql source, Map<Operation.MergedColumn, TypeName> mergedColumnTypes) {
+    private Tree convert(
+            RewrittenSql source, Map<Operation.MergedColumn, TypeName> mergedColumnTypes, boolean extendsJoinScope) {
         ColumnNames columnNames = new ColumnNames();
         CalciteCatalogReader catalogReader = new CalciteCatalogReader(
                 rootSchema, List.of(SCHEMA_NAME), new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT), CONNECTION_CONFIG);
         SqlValidator validator = new NameValidator(catalogReader, source, columnNames, mergedColumnTypes);
+        QueryNormalizer normalizer = new QueryNormalizer(source, columnNames, functionNames, extendsJoinScope);
         try {
-            SqlNode query = validator.validate(ShadowingAliases.renameTables(
-                    new QueryNormalizer(source, columnNames, functionNames).normalize(parseText(source))));
+            SqlNode query = validator.validate(ShadowingAliases.renameTables(normalizer.normalize(parseText(source))));
             RelationConverter converter = new RelationConverter(validator, catalogReader);
             return new Tree(converter.convert(query), converter.getRepeatedLineNumbers(), columnNames.listNames(query));
         } catch (CalciteContextException e) {
+            if (normalizer.hasRestrictedJoinScope()) {
+                // PostgreSQL refuses an ON that reads a table before the comma, but its meaning is clear.
+                return convert(source, mergedColumnTypes, /* extendsJoinScope= */ true);
+            }
             throw toValidationError(e, source.getToken(e.getPosLine()).position());
         }
     }

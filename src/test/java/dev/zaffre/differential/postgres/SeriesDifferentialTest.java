@@ -2,6 +2,7 @@ package dev.zaffre.differential.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.sql.Timestamp;
 import java.util.List;
@@ -16,12 +17,44 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class SeriesDifferentialTest extends ParameterDifferentialFixture {
     private static final Timestamp NOON = Timestamp.from(NOON_IN_NEW_YORK);
 
-    /** At 03:00 UTC, the day in UTC has four hours, whatever the zone of the client. */
+    /** At 03:00 UTC, the day has 23 hours in New York, and four in UTC. */
     @ParameterizedTest
-    @ValueSource(strings = {"timestamp", "date"})
-    void aSeriesFromATruncatedInstantEndsInUtc(String type) throws SQLException {
-        String sql = "SELECT count(*) FROM generate_series(date_trunc('day', %s)::%s, %1$s, INTERVAL '1 hour') g(x)";
-        assertRowsInNewYork(sql.formatted("to_timestamp(1731466800)", type), NOON, List.of("4"));
+    @ValueSource(strings = {"timestamptz", "timestamp", "date"})
+    void aSeriesFromATruncatedInstantCoversTheDayOfTheClientZone(String type) throws SQLException {
+        String sql = "SELECT count(*) FROM generate_series(date_trunc('day', %s)::%s, %1$s, INTERVAL '1 hour') g(x)"
+                .formatted("to_timestamp(1731466800)", type);
+        assertThat(readRows(newYorkOracle, sql, NOON)).containsExactly("23");
+        assertRowsInNewYork(sql, NOON, List.of("23"));
+        assertRows(sql, NOON, List.of("4"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT to_char(x, 'MM-DD HH24') FROM SERIES",
+                "SELECT extract(epoch FROM x) FROM SERIES",
+                "SELECT id FROM SERIES JOIN sample ON date_trunc('day', INSTANT) = x",
+                "SELECT id FROM SERIES JOIN sample ON INSTANT::date = date(x) WHERE INSTANT < ?",
+                "SELECT id FROM SERIES JOIN sample ON INSTANT >= x::date AND INSTANT < x::date + 1",
+                "SELECT id FROM SERIES JOIN sample ON sold_at = x + INTERVAL '1 day'",
+                "SELECT extract(epoch FROM y) FROM (SELECT x + INTERVAL '1 day' FROM SERIES INTERSECT SELECT INSTANT FROM sample) s(y)",
+                "SELECT current_date = date_trunc('day', now()) AND localtimestamp = now()::timestamp FROM SERIES"
+            })
+    void aSeriesOfTruncatedInstantsMatchesTheLocalFieldsOfOtherInstants(String query) throws SQLException {
+        String series = "generate_series(date_trunc('week', %s), date_trunc('day', %1$s), INTERVAL '1 day') g(x)"
+                .formatted("to_timestamp(1767236400)");
+        String sql = addEvents(query.replace("SERIES", series));
+        assertRowsInNewYork(sql, NOON, readRows(newYorkOracle, sql, NOON));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A series with local fields has 24 hours on the day of a clock change",
+            withExceptions = AssertionError.class)
+    void anHourlySeriesFollowsDaylightSavingTime() throws SQLException {
+        String sql = "SELECT count(*) FROM generate_series(date_trunc('day', %s), %1$s, INTERVAL '1 hour') g"
+                .formatted("to_timestamp(1772989200)");
+        assertRowsInNewYork(sql, NOON, readRows(newYorkOracle, sql, NOON));
     }
 
     @ParameterizedTest
@@ -76,6 +109,8 @@ class SeriesDifferentialTest extends ParameterDifferentialFixture {
             strings = {
                 "SELECT count(*) FROM sample WHERE quantity IN (?, 1.5)",
                 "SELECT ? IN (1, 2.5)",
+                "SELECT count(*) FROM sample WHERE ? IN (0, 2.5, amount, NULL)",
+                "SELECT count(*) FROM sample WHERE ? IN (quantity, 0.5, '2')",
                 "SELECT ? = ANY (ARRAY[1, 2.5])",
                 "SELECT sum(g) FROM generate_series(?, 10, 0.5) g",
                 "SELECT sum(g) FROM generate_series(1, ?, 0.5) g",
@@ -140,7 +175,6 @@ class SeriesDifferentialTest extends ParameterDifferentialFixture {
     }
 
     @Test
-    @ExpectedToFail("The fields of an instant are in UTC, and those of the series in the client's zone")
     void aFormattedSeriesMatchesAFormattedInstant() throws SQLException {
         aSeriesUpToTheClockHasLocalFieldsAndKeepsItsInstants(
                 "SELECT id FROM SERIES JOIN sample ON to_char(INSTANT, 'DD HH24') = to_char(x, 'DD HH24')");
@@ -160,13 +194,11 @@ class SeriesDifferentialTest extends ParameterDifferentialFixture {
     }
 
     @Test
-    @ExpectedToFail("An instant is truncated in UTC, where the next month has begun")
     void aSeriesStartsInTheMonthOfTheClientZone() throws SQLException {
         aSeriesFromALocalTimeEndsInTheClientZone("date_trunc('month', to_timestamp(1767236400))::date");
     }
 
     @Test
-    @ExpectedToFail("A series that meets an instant in NULLIF or a set operation has its fields in UTC")
     void aSeriesInNullifHasLocalFields() throws SQLException {
         aSeriesUpToTheClockHasLocalFieldsAndKeepsItsInstants(
                 "SELECT to_char(x, 'DD HH24') FROM SERIES WHERE nullif(x, to_timestamp(1767344400)) IS NULL");
@@ -190,6 +222,65 @@ class SeriesDifferentialTest extends ParameterDifferentialFixture {
         String sql = "SELECT count(*) FROM generate_series(" + bounds + ", INTERVAL '1 hour') g";
         assertThat(describeParameter(connection, sql)).isEqualTo("timestamptz");
         assertRows(sql, "2026-01-01 14:00+02", List.of("13"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT date(?)",
+                "SELECT id FROM sample WHERE sale_date = date(?)",
+                "SELECT count(*) FROM generate_series(?, '2026-01-03', INTERVAL '1 hour') g",
+                "SELECT extract(hour FROM g) FROM generate_series(?, ?, INTERVAL '1 hour') g",
+                "SELECT count(*) FROM generate_series(date_trunc('month', DATE '2026-01-03'), ?, INTERVAL '1 hour') g"
+            })
+    void anUntypedTimeArgumentKeepsItsOffset(String sql) throws SQLException {
+        assertThat(describeParameter(connection, sql)).isEqualTo("timestamptz");
+        assertOracleRows(sql, "2026-01-02 01:00+02");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2026-01-02 01:00:00.5+02", "0044-03-15 00:00+00 BC", "infinity", "-infinity"})
+    void theTextOfAnInstantHasItsOffset(String value) throws SQLException {
+        assertOracleRows(
+                "SELECT concat(t::text, t, ' ' || t, t::timestamp) FROM (SELECT ?::timestamptz AS t) s", value);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM sample WHERE sale_date >= ? AND sale_date < $1 + 7",
+                "WITH a AS (SELECT id FROM sample WHERE sale_date = ?) SELECT $1 FROM a",
+                "WITH a AS (SELECT sale_date FROM sample WHERE quantity = ?) SELECT sale_date - $1 FROM a"
+            })
+    void aRepeatedParameterHasOneType(String sql) throws SQLException {
+        assertThat(describeParameter(connection, sql)).isEqualTo(describeParameter(server.getConnection(), sql));
+        assertThat(describeColumn(connection, sql)).isEqualTo(describeColumn(server.getConnection(), sql));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The sum is bound before the comparison that makes its parameter a date",
+            withExceptions = SQLException.class)
+    void aRepeatedParameterIsADateInBothBoundsOfBetween() throws SQLException {
+        aRepeatedParameterHasOneType("SELECT id FROM sample WHERE sale_date BETWEEN ? AND $1 + 7");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A WITH query without a reference is not bound", withExceptions = AssertionError.class)
+    void aParameterOfAnUnusedWithQueryHasAType() throws SQLException {
+        aRepeatedParameterHasOneType("WITH unused AS (SELECT id FROM sample WHERE sale_date >= ?) SELECT 1");
+    }
+
+    /** asyncpg sends all binary digits of a float. */
+    @Test
+    @ExpectedToFail(
+            value = "The 32 decimal places of the parameter leave six integer digits",
+            withExceptions = SQLException.class)
+    void aLongNumericDefaultDoesNotOverflowItsColumn() throws SQLException {
+        assertRows(
+                "SELECT count(*) FROM sample WHERE coalesce((id * 1000000)::decimal(38,18), ?) > 1",
+                new BigDecimal("9.9999999999999997988664762925561536725284350612952e-13"),
+                List.of("23"));
     }
 
     private static void assertOracleRows(String sql, String value) throws SQLException {

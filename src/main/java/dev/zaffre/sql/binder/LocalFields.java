@@ -1,0 +1,95 @@
+package dev.zaffre.sql.binder;
+
+import dev.zaffre.plan.Expression;
+import dev.zaffre.sql.logical.Types;
+import dev.zaffre.sql.parser.Operation;
+import java.util.List;
+import org.apache.calcite.rex.RexNode;
+
+/**
+ * Reads the fields of instants in the client's zone, instead of UTC, in a statement whose series has a truncated instant or a
+ * {@code timestamptz} parameter with local fields as a bound. That applies to the whole statement, because it joins the elements
+ * with the days or hours of other instants.
+ */
+record LocalFields(BindContext context, ValueOrigins origins) {
+    /** Converts the instants among {@code values}, the operands of {@code call}, if it reads their fields. */
+    List<Expression> convertOperands(RexNode call, List<Expression> values) {
+        if (!context.usesLocalFields || !readsFields(call)) {
+            return values;
+        }
+        return origins.listValues(ExpressionBinder.getOperands(call)).stream()
+                .map(operand ->
+                        hasUtcFields(operand) ? context.clientTimes.convertFromUtc(operand.value()) : operand.value())
+                .toList();
+    }
+
+    /** Returns the value of {@code localtimestamp}. */
+    Expression readClock() {
+        return context.usesLocalFields ? context.clientTimes.convertFromUtc(context.readClock()) : context.readClock();
+    }
+
+    /** {@link #origins} has the values of {@code node} and of its operands. */
+    void recordNode(RexNode node) {
+        TrackedValue time = origins.getValue(node);
+        if (!context.usesLocalFields) {
+            context.needsLocalFields |= ExpressionBinder.hasName(node, Operation.SERIES)
+                    && context.source.parameters().getOffsets().usesLocalZone()
+                    && containsLocalBound(node);
+        } else if (Types.isTemporal(time.value().type())
+                && (time.isLocalTime() || !time.isInstant())
+                && hasLocalFields(node)) {
+            context.clientTimes.recordClientTime(time.value());
+        }
+    }
+
+    private boolean hasLocalFields(RexNode node) {
+        List<TrackedValue> operands = origins.listValues(ExpressionBinder.getOperands(node));
+        if (readsFields(node)) {
+            return operands.stream().anyMatch(time -> hasUtcFields(time) || context.clientTimes.isClientTime(time));
+        }
+        return ExpressionBinder.findOperation(node) instanceof Operation.Named named
+                && switch (named.name()) {
+                    case "current_date", "localtimestamp" -> true;
+                    case "+", "-" -> operands.stream().anyMatch(context.clientTimes::isClientTime);
+                    case "least", "greatest", "coalesce", "nullif", "case" ->
+                        operands.stream()
+                                .filter(time -> Types.isTemporal(time.value().type()))
+                                .allMatch(context.clientTimes::isClientTime);
+                    case Operation.SERIES -> true;
+                    default -> false;
+                };
+    }
+
+    private boolean containsLocalBound(RexNode node) {
+        if (ExpressionBinder.findOperation(node) instanceof Operation.Placeholder placeholder) {
+            return context.source.findOffset(placeholder.lineNumber()).isPresent();
+        }
+        List<RexNode> operands = ExpressionBinder.getOperands(node);
+        return (ExpressionBinder.hasName(node, "date_trunc")
+                        && readsFields(node)
+                        && hasUtcFields(origins.getValue(operands.getLast())))
+                || operands.stream().anyMatch(this::containsLocalBound);
+    }
+
+    /** Returns whether the result of {@code call} for an instant depends on the zone of the session in PostgreSQL. */
+    private boolean readsFields(RexNode call) {
+        List<RexNode> operands = ExpressionBinder.getOperands(call);
+        return switch (ExpressionBinder.findOperation(call)) {
+            case Operation.Cast cast -> cast.target().name().matches("date|timestamp|datetime");
+            case Operation.Named named
+            when named.name().equals("date_trunc") ->
+                operands.size() == 2
+                        && (origins.containsParameter(operands.getFirst())
+                                || ValueOrigins.isDateUnit(
+                                        origins.getValue(operands.getFirst()).value()));
+            case Operation.Named named ->
+                named.name().matches("date|to_char|extract|date_part|year|quarter|month|week|day|hour|minute")
+                        && !ClientTimes.readsEpoch(named.name(), origins.listValues(operands));
+            case null, default -> false;
+        };
+    }
+
+    private boolean hasUtcFields(TrackedValue time) {
+        return context.clientTimes.isInstantInAllRows(time) && !time.isColumnAtUtc();
+    }
+}
