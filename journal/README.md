@@ -324,3 +324,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An equi-join ran as a cross join](equi-join-ran-as-cross-join.md)
 - [A sort over an underestimated limit did not resume](underestimated-limit-did-not-resume.md)
 - [Groups with a floating-point column did not resume](floating-point-groups-did-not-resume.md)
+- [A parameter with many decimal places overflows `coalesce`](long-numeric-default-overflows.md)
+- [A function dropped its parameter's offset, and the text of an instant had none](offsets-of-arguments-and-text.md)
+- [An amount times three percentages overflowed from one million](product-of-three-quotients-overflowed.md)
+- [A repeated parameter had several types, and one before a list was truncated](repeated-parameter-had-several-types.md)
+- [A series from a truncated instant started in the day of UTC](series-started-in-the-day-of-utc.md)
