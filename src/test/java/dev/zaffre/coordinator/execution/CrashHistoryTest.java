@@ -66,8 +66,42 @@ class CrashHistoryTest {
                 .isInstanceOf(FinalFailure.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 5, 7, 9})
+    void lossesWithinTenSecondsFailNoStage(int thirdLossSeconds) {
+        AtomicLong seconds = new AtomicLong();
+        CrashIsolation isolation = new CrashIsolation(() -> TimeUnit.SECONDS.toNanos(seconds.get()));
+        List<WorkerSession> workers =
+                List.of(startWorker("worker-0"), startWorker("worker-1"), startWorker("worker-2"));
+        members.addAll(workers);
+        Runnable endNextWorker = () -> {
+            WorkerSession worker = members.removeFirst();
+            worker.getConnection().close("lost");
+            isolation.recordLoss(worker);
+        };
+
+        // Each attempt runs on all remaining workers until the next loss, unless that loss precedes its turn.
+        while (!members.isEmpty()) {
+            if (history.checkNextAttempt(() -> members).isPositive()) {
+                isolation.awaitTurn(new QueryScope(QueryOwner.SYSTEM), CompletableFuture.completedFuture(null), () -> {
+                    if (seconds.incrementAndGet() == thirdLossSeconds) {
+                        endNextWorker.run();
+                    }
+                });
+            }
+            if (!members.isEmpty()) {
+                List<WorkerSession> attemptWorkers = List.copyOf(members);
+                endNextWorker.run();
+                history.recordLoss(attemptWorkers, RUN_TIME);
+            }
+        }
+
+        assertThat(workers).allMatch(WorkerSession::hasEndedAbruptly);
+        assertThat(history.checkNextAttempt(() -> members)).isPositive();
+    }
+
     @Test
-    void lossesWithinTenSecondsFailNoStage() {
+    void aThirdLossProlongsTheQuietPeriod() {
         AtomicLong seconds = new AtomicLong();
         CrashIsolation isolation = new CrashIsolation(() -> TimeUnit.SECONDS.toNanos(seconds.get()));
         WorkerSession lostWorker = startWorker("worker-1");
