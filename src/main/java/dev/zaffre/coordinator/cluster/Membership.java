@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.cluster;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
@@ -15,6 +16,7 @@ import dev.zaffre.transport.SilenceTimer;
 import dev.zaffre.transport.Transport;
 import dev.zaffre.transport.TransportSettings;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentNavigableMap;
@@ -47,6 +49,12 @@ public final class Membership {
 
     /** The System.nanoTime until which a worker was or counts as absent. */
     private final AtomicLong absenceEndNanos = new AtomicLong(Long.MIN_VALUE);
+
+    @GuardedBy("this")
+    private final Set<WorkerSession> responsiveSessions = new HashSet<>();
+
+    @GuardedBy("this")
+    private AbsenceTimes absenceTimes = new AbsenceTimes(System.nanoTime(), System.nanoTime());
 
     private final Predicate<String> isDrained;
     private final Predicate<String> hasDiskFailed;
@@ -94,6 +102,22 @@ public final class Membership {
                 || !listUnresponsiveWorkerIds().isEmpty();
     }
 
+    public synchronized AbsenceTimes getAbsenceTimes() {
+        // A link may have broken since the last check for silence.
+        sessionsById.values().forEach(this::updateAbsenceTimes);
+        return absenceTimes;
+    }
+
+    private synchronized void updateAbsenceTimes(WorkerSession session) {
+        if (session.isResponsive()) {
+            if (responsiveSessions.add(session)) {
+                absenceTimes = new AbsenceTimes(absenceTimes.lastStartNanos(), System.nanoTime());
+            }
+        } else if (responsiveSessions.remove(session)) {
+            absenceTimes = new AbsenceTimes(System.nanoTime(), absenceTimes.lastEndNanos());
+        }
+    }
+
     /** Returns the healthy workers, or all if none is. */
     public List<WorkerSession> listPreferredWorkers() {
         return preferHealthy(listWorkers());
@@ -116,6 +140,7 @@ public final class Membership {
     }
 
     private void reportIfLost(WorkerSession session) {
+        updateAbsenceTimes(session);
         if (session.isLost()) {
             Duration absenceTime = session.getConnection().isOpen() ? interval : RESTART_TIMEOUT;
             absenceEndNanos.accumulateAndGet(System.nanoTime() + absenceTime.toNanos(), Math::max);

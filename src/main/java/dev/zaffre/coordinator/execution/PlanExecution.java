@@ -106,7 +106,8 @@ final class PlanExecution {
                         /* waitsForOutages= */ true,
                         new CrashHistory(),
                         services.lookupVersions().getTimeout(),
-                        services.membership()::hasAbsenceWithin));
+                        services.membership()::hasAbsenceWithin,
+                        services.membership()::getAbsenceTimes));
     }
 
     /** {@code inheritedImages} are the snapshots that the stage which awaits this one has built. */
@@ -256,6 +257,9 @@ final class PlanExecution {
         } else {
             images.releaseLeaseUnlessIntact();
             memoryWait.reset();
+        }
+        while (retries.checkReplicaWait()) {
+            scope.sleep(backoff);
         }
         scope.sleep(backoff);
         return State.AWAITING_IMAGES;

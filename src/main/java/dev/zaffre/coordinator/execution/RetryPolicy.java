@@ -3,6 +3,7 @@ package dev.zaffre.coordinator.execution;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.cluster.AbsenceTimes;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.coordinator.scheduling.RequiredWorkerLostException;
 import dev.zaffre.lookup.RefusedLookupException;
@@ -60,8 +61,11 @@ final class RetryPolicy {
     /** The same for failed lookups. With one lookup timeout before it and one after it, it stays below 30 s. */
     private static final Duration LOOKUP_REPLICA_TIMEOUT = Duration.ofSeconds(7);
 
-    /** A stage that has progressed, and has had no failure for this long, has ended its wait for a replica. */
+    /** After this long without a failure, progress or another absence starts a new wait for a replica. */
     private static final Duration MIN_REPLICA_WAIT_INTERVAL = Duration.ofSeconds(2);
+
+    /** An attempt that starts this soon after the return of a worker may be placed without that worker or its files. */
+    private static final Duration MAX_PLACEMENT_LAG = Duration.ofSeconds(2);
 
     private static final Duration REPLICA_BACKOFF = Duration.ofMillis(500);
     private static final int MAX_REPLICA_WAIT_COUNT = 8;
@@ -101,6 +105,20 @@ final class RetryPolicy {
     private boolean hasProgressed;
     private long replicaDeadlineNanos;
     private long lastReplicaRetryNanos;
+
+    /** Whether a full disk or a lookup has failed the stage since its last progress, first at {@link #firstFaultNanos}. */
+    private boolean hasFault;
+
+    private long firstFaultNanos;
+
+    /** When the previous attempt failed or was rescheduled, or the stage last progressed. */
+    private long retryStartNanos;
+
+    /** The error of the stage unless a worker returns between {@link #lastReplicaRetryNanos} and {@link #returnDeadlineNanos}. */
+    private @Nullable ZaffreException replicaFailure;
+
+    private long returnDeadlineNanos;
+    private final Supplier<AbsenceTimes> getAbsenceTimes;
     private final Predicate<Duration> hasAbsenceWithin;
     private final boolean waitsForOutages;
     private final Duration lookupTimeout;
@@ -122,7 +140,7 @@ final class RetryPolicy {
     }
 
     RetryPolicy(LongSupplier clock, boolean waitsForOutages, CrashHistory crashes, Duration lookupTimeout) {
-        this(clock, waitsForOutages, crashes, lookupTimeout, _ -> false);
+        this(clock, waitsForOutages, crashes, lookupTimeout, _ -> false, () -> new AbsenceTimes(0, 0));
     }
 
     /**
@@ -134,12 +152,15 @@ final class RetryPolicy {
             boolean waitsForOutages,
             CrashHistory crashes,
             Duration lookupTimeout,
-            Predicate<Duration> hasAbsenceWithin) {
+            Predicate<Duration> hasAbsenceWithin,
+            Supplier<AbsenceTimes> getAbsenceTimes) {
+        this.getAbsenceTimes = getAbsenceTimes;
         this.hasAbsenceWithin = hasAbsenceWithin;
         this.lookupTimeout = lookupTimeout;
         this.crashes = crashes;
         this.clock = clock;
         startNanos = clock.getAsLong();
+        retryStartNanos = startNanos;
         this.waitsForOutages = waitsForOutages;
     }
 
@@ -180,10 +201,13 @@ final class RetryPolicy {
 
     void recordProgress() {
         hasProgressed = true;
+        hasFault = false;
+        retryStartNanos = clock.getAsLong();
     }
 
     void recordRescheduling() {
         rescheduleCount++;
+        retryStartNanos = clock.getAsLong();
     }
 
     /** Returns the workers whose disk or lookups have failed this stage. */
@@ -266,6 +290,28 @@ final class RetryPolicy {
 
     /** Returns the time to wait after {@code failure} of {@code workerId}, if known, or throws the error of the stage. */
     Duration getBackoff(ZaffreException failure, @Nullable String workerId, Duration runTime) {
+        if (!hasFault && (failure.getCode() == ErrorCode.DISK_FULL || failure.getCode() == ErrorCode.LOOKUP_FAILED)) {
+            hasFault = true;
+            firstFaultNanos = clock.getAsLong();
+        }
+        Duration backoff = handleFailure(failure, workerId, runTime);
+        retryStartNanos = clock.getAsLong();
+        return backoff;
+    }
+
+    /** Returns whether the next attempt must still wait for the return of a worker. Throws the last failure if none has returned in time. */
+    boolean checkReplicaWait() {
+        if (replicaFailure == null || getAbsenceTimes.get().hasReturnAfter(lastReplicaRetryNanos)) {
+            replicaFailure = null;
+            return false;
+        }
+        if (clock.getAsLong() - returnDeadlineNanos >= 0) {
+            throw replicaFailure;
+        }
+        return true;
+    }
+
+    private Duration handleFailure(ZaffreException failure, @Nullable String workerId, Duration runTime) {
         if (failure instanceof FinalFailure) {
             throw failure;
         }
@@ -391,18 +437,44 @@ final class RetryPolicy {
             throw failure;
         }
         long nowNanos = clock.getAsLong();
+        long attemptStartNanos = nowNanos - runTime.toNanos();
+        long waitEndNanos = lastReplicaRetryNanos + MIN_REPLICA_WAIT_INTERVAL.toNanos();
+        AbsenceTimes absences = getAbsenceTimes.get();
+        boolean isExpired = nowNanos - replicaDeadlineNanos >= 0;
         boolean isNewWait = replicaWaitCount == 0
-                || (hasProgressed
-                        && nowNanos - runTime.toNanos() - lastReplicaRetryNanos > MIN_REPLICA_WAIT_INTERVAL.toNanos());
+                || (hasProgressed && attemptStartNanos - waitEndNanos > 0)
+                || absences.hasOpenAbsenceAfter(waitEndNanos)
+                || (isExpired && absences.hasClosedAbsenceAt(attemptStartNanos));
         hasProgressed = false;
         if (isNewWait && replicaWaitCount < MAX_REPLICA_WAIT_COUNT) {
             replicaWaitCount++;
             replicaDeadlineNanos = nowNanos + timeout.toNanos();
-        } else if (nowNanos - replicaDeadlineNanos >= 0) {
+        } else if (isExpired) {
             throw failure;
         }
         lastReplicaRetryNanos = nowNanos;
+        if (!absences.hasReturnAfter(attemptStartNanos - MAX_PLACEMENT_LAG.toNanos())) {
+            deferSlowRetry(failure, timeout, absences);
+        }
         return REPLICA_BACKOFF;
+    }
+
+    /**
+     * A retry on the same workers probably fails as slowly as the last one, including its subqueries. If that would be later than
+     * both {@code timeout} after the first fault and {@link #MAX_OUTAGE} after the start of the absence, it needs a worker's return.
+     */
+    private void deferSlowRetry(ZaffreException failure, Duration timeout, AbsenceTimes absences) {
+        long nowNanos = clock.getAsLong();
+        long remainingNanos = Math.max(
+                firstFaultNanos + timeout.toNanos() - nowNanos,
+                absences.lastStartNanos() + MAX_OUTAGE.toNanos() - nowNanos);
+        if (remainingNanos <= 0) {
+            throw failure;
+        }
+        if (nowNanos - retryStartNanos > remainingNanos) {
+            replicaFailure = failure;
+            returnDeadlineNanos = nowNanos + remainingNanos;
+        }
     }
 
     /** The workers and files of a rejected attempt were all there, so any outage has ended. {@link PlanAdmission} paces these. */

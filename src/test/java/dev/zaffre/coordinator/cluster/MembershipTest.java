@@ -61,6 +61,38 @@ class MembershipTest {
         }
     }
 
+    @Test
+    void anAbsenceLastsFromTheLossOfAWorkerUntilItJoinsAgain() {
+        try (Transport coordinator = TestNodes.startTransport("coordinator-0");
+                Transport worker = TestNodes.startTransport("worker-0");
+                Transport restartedWorker = TestNodes.startTransport("worker-0")) {
+            Configuration configuration = TestNodes.createOptions(
+                            "coordinator-0", Map.of("cluster.suspicion_timeout", "9s"))
+                    .configuration();
+            Membership membership = new Membership(coordinator, configuration, new Metrics(), _ -> false, _ -> false);
+            CompletableFuture<WorkerSession> loss = new CompletableFuture<>();
+            membership.addLossListener(loss::complete);
+            assertThat(sendJoin(worker, coordinator)).succeedsWithin(TIMEOUT);
+            long joinNanos = membership.getAbsenceTimes().lastEndNanos();
+            assertThat(membership.getAbsenceTimes().hasOpenAbsenceAfter(joinNanos))
+                    .isFalse();
+
+            membership.listWorkers().forEach(session -> session.getConnection().close("lost"));
+            assertThat(loss).succeedsWithin(TIMEOUT);
+            long absentNanos = System.nanoTime();
+            assertThat(membership.getAbsenceTimes().hasOpenAbsenceAfter(joinNanos))
+                    .isTrue();
+            assertThat(membership.getAbsenceTimes().hasClosedAbsenceAt(absentNanos))
+                    .isFalse();
+
+            assertThat(sendJoin(restartedWorker, coordinator)).succeedsWithin(TIMEOUT);
+            assertThat(membership.getAbsenceTimes().hasOpenAbsenceAfter(joinNanos))
+                    .isFalse();
+            assertThat(membership.getAbsenceTimes().hasClosedAbsenceAt(absentNanos))
+                    .isTrue();
+        }
+    }
+
     private static CompletableFuture<Empty> sendJoin(Transport worker, Transport coordinator) {
         return worker.connect(coordinator.getAddress())
                 .call(ControlMessages.JOIN, new Join(worker.getAddress(), 1, 1 << 30, false), TIMEOUT);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.cluster.AbsenceTimes;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.coordinator.scheduling.RequiredWorkerLostException;
 import dev.zaffre.dispatch.ControlMessages.Join;
@@ -19,16 +20,23 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetryPolicyTest {
     private static final Duration SHORT_RUN_TIME = Duration.ofSeconds(2);
 
     private long waitedNanos;
     private boolean hasAbsentWorker;
+    private long absenceStartNanos;
+    private long absenceEndNanos = -TimeUnit.HOURS.toNanos(1);
     private final RetryPolicy policy = new RetryPolicy(() -> System.nanoTime() + waitedNanos, true);
-    private final RetryPolicy simulatedPolicy =
-            new RetryPolicy(() -> waitedNanos, true, new CrashHistory(), Duration.ZERO, _ -> hasAbsentWorker);
+    private final RetryPolicy simulatedPolicy = new RetryPolicy(
+            () -> waitedNanos,
+            true,
+            new CrashHistory(),
+            Duration.ZERO,
+            _ -> hasAbsentWorker,
+            () -> new AbsenceTimes(absenceStartNanos, absenceEndNanos));
 
     @Test
     void repeatedSuspicionsStopReschedulingTheQuery() {
@@ -263,14 +271,21 @@ class RetryPolicyTest {
                 .hasMessage("LOOKUP_FAILED");
     }
 
-    @Test
-    void separateAbsencesHaveSeparateTimeoutsUpToALimit() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void separateAbsencesHaveSeparateTimeoutsUpToALimit(boolean hasProgress) {
         hasAbsentWorker = true;
         reportFailure(ErrorCode.DISK_FULL, "worker-0", 0);
         for (int count = 0; count < 8; count++) {
             assertThat(reportFailure(ErrorCode.DISK_FULL, "worker-0", 0)).isPositive();
-            simulatedPolicy.recordProgress();
+            absenceEndNanos = waitedNanos + TimeUnit.SECONDS.toNanos(3);
             waitedNanos += TimeUnit.SECONDS.toNanos(20);
+            assertThat(simulatedPolicy.checkReplicaWait()).isFalse();
+            if (hasProgress) {
+                simulatedPolicy.recordProgress();
+            } else {
+                absenceStartNanos = waitedNanos;
+            }
         }
 
         assertThatThrownBy(() -> reportFailure(ErrorCode.DISK_FULL, "worker-0", 0))
@@ -289,7 +304,6 @@ class RetryPolicyTest {
     }
 
     @Test
-    @ExpectedToFail("The wait for a replica grants one more attempt, however long its subqueries take")
     void aSlowStageWithAnAbsentReplicaFailsWithinThirtySeconds() {
         hasAbsentWorker = true;
 
@@ -301,6 +315,61 @@ class RetryPolicyTest {
                 })
                 .hasMessage("DISK_FULL");
         assertThat(Duration.ofNanos(waitedNanos)).isLessThanOrEqualTo(Duration.ofSeconds(30));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "DISK_FULL, 0, 7",
+        "DISK_FULL, 6, 6",
+        "DISK_FULL, 12, 0",
+        "DISK_FULL, 0, 25",
+        "LOOKUP_FAILED, 5, 11",
+        "LOOKUP_FAILED, 0, 20"
+    })
+    void aSlowStageFailsWithinThirtySecondsOfItsFirstFailure(ErrorCode code, int subquerySeconds, int runSeconds) {
+        hasAbsentWorker = true;
+        reportFailure(code, "worker-0", 0);
+
+        assertThatThrownBy(() -> {
+                    for (int count = 0; count < 100; count++) {
+                        waitedNanos += TimeUnit.SECONDS.toNanos(subquerySeconds);
+                        Duration backoff = reportFailure(code, "worker-0", runSeconds);
+                        do {
+                            waitedNanos += backoff.toNanos();
+                        } while (simulatedPolicy.checkReplicaWait());
+                    }
+                })
+                .hasMessage(code.name());
+        assertThat(Duration.ofNanos(waitedNanos)).isBetween(Duration.ofSeconds(16), Duration.ofSeconds(30));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DISK_FULL, 0", "DISK_FULL, 8", "LOOKUP_FAILED, 8"})
+    void aSlowStageIsRetriedWhenThePauseOfItsReplicaEnds(ErrorCode code, int runSeconds) {
+        reportFailure(code, "worker-0", 0);
+        waitedNanos += TimeUnit.SECONDS.toNanos(20);
+        hasAbsentWorker = true;
+        absenceStartNanos = waitedNanos;
+        reportFailure(code, "worker-0", runSeconds);
+        waitedNanos = absenceStartNanos + TimeUnit.SECONDS.toNanos(10);
+        assertThat(simulatedPolicy.checkReplicaWait()).isTrue();
+
+        absenceEndNanos = waitedNanos;
+
+        assertThat(simulatedPolicy.checkReplicaWait()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DISK_FULL", "LOOKUP_FAILED"})
+    void anAttemptThatOutlastsTheWaitIsRetriedIfItsReplicaHasReturned(ErrorCode code) {
+        hasAbsentWorker = true;
+        reportFailure(code, "worker-0", 0);
+        reportFailure(code, "worker-0", 0);
+        absenceEndNanos = TimeUnit.SECONDS.toNanos(8);
+
+        assertThat(reportFailure(code, "worker-0", 14)).isPositive();
+        assertThat(simulatedPolicy.checkReplicaWait()).isFalse();
+        assertThatThrownBy(() -> reportFailure(code, "worker-0", 14)).hasMessage(code.name());
     }
 
     @Test
