@@ -2,9 +2,11 @@ package dev.zaffre.lookup.redis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Throwables;
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Longs;
 import dev.zaffre.common.Futures;
+import io.lettuce.core.RedisCommandExecutionException;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.api.StatefulConnection;
 import io.lettuce.core.api.StatefulRedisConnection;
@@ -30,6 +32,7 @@ final class KeySampler {
             new ConcurrentHashMap<>();
 
     private volatile List<CompletableFuture<byte[]>> lastReplies = List.of();
+    private volatile boolean hasLostConnection;
 
     KeySampler(StatefulConnection<byte[], byte[]> connection, RedisTable table) {
         this.table = table;
@@ -63,6 +66,11 @@ final class KeySampler {
                 .toList();
     }
 
+    /** Returns whether an established connection to a cluster's primary has failed, so that a new one may reach more keys. */
+    boolean hasLostConnection() {
+        return hasLostConnection;
+    }
+
     /** In a cluster, the result fails only if all {@code replies} do, because any primary may have a key of the table. */
     private CompletableFuture<Void> awaitReplies(List<CompletableFuture<byte[]>> replies) {
         return Futures.whenAllEnd(replies)
@@ -89,7 +97,12 @@ final class KeySampler {
         // Reads use this connection too, so it is replaced after a failure, unlike the one by node id.
         return connectionsByUri
                 .computeIfAbsent(uri, _ -> cluster.getConnectionAsync(uri.getHost(), uri.getPort()))
-                .thenCompose(primary -> primary.async().randomkey());
+                .thenCompose(primary -> primary.async().randomkey().whenComplete((_, failure) -> {
+                    if (failure != null
+                            && !(Throwables.getRootCause(failure) instanceof RedisCommandExecutionException)) {
+                        hasLostConnection = true;
+                    }
+                }));
     }
 
     /** Returns whether some value of the key column has {@code redisKey}. */

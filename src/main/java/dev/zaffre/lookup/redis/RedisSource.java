@@ -13,6 +13,7 @@ import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.TableSchema;
 import io.lettuce.core.RedisCommandExecutionException;
+import io.lettuce.core.RedisException;
 import io.lettuce.core.protocol.CommandType;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
@@ -199,6 +200,10 @@ public final class RedisSource implements LookupSource {
                                         || translateFailure(failure).getCode() != ErrorCode.LOOKUP_FAILED
                                 ? CompletableFuture.completedFuture(List.of())
                                 : CompletableFuture.failedFuture(failure))
+                // Connections do not reopen, so this failure replaces the session before the retry.
+                .thenCompose(found -> found.isEmpty() && sampler.hasLostConnection()
+                        ? CompletableFuture.failedFuture(new RedisException("a primary has closed its connection"))
+                        : CompletableFuture.completedFuture(found))
                 .thenApply(found -> found.isEmpty()
                         ? List.of(new HashReply(CommandType.HLEN, List.of(), new ReplyBudget()))
                         : found);

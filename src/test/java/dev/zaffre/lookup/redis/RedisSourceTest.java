@@ -281,6 +281,35 @@ class RedisSourceTest extends RedisSourceFixture {
     }
 
     @Test
+    void existenceProbeFindsARowAfterItsPrimaryHasClosedItsConnections() throws IOException {
+        startCluster(3);
+        RedisServer primary = servers.get(SlotHash.getSlot("p:1") * 3 / SLOT_COUNT);
+        primary.runCommands("HSET p:1 age 1");
+        startClusterService(primary.getUri());
+        RedisTable probe = new RedisTable("profiles" + TableSchema.PROBE_SUFFIX, "id", "p:", List.of(), 1);
+        waitUntil(
+                "a probe finds the row",
+                () -> runJoin(probe, Type.BIGINT, List.of(0L)).size() == 1);
+
+        primary.runCommands("CLIENT KILL TYPE normal");
+
+        assertThat(runJoin(probe, Type.BIGINT, List.of(0L))).hasSize(1);
+    }
+
+    @Test
+    void existenceProbeOfAnEmptyTableSurvivesTheLossOfAConnectedPrimary() throws IOException {
+        startCluster(3);
+        servers.forEach(server -> server.runCommands("CONFIG SET cluster-node-timeout 600000"));
+        startClusterService(servers.getFirst().getUri());
+        RedisTable probe = new RedisTable("profiles" + TableSchema.PROBE_SUFFIX, "id", "p:", List.of(), 1);
+        assertThat(runJoin(probe, Type.BIGINT, List.of(0L))).isEmpty();
+
+        servers.getLast().close();
+
+        assertThat(runJoin(probe, Type.BIGINT, List.of(0L))).isEmpty();
+    }
+
+    @Test
     void keysAreSampledWhileAnotherPrimaryIsDown() throws IOException {
         startCluster(2);
         servers.forEach(server -> server.runCommands("HSET p:1 age 1\nHSET p:2 age 1\nHSET p:3 age 1\nHSET p:4 age 1"));
