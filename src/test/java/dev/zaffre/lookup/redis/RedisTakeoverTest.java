@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Promotes a replica of a Redis Cluster without the knowledge of its primary. */
 @EnabledIf(value = RedisServer.IS_INSTALLED, disabledReason = "redis-server must be on PATH")
@@ -69,16 +70,35 @@ class RedisTakeoverTest extends RedisSourceFixture {
         assertTakeoverAfterSlowHandshakeIsNoticed(/* connectsBeforeTakeover= */ false);
     }
 
+    @Test
+    @ExpectedToFail("A silent replica is skipped, because a paused one must not fail the lookups of its primary")
+    void aTakeoverBehindAStalledHandshakeIsNoticed() throws IOException {
+        startCluster(1);
+        connectToPrimary(Duration.ofSeconds(25));
+        RedisServer replica = startReplica();
+        try (DelayingProxy proxy = new DelayingProxy(replica.port, Duration.ZERO)) {
+            proxy.halfOpenConnectionCount = Integer.MAX_VALUE;
+            announceProxy(replica, proxy);
+
+            assertTakeoverIsNoticed(replica);
+            assertThat(servers.getFirst().runCommands("ROLE")).startsWith("master");
+        }
+    }
+
+    private void announceProxy(RedisServer replica, DelayingProxy proxy) {
+        replica.runCommands("CONFIG SET cluster-announce-port " + proxy.getPort());
+        waitUntil(
+                "the primary lists the proxy",
+                () -> servers.getFirst().runCommands("CLUSTER NODES").contains(":" + proxy.getPort() + "@"));
+    }
+
     private void assertTakeoverAfterSlowHandshakeIsNoticed(boolean connectsBeforeTakeover) throws IOException {
         startCluster(1);
         // A timeout counts as a noticed takeover, so a loaded machine must not reach one during the handshake.
         connectToPrimary(Duration.ofSeconds(connectsBeforeTakeover ? 3 : 25));
         RedisServer replica = startReplica();
         try (DelayingProxy proxy = new DelayingProxy(replica.port, Duration.ofMillis(2500))) {
-            replica.runCommands("CONFIG SET cluster-announce-port " + proxy.getPort());
-            waitUntil(
-                    "the primary lists the proxy",
-                    () -> servers.getFirst().runCommands("CLUSTER NODES").contains(":" + proxy.getPort() + "@"));
+            announceProxy(replica, proxy);
             if (connectsBeforeTakeover) {
                 waitUntil(
                         "the worker has asked the replica twice",
