@@ -152,6 +152,11 @@ final class AttemptGroup implements AttemptRace.Cluster {
     }
 
     @Override
+    public String getWorkerId(int workerIndex) {
+        return placement.view().getMembers().get(workerIndex).getId();
+    }
+
+    @Override
     public boolean hasConsumerOnWorker() {
         return placement.layout().hasConsumerOnWorker();
     }
@@ -186,8 +191,7 @@ final class AttemptGroup implements AttemptRace.Cluster {
     @Override
     public void handleCommit(int attemptIndex, Set<Integer> replacedWorkers) {
         for (int workerIndex : services.hedging().mode() == HedgingMode.ALWAYS ? Set.<Integer>of() : replacedWorkers) {
-            String workerId = placement.view().getMembers().get(workerIndex).getId();
-            services.hedging().penalties().recordStraggler(workerId, startNanos, System.nanoTime());
+            services.hedging().penalties().recordStraggler(getWorkerId(workerIndex), startNanos, System.nanoTime());
         }
         if (attemptIndex != AttemptRace.PRIMARY) {
             services.hedging().backupCommitCount().increment();

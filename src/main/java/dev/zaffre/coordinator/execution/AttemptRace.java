@@ -37,6 +37,8 @@ final class AttemptRace {
         /** Returns the workers that have a task in the attempt. */
         BitSet getWorkers(int attemptIndex);
 
+        String getWorkerId(int workerIndex);
+
         /** Returns whether the primary attempt has a task that a shift would move. */
         boolean hasConsumerOnWorker();
 
@@ -242,7 +244,7 @@ final class AttemptRace {
                     .filter(index -> !replacedByAttempt.get(index).contains(event.workerIndex()))
                     .forEach(failedAttempts::set);
         }
-        if (streamLiveAttempts().findAny().isEmpty() && !(isWorkerFault && tryRecover(failure))) {
+        if (streamLiveAttempts().findAny().isEmpty() && !(isWorkerFault && tryRecover(failure, event.workerIndex()))) {
             outcome = lastFailure;
         }
     }
@@ -257,7 +259,7 @@ final class AttemptRace {
     }
 
     /** It is charged to the budget, because under overload the backups would fail too. */
-    private boolean tryRecover(ZaffreException failure) {
+    private boolean tryRecover(ZaffreException failure, int workerIndex) {
         if (hedging == null
                 || !hedging.hasBudget()
                 || !retries.allowsBackup(failure)
@@ -265,6 +267,7 @@ final class AttemptRace {
             return false;
         }
         retries.recordBackup(failure);
+        retries.recordReplacedWorker(cluster.getWorkerId(workerIndex), failure.getCode());
         hedging.chargeHedge();
         return true;
     }

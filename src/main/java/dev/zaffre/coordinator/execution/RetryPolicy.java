@@ -10,8 +10,10 @@ import dev.zaffre.lookup.RefusedLookupException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
@@ -124,6 +126,9 @@ final class RetryPolicy {
     private final Duration lookupTimeout;
     private final Set<String> faultyWorkerIds = new HashSet<>();
 
+    /** The faults for which backups of the current attempt have replaced workers. Its outcome does not report them. */
+    private final Map<String, ErrorCode> faultsByReplacedWorkerId = new HashMap<>();
+
     private final CrashHistory crashes;
 
     /** The outage's last failure, until the next attempt starts. */
@@ -191,6 +196,23 @@ final class RetryPolicy {
         }
     }
 
+    void recordReplacedWorker(String workerId, ErrorCode code) {
+        if (code != ErrorCode.WORKER_LOST && code != ErrorCode.BUSY) {
+            faultsByReplacedWorkerId.put(workerId, code);
+        }
+    }
+
+    /** The next attempt would otherwise need the same backup, which fails each time if it outlasts the retained outputs. */
+    private void avoidReplacedWorkers() {
+        faultsByReplacedWorkerId.forEach((workerId, code) -> {
+            if (faultyWorkerIds.add(workerId) && code == ErrorCode.LOOKUP_FAILED) {
+                lookupFaultWorkerId = workerId;
+                isLookupFaultConfirmed = false;
+            }
+        });
+        faultsByReplacedWorkerId.clear();
+    }
+
     /**
      * Returns whether the current attempt may be abandoned because a worker is unresponsive. Under overload every worker
      * is at times, and each new attempt adds load, so after a few the attempt waits until the worker is dropped.
@@ -206,6 +228,7 @@ final class RetryPolicy {
     }
 
     void recordRescheduling() {
+        avoidReplacedWorkers();
         rescheduleCount++;
         retryStartNanos = clock.getAsLong();
     }
@@ -279,6 +302,7 @@ final class RetryPolicy {
     /** An attempt on a worker that has joined during the outage ends that outage. */
     void recordAttempt(List<WorkerSession> workers) {
         pendingFailure = null;
+        faultsByReplacedWorkerId.clear();
         usesPartitionedWorker = workers.stream().anyMatch(worker -> !worker.isResponsive() && !worker.isLost());
         if (failureCount > 0 && workers.stream().anyMatch(worker -> worker.getJoinNanos() - outageStartNanos > 0)) {
             failureCount = 0;
@@ -295,6 +319,7 @@ final class RetryPolicy {
             firstFaultNanos = clock.getAsLong();
         }
         Duration backoff = handleFailure(failure, workerId, runTime);
+        avoidReplacedWorkers();
         retryStartNanos = clock.getAsLong();
         return backoff;
     }

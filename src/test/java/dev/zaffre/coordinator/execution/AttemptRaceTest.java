@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.Example;
@@ -71,6 +72,24 @@ class AttemptRaceTest {
         if (failureCount == 0 || !(outcome instanceof AttemptOutcome.Failed)) {
             assertThat(outcome).isInstanceOf(AttemptOutcome.Completed.class);
             cluster.assertEveryRowOnce();
+        }
+    }
+
+    @Example
+    void theAttemptAfterAnExpiredBackupAvoidsTheFaultyWorker() {
+        for (ErrorCode code : List.of(ErrorCode.DISK_FULL, ErrorCode.LOOKUP_FAILED)) {
+            SimulatedCluster cluster = new SimulatedCluster(new Random(5), 8);
+            cluster.failWorker(0, 0, code);
+            cluster.stallWorker(4, 0, NEVER);
+            cluster.stallWorker(5, 0, NEVER);
+            cluster.stallWorker(6, 0, NEVER);
+            cluster.discardOutputs(2, 17_000 * MILLISECOND);
+
+            AttemptOutcome.Failed outcome = (AttemptOutcome.Failed) cluster.runRace(new HedgePolicy(5));
+            cluster.retries.getBackoff(outcome.failure(), "worker-2", Duration.ofNanos(cluster.getNanos()));
+
+            assertThat(outcome.failure().getCode()).isEqualTo(ErrorCode.WORKER_LOST);
+            assertThat(cluster.retries.getFaultyWorkerIds()).containsExactly("worker-0");
         }
     }
 

@@ -56,6 +56,7 @@ final class SimulatedCluster implements AttemptRace.Cluster {
 
     private record TaskResult(long endNanos, List<Row> rows) {}
 
+    final RetryPolicy retries = new RetryPolicy(this::getNanos, true);
     private final Random random;
     private final int workerCount;
     private final TaskLayout layout;
@@ -90,9 +91,15 @@ final class SimulatedCluster implements AttemptRace.Cluster {
         failuresByWorker.put(workerIndex, code);
     }
 
+    /** The first backup fails at {@code nanos}, because the worker has discarded the outputs that it replays. */
+    void discardOutputs(int workerIndex, long nanos) {
+        ZaffreException failure = new ZaffreException(ErrorCode.WORKER_LOST, "The output is no longer retained");
+        deliver(nanos, () -> race.handleEvent(new AttemptEvent.Failed(1, workerIndex, failure)));
+    }
+
     /** Returns the outcome; null if the race would wait forever. */
     AttemptOutcome runRace(HedgePolicy policy) {
-        race = new AttemptRace(this, new RetryPolicy(this::getNanos, true), policy.recordAttempt(0), this::getNanos);
+        race = new AttemptRace(this, retries, policy.recordAttempt(0), this::getNanos);
         startAttempt(layout, Set.of());
         while (race.getOutcome() == null) {
             long timeoutNanos = nowNanos + Math.min(NEVER, race.getTimeoutNanos());
@@ -126,6 +133,11 @@ final class SimulatedCluster implements AttemptRace.Cluster {
     @Override
     public BitSet getWorkers(int attemptIndex) {
         return attempts.get(attemptIndex).workers;
+    }
+
+    @Override
+    public String getWorkerId(int workerIndex) {
+        return "worker-" + workerIndex;
     }
 
     @Override
