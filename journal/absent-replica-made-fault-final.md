@@ -28,7 +28,7 @@ down and a worker paused, after 17 s.
 
 An independent test of this fix got `DISK_FULL` after 53 to 81 s, because any gap of 2 s between attempts started a new wait. A new wait now needs progress too;
 `RetryPolicyTest.aSlowSubqueryDoesNotRestartTheWaitForAReplica` shows it. The script still took 43 s on loaded cores, with 5 retries instead of
-12 to 16, and `aSlowStageWithAnAbsentReplicaFailsWithinThirtySeconds` is expected to fail. The wait stays, because without it a short pause fails queries that can run.
+12 to 16. The wait stays, because without it a short pause fails queries that can run.
 
 That test also saw `LOOKUP_FAILED` after up to 36 s on loaded cores, with the store down and a
-worker killed, against up to 31 s before this fix. That was not examined.
+worker killed, against up to 31 s before this fix. Both [were fixed later](slow-query-failed-late-beside-absent-worker.md).

@@ -25,3 +25,10 @@ answered but failed, or a distant replica that refuses the user would delay ever
 A query can fail if `lookup.timeout` is shorter than the handshake of a replica that answers.
 
 **Tests.** `RedisTakeoverTest.aTakeoverDuringASlowHandshakeIsNoticed` and `aHandshakeIsAwaitedWhileEachOfItsStepsIsAnswered`, and `HandshakeTimerTest`.
+
+## A failed attempt for longer stalls
+
+`RedisTakeoverTest.aTakeoverBehindAStalledHandshakeIsNoticed` gets the superseded row, and is expected to fail. I made `PrimaryCheck` refuse rows while a replica does not
+answer and is not yet listed as failing. That passed the test. But with a replica that was merely paused, 3 of 3 lookups failed, the first after 10.8 s;
+without the change they succeeded, the first after 2 s. A worker receives the same bytes in both cases: none from the replica, and the old topology from every
+other node. So any check that notices this takeover makes each silent replica an outage of its primary, and the change was undone.
