@@ -21,6 +21,7 @@ long aggregation, a second pause got no wait. So did an attempt that outlasted t
 
 **What remains.** A worker that returns gets one attempt, because nothing else shows whether it has disk space or reaches the store. That is the last row, whose first failure
 needs the 11 s of `lookup.timeout`. The attempts that first try each other worker are not limited in time either, nor does a fallback plan share the timeout.
+`aSlowStageFailsWithinThirtySecondsIfItsReturnedReplicaIsFaultyToo` is expected to fail: a query that can run has the same history until that attempt ends.
 
 **Cost.** If the replica stays absent, a slow stage no longer notices that the fault of the other worker has ended during the wait.
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetryPolicyTest {
     private static final Duration SHORT_RUN_TIME = Duration.ofSeconds(2);
@@ -370,6 +371,24 @@ class RetryPolicyTest {
         assertThat(reportFailure(code, "worker-0", 14)).isPositive();
         assertThat(simulatedPolicy.checkReplicaWait()).isFalse();
         assertThatThrownBy(() -> reportFailure(code, "worker-0", 14)).hasMessage(code.name());
+    }
+
+    @Test
+    @ExpectedToFail("Only an attempt shows whether a worker that has returned has the same fault")
+    void aSlowStageFailsWithinThirtySecondsIfItsReturnedReplicaIsFaultyToo() {
+        hasAbsentWorker = true;
+        reportFailure(ErrorCode.LOOKUP_FAILED, "worker-0", 0);
+        absenceEndNanos = TimeUnit.SECONDS.toNanos(3);
+
+        assertThatThrownBy(() -> {
+                    reportFailure(ErrorCode.LOOKUP_FAILED, "worker-0", 20);
+                    hasAbsentWorker = false;
+                    for (int count = 0; count < 100; count++) {
+                        reportFailure(ErrorCode.LOOKUP_FAILED, "worker-1", 20);
+                    }
+                })
+                .hasMessage("LOOKUP_FAILED");
+        assertThat(Duration.ofNanos(waitedNanos)).isLessThanOrEqualTo(Duration.ofSeconds(30));
     }
 
     @Test
