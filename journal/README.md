@@ -49,6 +49,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A fault that had ended made a later one fail an export](recovered-worker-stayed-avoided.md)
 - [A readmitted worker without a store link failed a query](readmitted-worker-failed-lookup.md)
 - [A short absence of a replica made another worker's fault final](absent-replica-made-fault-final.md)
+- [A slow query failed late beside an absent worker](slow-query-failed-late-beside-absent-worker.md)
+- [With one full disk, a long interactive query was retried forever](expired-backup-was-repeated-forever.md)
 - [A former Redis Cluster primary returned superseded rows](redis-cluster-superseded-rows.md)
 - [A full disk on the coordinator prevented a resumption](full-disk-lost-fingerprints.md)
 - [A full worker in the other rack blocked a repair](full-rack-blocked-repair.md)
@@ -110,6 +112,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A stalled worker with a last copy blocked joins of other tables](stalled-worker-with-last-copy.md)
 - [A stopped Redis replica made NOT IN with a NULL unsupported](stopped-redis-replica-refused-not-in.md)
 - [A fault of a Redis primary made NOT IN with a NULL unsupported](redis-primary-fault-refused-not-in.md)
+- [A closed connection to a Redis primary made NOT IN with a NULL unsupported](closed-redis-connection-refused-not-in.md)
 - [NOT IN closed a Redis connection that was answering](not-in-closed-busy-redis-connection.md)
 - [A lookup that was redirected to a silent Redis node did not time out](redirected-redis-lookup-did-not-time-out.md)
 - [A string filter made a lookup join UNSUPPORTED](string-filter-scanned-lookup-table.md)
