@@ -125,6 +125,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A takeover by a restarted Redis replica went unnoticed](takeover-by-restarted-redis-replica.md)
 - [A takeover went unnoticed during a handshake with a Redis replica](takeover-during-redis-handshake.md)
 - [A terminated command removed rows that were confirmed after it](terminated-command-commits-later.md)
+- [A terminated command undid a later one that changed no row](terminated-command-undid-identical-change.md)
 - [A test freed memory during a read](test-freed-memory-during-a-read.md)
 - [A timeout hid the lookup store's error](timeout-hid-lookup-error.md)
 - [A truncated page looked complete](truncated-http-pages.md)

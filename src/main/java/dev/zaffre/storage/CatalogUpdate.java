@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,10 @@ final class CatalogUpdate {
     }
 
     void putTable(String tableName, Manifest manifest) throws IOException {
-        EncodedManifest encoded = ManifestCodec.encode(manifest);
+        // A table command must conflict with the pending commits of earlier ones, even if its manifest is the stored
+        // one.
+        Long nonce = drainedWorkerIds == null ? ThreadLocalRandom.current().nextLong() : null;
+        EncodedManifest encoded = ManifestCodec.encode(manifest, nonce);
         blobIdsByTable.put(tableName, encoded.blobIds());
         newBlobs.putAll(encoded.newBlobs());
     }

@@ -54,8 +54,16 @@ final class RowWriter {
         removal.planPredicate(tables, table);
         AppendIdentity identity = new AppendIdentity(request, files, rowSearch);
         if (identity.isRepeat(table.getIndex())) {
-            change.confirmLatestTables();
-            return REPEAT;
+            // This commit, or the one that it conflicts with, invalidates the pending commit of a terminated command.
+            if (change.commitTable(tables, table.getManifest().schema().name(), table.getManifest())) {
+                return REPEAT;
+            }
+            if (identity.isRepeat(change.readLatestTables()
+                    .getReadableTable(request.tableName())
+                    .getIndex())) {
+                change.confirmLatestTables();
+                return REPEAT;
+            }
         }
         if (!tables.getState().drainedWorkerIds().isEmpty()) {
             identity.refusePartialLegacyRepeat(table.getIndex());

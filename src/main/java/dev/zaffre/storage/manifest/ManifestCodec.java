@@ -3,6 +3,7 @@ package dev.zaffre.storage.manifest;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Lists;
@@ -37,7 +38,10 @@ public final class ManifestCodec {
             @Nullable List<NamedRequest> namedRequests,
             @Nullable List<ColumnUnit> durationUnits,
             @Nullable List<String> deletedRequestIds,
-            @Nullable List<String> replacedPartitionColumns) {
+            @Nullable List<String> replacedPartitionColumns,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long nonce) {
         Header {
             requireNonNull(schema, "schema");
             clusteringKey = List.copyOf(clusteringKey);
@@ -47,6 +51,11 @@ public final class ManifestCodec {
     private ManifestCodec() {}
 
     public static EncodedManifest encode(Manifest manifest) throws IOException {
+        return encode(manifest, null);
+    }
+
+    /** Equal manifests with different values of {@code nonce} have different blob ids. */
+    public static EncodedManifest encode(Manifest manifest, @Nullable Long nonce) throws IOException {
         Map<String, byte[]> newBlobs = new HashMap<>();
         List<String> blobIds = new ArrayList<>();
         blobIds.add(addBlob(
@@ -58,7 +67,8 @@ public final class ManifestCodec {
                         manifest.namedRequests(),
                         manifest.durationUnits(),
                         manifest.deletedRequestIds(),
-                        manifest.replacedPartitionColumns()),
+                        manifest.replacedPartitionColumns(),
+                        nonce),
                 newBlobs));
         for (ManifestPart part : manifest.parts()) {
             blobIds.add(part.blobId() != null ? part.blobId() : addBlob(part, newBlobs));

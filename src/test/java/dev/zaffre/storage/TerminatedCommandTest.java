@@ -1,0 +1,59 @@
+package dev.zaffre.storage;
+
+import static dev.zaffre.storage.StorageCluster.WRITER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.storage.TableAdministration.Action;
+import dev.zaffre.storage.TableAdministration.Append;
+import dev.zaffre.storage.TableAdministration.Source;
+import dev.zaffre.storage.TableAdministration.TableChange;
+import dev.zaffre.storage.replica.BlockingHandlers;
+import dev.zaffre.testing.DuckDb;
+import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.TestNodes;
+import dev.zaffre.transport.Transport;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TerminatedCommandTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPendingDropDoesNotUndoALaterCommandThatChangedNoRow(boolean isAppend, @TempDir Path root) {
+        DuckDb.writeParquet(root.resolve("source/a.parquet"), "SELECT 1 AS id");
+        Source source = new Source(root.resolve("source").toString(), false, 0);
+        try (StorageCluster cluster = new StorageCluster(root);
+                Transport client = TestNodes.startTransport("client")) {
+            cluster.setSetting("storage.recovery_timeout", "100ms");
+            cluster.startNodes(1);
+            cluster.changeTable(WRITER, new TableChange(Action.ADD, "t", source));
+            Runnable runCommand = isAppend
+                    ? () -> cluster.call(WRITER, TableAdministration.APPEND_ROWS, new Append("t", source, null, null))
+                    : () -> cluster.changeTable(WRITER, new TableChange(Action.REPLACE, "t", source));
+            runCommand.run();
+            AtomicInteger probeCount = new AtomicInteger();
+            new BlockingHandlers(client, Thread::startVirtualThread)
+                    .register(ClientProbe.PROBE_CLIENT, (connection, _) -> {
+                        if (probeCount.incrementAndGet() == 1) {
+                            runCommand.run();
+                        } else {
+                            connection.close("the client has ended");
+                        }
+                        return Empty.INSTANCE;
+                    });
+
+            assertThat(client.connect(cluster.getWriterAddress())
+                            .call(
+                                    TableAdministration.CHANGE_TABLE,
+                                    new TableChange(Action.DROP, "t", null),
+                                    Duration.ofMinutes(1)))
+                    .failsWithin(Duration.ofMinutes(2));
+
+            assertThat(probeCount).hasValue(2);
+            assertThat(cluster.readTable("t")).hasSize(isAppend ? 2 : 1);
+        }
+    }
+}
