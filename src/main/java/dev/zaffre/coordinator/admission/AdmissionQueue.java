@@ -173,6 +173,16 @@ public final class AdmissionQueue {
             return grant;
         }
 
+        /** If the request still waits, moves it before the others of its application. */
+        public void promoteRequest() {
+            synchronized (AdmissionQueue.this) {
+                FairQueue.Entry<Permit> entry = entriesByAge.get(this);
+                if (entry != null) {
+                    waitingPermits.promoteEntry(entry);
+                }
+            }
+        }
+
         /** Releases the permit, or withdraws the request. It is idempotent. */
         @Override
         public void close() {

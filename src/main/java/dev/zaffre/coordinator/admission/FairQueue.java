@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * flows of each level are served equal costs, or for users, costs in proportion to their priority. Not thread-safe.
  */
 final class FairQueue<T> {
+    /** The number of leading keys that identify an application. */
+    private static final int APPLICATION_KEY_COUNT = 2;
+
     /** A queued value; {@code keys} is its path from the root. */
     record Entry<T>(T value, List<Object> keys, double cost) {}
 
@@ -42,6 +45,20 @@ final class FairQueue<T> {
         }
         flow.leafEntry = entry;
         return entry;
+    }
+
+    /** Moves {@code entry} before the other entries of its application, except those that were promoted earlier. */
+    void promoteEntry(Entry<T> entry) {
+        Flow flow = root;
+        for (int depth = 0; depth < entry.keys().size(); depth++) {
+            Flow child = requireNonNull(flow.children.get(entry.keys().get(depth)));
+            if (depth >= APPLICATION_KEY_COUNT) {
+                flow.schedule.remove(child);
+                child.finishTime = Double.NEGATIVE_INFINITY;
+                flow.schedule.add(child);
+            }
+            flow = child;
+        }
     }
 
     /** Returns the next value of a queue that is not empty. */
@@ -101,7 +118,7 @@ final class FairQueue<T> {
             Flow child = requireNonNull(children.get(keys.getFirst()));
             child.removeEntry(keys.subList(1, keys.size()), isServed);
             if (isServed) {
-                virtualTime = child.finishTime;
+                virtualTime = Math.max(virtualTime, child.finishTime);
             }
             if (child.children.isEmpty()) {
                 schedule.remove(child);

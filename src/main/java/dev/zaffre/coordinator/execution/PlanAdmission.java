@@ -21,6 +21,9 @@ final class PlanAdmission {
     /** Extends that timeout by more than the build takes, because queries wait for a build that was given up. */
     private static final long MIN_BUILT_ROWS_PER_SECOND = 100_000;
 
+    /** An interactive query that has waited this long, for an image or an earlier attempt, does not queue behind newer ones again. */
+    static final Duration PROMOTION_AGE = Duration.ofSeconds(3);
+
     private final AdmissionController controller;
     private final QueryOwner owner;
     private final Workload workload;
@@ -29,6 +32,9 @@ final class PlanAdmission {
     private final int workerCount;
     private final AtomicBoolean isRecorded = new AtomicBoolean();
     private final CompletableFuture<Void> firstGrant = new CompletableFuture<>();
+
+    /** When the query got its start permit. */
+    private final CompletableFuture<Long> startNanos = new CompletableFuture<>();
 
     PlanAdmission(
             AdmissionController controller,
@@ -65,6 +71,7 @@ final class PlanAdmission {
     }
 
     private Permit closeAtFirstGrant(Permit permit) {
+        var _ = permit.whenGranted().thenRun(() -> startNanos.complete(System.nanoTime()));
         var _ = firstGrant.thenRun(permit::close);
         return permit;
     }
@@ -72,6 +79,10 @@ final class PlanAdmission {
     /** Requests the permit to run one attempt. */
     Permit requestPermit() {
         Permit permit = queues.requestPermit(owner, computeCost(), workerCount);
+        long nowNanos = System.nanoTime();
+        if (workload.interactive() && nowNanos - startNanos.getNow(nowNanos) > PROMOTION_AGE.toNanos()) {
+            permit.promoteRequest();
+        }
         if (!isRecorded.getAndSet(true)) {
             controller.getClassifier().recordPlan(owner, scannedRowCount, permit);
             var _ = permit.whenGranted().thenRun(() -> {

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.within;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -32,6 +34,19 @@ class FairQueueTest {
             serviceDifference += signedCost > 0 ? (double) signedCost / priority : signedCost;
             assertThat(serviceDifference).isCloseTo(0, within(2.0 * MAX_COST));
         }
+    }
+
+    @Example
+    void aPromotedValueOvertakesOnlyThoseOfItsApplication() {
+        FairQueue<String> queue = new FairQueue<>();
+        queue.add("other user", createOwner("bob", 0), 1);
+        queue.add("other application", createOwner("ann", 1), 1);
+        queue.add("same application", createOwner("ann", 0), 1);
+
+        queue.promoteEntry(queue.add("promoted", createOwner("ann", 0), MAX_COST));
+
+        assertThat(Stream.generate(queue::removeFirst).limit(4))
+                .containsExactly("other user", "other application", "promoted", "same application");
     }
 
     @Property(tries = 50, seed = "1")
