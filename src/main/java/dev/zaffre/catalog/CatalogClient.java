@@ -38,8 +38,16 @@ public final class CatalogClient {
         void discardVersions();
     }
 
-    /** The outcome of {@link #commitValue}. {@code confirmation} completes once every lease holder uses that version. */
-    public record Commit(boolean hasChangedValue, CompletableFuture<CatalogVersion> confirmation) {}
+    /**
+     * The outcome of {@link #commitValue}.
+     *
+     * @param localConfirmation completes once this coordinator uses that version, and {@code confirmation} can no longer fail
+     * @param confirmation completes once every lease holder uses that version
+     */
+    public record Commit(
+            boolean hasChangedValue,
+            CompletableFuture<CatalogVersion> localConfirmation,
+            CompletableFuture<CatalogVersion> confirmation) {}
 
     private final CatalogNode node;
     private final Environment environment;
@@ -177,15 +185,7 @@ public final class CatalogClient {
                     .exceptionally(_ -> {
                         throw new ZaffreException(ErrorCode.BUSY, "The catalog has no quorum: " + describeVoters());
                     })
-                    .thenApply(state -> new Commit(
-                            isCommitted.test(state),
-                            confirmations
-                                    .confirmState(state)
-                                    .thenCombine(applyVersion(state.version()), (version, _) -> version)
-                                    .thenCombine(
-                                            RackCoverage.awaitLogs(
-                                                    node, state.version().generation()),
-                                            (version, _) -> version)));
+                    .thenApply(state -> confirmCommit(state, isCommitted.test(state)));
         });
     }
 
@@ -220,8 +220,12 @@ public final class CatalogClient {
         }
     }
 
+    long getReleasedLeaseSequence() {
+        return leases.getReleasedSequence();
+    }
+
     void discardHistory() {
-        leases.invalidateLease();
+        leases.discardHistory();
         listener.discardVersions();
     }
 
@@ -231,6 +235,19 @@ public final class CatalogClient {
 
     void handleNewGroup() {
         log.restartUpdates();
+    }
+
+    private Commit confirmCommit(LogState state, boolean hasChangedValue) {
+        CatalogVersion version = state.version();
+        CompletableFuture<CatalogVersion> holderConfirmation = confirmations.confirmState(state);
+        CompletableFuture<CatalogVersion> localConfirmation = applyVersion(version)
+                .thenCombine(RackCoverage.awaitLogs(node, version.generation()), (_, _) -> version);
+        CompletableFuture<CatalogVersion> confirmation =
+                holderConfirmation.thenCombine(localConfirmation, (_, _) -> version);
+        boolean hasUnlimitedLease = state.leases().values().stream()
+                .anyMatch(lease -> lease.kind() == Lease.Kind.UNLIMITED
+                        && lease.incarnation() != node.getSelf().incarnation());
+        return new Commit(hasChangedValue, hasUnlimitedLease ? confirmation : localConfirmation, confirmation);
     }
 
     /** Returns whether at least half of the nodes in contact are on other branches, which may have confirmed changes. */

@@ -551,10 +551,11 @@ public final class CatalogNode {
                         : voter.getLastVersion().generation(),
                 writeNanos,
                 isUnwritable(self.id()),
-                isIsolated());
+                isIsolated(),
+                client == null ? 0 : client.getReleasedLeaseSequence());
     }
 
-    private boolean isIsolated() {
+    boolean isIsolated() {
         Set<String> participantIds = listParticipantIds();
         return !participantIds.isEmpty() && participantIds.stream().allMatch(peers::hasTimedOut);
     }

@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * A coordinator's entry in the log. While it exists, each commit waits for that coordinator or for the lease's expiry.
  *
- * @param sequence that of the {@link LogState} that introduced this entry
+ * @param sequence that of the {@link LogState} that introduced this entry; a revocation keeps it
  */
 record Lease(long incarnation, Kind kind, long sequence) {
     /** Longer than an election, so that one delays no statement. The holder counts it from its request. */

@@ -39,6 +39,7 @@ final class LeaseManager {
     private volatile @Nullable Grant grant;
     private volatile @Nullable Duplicate duplicate;
     private long invalidationCount;
+    private long releasedSequence;
 
     LeaseManager(
             CatalogNode node,
@@ -89,6 +90,17 @@ final class LeaseManager {
         invalidationCount++;
     }
 
+    /** Another history may lack a revocation, so its holder may have renewed that lease since. */
+    void discardHistory() {
+        invalidateLease();
+        revocationNanos.clear();
+    }
+
+    /** See {@link NodeStatus#releasedLeaseSequence}. */
+    long getReleasedSequence() {
+        return releasedSequence;
+    }
+
     /** Renews the lease now, and then after each tick. */
     void renewRepeatedly() {
         revocationNanos.keySet().retainAll(node.getCommittedState().leases().values());
@@ -112,7 +124,11 @@ final class LeaseManager {
         Grant current = grant;
         VoterGroup group = node.findGroup();
         Lease lease = node.getCommittedState().leases().get(node.getSelf().id());
-        if (current != null
+        if (current != null && lease != null && !hasLease() && node.isIsolated()) {
+            // In a one-way partition, this tells the writers that they need not wait for the expiry.
+            invalidateLease();
+            releasedSequence = lease.sequence();
+        } else if (current != null
                 && group != null
                 && lease != null
                 && current.expiryNanos() - environment.getNanos()
@@ -159,6 +175,7 @@ final class LeaseManager {
         Lease lease = state.leases().get(node.getSelf().id());
         return lease != null
                 && lease.incarnation() == node.getSelf().incarnation()
+                && lease.sequence() != releasedSequence
                 && lease.kind() == chooseKind(state);
     }
 
@@ -190,10 +207,12 @@ final class LeaseManager {
             Lease lease = entry.getValue();
             if (lease.kind() == Lease.Kind.TIMED
                     && (peers.hasTimedOut(entry.getKey()) || peers.isIsolated(entry.getKey()))) {
-                next = next.withLease(entry.getKey(), lease.incarnation(), Lease.Kind.REVOKED);
+                next = next.withLease(
+                        entry.getKey(), new Lease(lease.incarnation(), Lease.Kind.REVOKED, lease.sequence()));
             } else if (lease.kind() == Lease.Kind.REVOKED
-                    && nowNanos - revocationNanos.computeIfAbsent(lease, _ -> nowNanos)
-                            >= Lease.EXPIRY_DELAY.toNanos()) {
+                    && (peers.hasReleasedLease(entry.getKey(), lease)
+                            || nowNanos - revocationNanos.computeIfAbsent(lease, _ -> nowNanos)
+                                    >= Lease.EXPIRY_DELAY.toNanos())) {
                 next = next.withoutLease(entry.getKey());
             }
         }

@@ -73,8 +73,12 @@ record LogState(
     }
 
     LogState withLease(String holderId, long incarnation, Lease.Kind kind) {
+        return withLease(holderId, new Lease(incarnation, kind, sequence + 1));
+    }
+
+    LogState withLease(String holderId, Lease lease) {
         Map<String, Lease> nextLeases = new HashMap<>(leases);
-        nextLeases.put(holderId, new Lease(incarnation, kind, sequence + 1));
+        nextLeases.put(holderId, lease);
         return new LogState(sequence, version, nextLeases, lastCommitIds, nextVoters, isProvisional);
     }
 

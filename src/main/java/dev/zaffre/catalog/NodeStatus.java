@@ -12,6 +12,7 @@ import dev.zaffre.transport.codec.Ignorable;
  * @param writeNanos how long the sender's recent writes of its log took
  * @param isUnwritable whether the sender's disk is full or has failed
  * @param isIsolated whether every other voter and lease holder has timed out at the sender
+ * @param releasedLeaseSequence the {@link Lease#sequence} of a lease that the sender will never use again, or 0
  */
 record NodeStatus(
         long fingerprint,
@@ -21,4 +22,5 @@ record NodeStatus(
         long storedGeneration,
         long writeNanos,
         boolean isUnwritable,
-        @Ignorable boolean isIsolated) {}
+        @Ignorable boolean isIsolated,
+        @Ignorable long releasedLeaseSequence) {}

@@ -77,6 +77,15 @@ final class PeerDirectory {
                 && findStatus(nodeId).filter(NodeStatus::isIsolated).isPresent();
     }
 
+    /** See {@link NodeStatus#releasedLeaseSequence}. */
+    boolean hasReleasedLease(String holderId, Lease lease) {
+        Contact contact = contactsById.get(holderId);
+        return contact != null
+                && contact.member().incarnation() == lease.incarnation()
+                && contact.status() != null
+                && contact.status().releasedLeaseSequence() == lease.sequence();
+    }
+
     /** Returns the responsive nodes, this one included, in the order of their ids. */
     List<Member> listResponsiveMembers() {
         return contactsById.values().stream()

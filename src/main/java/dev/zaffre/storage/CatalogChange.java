@@ -1,5 +1,6 @@
 package dev.zaffre.storage;
 
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.transport.Connection;
 import java.io.IOException;
@@ -19,9 +20,12 @@ final class CatalogChange implements AutoCloseable {
     /** Like a query's, it delays the stop of a worker that is drained while the change may assign files to it. */
     private final TableSnapshot snapshot;
 
+    private final CommitBatcher.LocalCommit begin;
+    private CommitBatcher.@Nullable LocalCommit lastCommit;
     private @Nullable Connection client;
 
-    CatalogChange(CatalogPublisher publisher, long id, TablePins pins) {
+    CatalogChange(CatalogPublisher publisher, long id, TablePins pins, CommitBatcher.LocalCommit begin) {
+        this.begin = begin;
         this.id = id;
         this.pins = pins;
         snapshot = new TableSnapshot(pins, null);
@@ -44,8 +48,8 @@ final class CatalogChange implements AutoCloseable {
     }
 
     /**
-     * Publishes {@code manifest}, or drops the table if it is null. Every later statement on every coordinator sees the
-     * result. Returns false, and changes nothing, if the table is no longer as it was in {@code base}.
+     * Publishes {@code manifest}, or drops the table if it is null. Other coordinators may not see the result before
+     * {@link #awaitConfirmation}. Returns false, and changes nothing, if the table is no longer as it was in {@code base}.
      */
     boolean commitTable(TableSet base, String tableName, @Nullable Manifest manifest) throws IOException {
         CatalogUpdate update = new CatalogUpdate(base.getState());
@@ -54,7 +58,7 @@ final class CatalogChange implements AutoCloseable {
         } else {
             update.putTable(tableName, manifest);
         }
-        return publisher.commitUpdate(id, update, this::requireClient);
+        return commitUpdate(update);
     }
 
     /** Like {@link #commitTable}, for {@code manifests} that only assign the same files to other workers. */
@@ -65,7 +69,22 @@ final class CatalogChange implements AutoCloseable {
         for (Manifest manifest : manifests) {
             update.putTable(manifest.schema().name(), manifest);
         }
-        return publisher.commitUpdate(id, update, this::requireClient);
+        boolean isCommitted = commitUpdate(update);
+        awaitConfirmation();
+        return isCommitted;
+    }
+
+    /** Blocks until every later statement on every coordinator sees the last commit, or the one that it conflicted with. */
+    void awaitConfirmation() {
+        if (lastCommit == null) {
+            begin.awaitConfirmation().run();
+            return;
+        }
+        try {
+            lastCommit.awaitConfirmation().run();
+        } catch (ZaffreException e) {
+            throw TableAdministration.createInDoubtException(e);
+        }
     }
 
     /** Blocks until every later statement on every coordinator sees what {@link #readLatestTables} has returned. */
@@ -73,10 +92,19 @@ final class CatalogChange implements AutoCloseable {
         publisher.confirmLatestVersion();
     }
 
+    /** Also a refusal may depend on tables that other coordinators do not use yet, so it awaits the confirmation. */
     @Override
     public void close() {
         publisher.endChange(id);
         snapshot.close();
+        awaitConfirmation();
+    }
+
+    private boolean commitUpdate(CatalogUpdate update) throws IOException {
+        // A coordinator that does not know of the change could delete its manifests.
+        begin.awaitConfirmation().run();
+        lastCommit = publisher.commitUpdate(id, update, this::requireClient);
+        return lastCommit.hasResult();
     }
 
     private void requireClient() {

@@ -84,15 +84,15 @@ final class CatalogPublisher {
         });
     }
 
-    /** Blocks until every lease holder knows of the change. The caller closes it. */
+    /** Blocks until the change may store files, which it does while the lease of a lost coordinator expires. The caller closes it. */
     CatalogChange beginChange() {
         long changeId = ThreadLocalRandom.current().nextLong();
         List<String> workerIds = listKnownWorkerIds();
         runningChangeIds.add(changeId);
         try {
-            var _ = batcher.commitRoot((root, generation) -> Optional.of(
+            CommitBatcher.LocalCommit begin = batcher.commitRootLocally((root, generation) -> Optional.of(
                     addKnownWorkers(root, workerIds).withChange(new OpenChange(changeId, self, generation + 1))));
-            return new CatalogChange(this, changeId, pins);
+            return new CatalogChange(this, changeId, pins, begin);
         } catch (RuntimeException e) {
             endChange(changeId);
             throw e;
@@ -105,7 +105,8 @@ final class CatalogPublisher {
     }
 
     /** See {@link CatalogChange#commitTable}. {@code checkPrecondition} runs just before the commit, and throws to prevent it. */
-    boolean commitUpdate(long changeId, CatalogUpdate update, Runnable checkPrecondition) throws IOException {
+    CommitBatcher.LocalCommit commitUpdate(long changeId, CatalogUpdate update, Runnable checkPrecondition)
+            throws IOException {
         TableSet tables = pins.getCurrent();
         CatalogState current = tables.getState();
         if (update.conflictsWith(current)) {
@@ -214,12 +215,13 @@ final class CatalogPublisher {
         });
     }
 
-    private boolean commitIfOpen(long changeId, Function<CatalogState, Optional<CatalogState>> update) {
+    private CommitBatcher.LocalCommit commitIfOpen(
+            long changeId, Function<CatalogState, Optional<CatalogState>> update) {
         AtomicBoolean isOpen = new AtomicBoolean();
-        boolean isCommitted;
+        CommitBatcher.LocalCommit commit;
         undecidedChangeIds.add(changeId);
         try {
-            isCommitted = batcher.commitRoot((root, _) -> {
+            commit = batcher.commitRootLocally((root, _) -> {
                 isOpen.set(root.isOpen(changeId));
                 return update.apply(root.state())
                         .filter(_ -> isOpen.get())
@@ -235,6 +237,6 @@ final class CatalogPublisher {
                     ErrorCode.BUSY,
                     "The change was aborted while " + self.nodeId() + " had no catalog lease; repeat it");
         }
-        return isCommitted;
+        return commit;
     }
 }

@@ -17,10 +17,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** Makes a coordinator's commits one at a time. The updates that arrive during one share the next. Thread-safe. */
 final class CommitBatcher {
     private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration HOLDER_TIMEOUT = Duration.ofSeconds(1);
+
+    /** A commit that this coordinator uses. {@code awaitConfirmation} blocks until every lease holder does. */
+    record LocalCommit(boolean hasResult, Runnable awaitConfirmation) {}
 
     /** {@code hasResult} describes the last run of {@code update}, which is the one that takes effect. */
     private record Request(
@@ -41,11 +46,30 @@ final class CommitBatcher {
      * {@code update} takes the root after the earlier updates of its batch, and the generation before that batch.
      */
     boolean commitRoot(BiFunction<CatalogRoot, Long, Optional<CatalogRoot>> update) {
-        Request request = new Request(update, new AtomicBoolean(), new CompletableFuture<>());
-        enqueueRequest(request);
+        Request request = enqueueRequest(update);
+        awaitStage(request, CatalogClient.Commit::confirmation);
+        return request.hasResult().get();
+    }
+
+    /**
+     * Like {@link #commitRoot}, but waits for the other lease holders for at most {@link #HOLDER_TIMEOUT}.
+     */
+    LocalCommit commitRootLocally(BiFunction<CatalogRoot, Long, Optional<CatalogRoot>> update) {
+        Request request = enqueueRequest(update);
+        awaitStage(
+                request,
+                commit -> commit.localConfirmation()
+                        .thenCompose(version -> commit.confirmation()
+                                .copy()
+                                .completeOnTimeout(version, HOLDER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)));
+        return new LocalCommit(
+                request.hasResult().get(), () -> awaitStage(request, CatalogClient.Commit::confirmation));
+    }
+
+    private void awaitStage(
+            Request request, Function<CatalogClient.Commit, CompletableFuture<CatalogVersion>> getStage) {
         try {
-            var _ = awaitCommit(request).confirmation().get();
-            return request.hasResult().get();
+            var _ = getStage.apply(awaitCommit(request)).get();
         } catch (ExecutionException e) {
             throw ZaffreException.from(e);
         } catch (InterruptedException e) {
@@ -56,9 +80,11 @@ final class CommitBatcher {
         }
     }
 
-    private synchronized void enqueueRequest(Request request) {
+    private synchronized Request enqueueRequest(BiFunction<CatalogRoot, Long, Optional<CatalogRoot>> update) {
+        Request request = new Request(update, new AtomicBoolean(), new CompletableFuture<>());
         queue.add(request);
         lastBatch = lastBatch.thenCompose(_ -> commitQueuedRequests());
+        return request;
     }
 
     private CatalogClient.Commit awaitCommit(Request request) throws ExecutionException, InterruptedException {

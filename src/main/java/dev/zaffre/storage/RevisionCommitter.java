@@ -29,6 +29,18 @@ final class RevisionCommitter {
 
     /** Blocks until a revision is confirmed or is empty, and returns it. */
     ManifestRevision commitRevision(CatalogChange change, String tableName, Reviser reviser) throws IOException {
+        ManifestRevision revision = commitUnderLock(change, tableName, reviser);
+        // Without the lock, so that the changes of one table share the wait for a lost coordinator.
+        if (revision.isEmpty()) {
+            change.confirmLatestTables();
+        } else {
+            change.awaitConfirmation();
+        }
+        return revision;
+    }
+
+    private ManifestRevision commitUnderLock(CatalogChange change, String tableName, Reviser reviser)
+            throws IOException {
         Lock lock = locksByTableName.computeIfAbsent(tableName, _ -> new ReentrantLock(true));
         lock.lock();
         try {
@@ -50,7 +62,6 @@ final class RevisionCommitter {
                     continue;
                 }
                 if (revision.isEmpty()) {
-                    change.confirmLatestTables();
                     return revision;
                 }
                 revision.reassignNewFiles(entries ->

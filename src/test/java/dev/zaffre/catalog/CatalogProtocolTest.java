@@ -330,12 +330,29 @@ class CatalogProtocolTest {
 
         CompletableFuture<?> change = history.appendToken(writer).thenCompose(_ -> history.appendToken(writer));
 
-        assertThat(history.runUntil(RESUMPTION_LIMIT, () -> writer.readVersion().isEmpty()))
+        assertThat(history.runUntil(
+                        Lease.DURATION.plusSeconds(2),
+                        () -> writer.readVersion().isEmpty()))
                 .isFalse();
         assertThat(change).isCompleted();
         assertThat(writer.getClient().isMaintenanceCoordinator()).isTrue();
         cluster.healNetwork();
         assertGetsLease(isolated);
+    }
+
+    @Test
+    void aReleasedLeaseIsReplacedInsteadOfRenewed() {
+        startCluster(2, 3, 0);
+        Machine holder = getCoordinator(0);
+        Lease released = holder.getNode().getCommittedState().leases().get(holder.id);
+        getCoordinator(1).kill();
+        cluster.partitionNetwork(List.of(holder));
+        history.runFor(RESUMPTION_LIMIT);
+
+        cluster.healNetwork();
+
+        assertGetsLease(holder);
+        assertThat(holder.getNode().getCommittedState().leases().get(holder.id)).isNotEqualTo(released);
     }
 
     @Test

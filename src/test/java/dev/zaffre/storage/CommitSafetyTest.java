@@ -115,6 +115,32 @@ class CommitSafetyTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCommitWaitsForTheLeaseOfALostCoordinator(boolean isDrop) {
+        cluster.startNodes(3);
+        waitForVoterCount(4);
+        addTable("t", writeSource(1, 1));
+        try (Transport client = TestNodes.startTransport("client")) {
+            CoordinatorStorage lost = cluster.addCoordinator("coordinator-1");
+            var probe = new CompletableFuture<Response<Empty>>();
+            var change = isDrop
+                    ? runUntilProbe(
+                            client, probe, TableAdministration.CHANGE_TABLE, new TableChange(Action.DROP, "t", null))
+                    : runUntilProbe(
+                            client,
+                            probe,
+                            TableAdministration.APPEND_ROWS,
+                            new Append("t", writeSource(2, 1), null, null));
+            cluster.stopNode("coordinator-1");
+
+            probe.complete(Response.of(Empty.INSTANCE));
+
+            assertThat(change).succeedsWithin(TIMEOUT);
+            assertThat(lost.hasLease()).isFalse();
+        }
+    }
+
     @Test
     void theFirstChangeKnowsAnAbsentWorker() {
         cluster.startNodes(2);

@@ -1,0 +1,101 @@
+package dev.zaffre.storage;
+
+import static dev.zaffre.storage.StorageCluster.WRITER;
+import static dev.zaffre.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Stopwatch;
+import dev.zaffre.storage.TableAdministration.Action;
+import dev.zaffre.storage.TableAdministration.Append;
+import dev.zaffre.storage.TableAdministration.Source;
+import dev.zaffre.storage.TableAdministration.TableChange;
+import dev.zaffre.storage.manifest.CatalogFile;
+import dev.zaffre.storage.manifest.StorageDirectory;
+import dev.zaffre.testing.DuckDb;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Changes that begin while a stopped coordinator still has a lease. */
+class LostCoordinatorTest {
+    private static final Duration LEASE_DURATION = Duration.ofSeconds(7);
+
+    @TempDir
+    Path root;
+
+    private StorageCluster cluster;
+    private TableChange addition;
+
+    @BeforeEach
+    void addTable() {
+        cluster = new StorageCluster(root);
+        cluster.setSetting("storage.recovery_timeout", "100ms");
+        cluster.setSetting("storage.report_interval", "50ms");
+        cluster.startNodes(3);
+        addition = new TableChange(Action.ADD, "t", writeRows(0));
+        cluster.changeTable(WRITER, addition);
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void aChangeStoresItsFilesWhileTheLeaseOfALostCoordinatorExpires() {
+        int fileCount = 1;
+        Duration storageTime;
+        // A starved machine may need several attempts. No attempt that waits for the lease first can succeed.
+        do {
+            Append append = new Append("t", writeRows(fileCount), null, null);
+            int expectedCount = ++fileCount;
+            Stopwatch leaseAge = addAndStopCoordinator();
+            Stopwatch changeAge = Stopwatch.createStarted();
+            var change = CompletableFuture.supplyAsync(
+                    () -> cluster.call(WRITER, TableAdministration.APPEND_ROWS, append), Thread::startVirtualThread);
+
+            waitUntil(
+                    "the file is stored",
+                    () -> cluster.listFiles("worker-0", ".index").size() == expectedCount);
+            storageTime = changeAge.elapsed();
+
+            assertThat(change).succeedsWithin(Duration.ofSeconds(90));
+            assertThat(leaseAge.elapsed()).isGreaterThan(LEASE_DURATION);
+        } while (storageTime.compareTo(LEASE_DURATION) >= 0 && fileCount <= 4);
+
+        assertThat(storageTime).isLessThan(LEASE_DURATION);
+        assertThat(cluster.readTable("t")).hasSize(fileCount);
+    }
+
+    @Test
+    void aRefusalWaitsForTheLeaseOfALostCoordinator() {
+        Stopwatch leaseAge = addAndStopCoordinator();
+
+        assertThatThrownBy(() -> cluster.changeTable(WRITER, addition)).hasMessageContaining("already exists");
+
+        assertThat(leaseAge.elapsed()).isGreaterThan(LEASE_DURATION);
+    }
+
+    /** Returns a stopwatch that was started before the coordinator requested its lease. */
+    private Stopwatch addAndStopCoordinator() {
+        var catalog = new CatalogFile(new StorageDirectory(cluster.getNodeDirectory(WRITER)));
+        waitUntil(
+                "the workers vote",
+                () -> catalog.readGroup().group().listVoterIds().containsAll(StorageCluster.listWorkerIds(3)));
+        Stopwatch leaseAge = Stopwatch.createStarted();
+        cluster.addCoordinator("coordinator-1");
+        cluster.stopNode("coordinator-1");
+        return leaseAge;
+    }
+
+    private Source writeRows(int id) {
+        Path file = root.resolve(id + "/rows.parquet");
+        DuckDb.writeParquet(file, "SELECT " + id + " AS id");
+        return new Source(file.getParent().toString(), false, 3);
+    }
+}
