@@ -72,6 +72,10 @@ public final class LocalAttempt {
         return outcome;
     }
 
+    public void markDelivering() {
+        fragment.queryMemory().markDelivering();
+    }
+
     public void cancel() {
         tasks.forEach(Task::cancel);
     }

@@ -34,6 +34,7 @@ public final class QueryMemory implements AutoCloseable {
     private final MemoryContext context;
     private final long openingTick;
     private final CompletableFuture<ZaffreException> abortCause = new CompletableFuture<>();
+    private final CompletableFuture<Void> unrepeatableDelivery = new CompletableFuture<>();
 
     @GuardedBy("this")
     private final Multiset<Object> sharedKeys = HashMultiset.create();
@@ -96,7 +97,13 @@ public final class QueryMemory implements AutoCloseable {
     public void markDelivering() {
         if (workload.hasUnrepeatableResult()) {
             markEmitting();
+            unrepeatableDelivery.complete(null);
         }
+    }
+
+    /** Returns a future that completes at the first {@link #markDelivering} of an unrepeatable result. */
+    public CompletableFuture<?> whenDelivering() {
+        return unrepeatableDelivery;
     }
 
     /** Records that the query's spill files may hold result rows, and so stay until its client reads them. */

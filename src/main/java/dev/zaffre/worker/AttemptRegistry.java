@@ -57,6 +57,10 @@ final class AttemptRegistry {
         transport.registerHandler(
                 ControlMessages.GET_USAGE,
                 (_, request, _) -> collectUsage(request.attemptId()).thenApply(Response::of));
+        transport.registerHandler(ControlMessages.MARK_DELIVERING, (_, request, _) -> {
+            markDelivering(request.attemptId());
+            return CompletableFuture.completedFuture(Response.of(Empty.INSTANCE));
+        });
         transport.registerHandler(
                 ControlMessages.RELEASE,
                 (_, request, _) ->
@@ -118,6 +122,13 @@ final class AttemptRegistry {
         return entry == null
                 ? CompletableFuture.completedFuture(Usage.NONE)
                 : entry.attempt().collectUsage();
+    }
+
+    private void markDelivering(String attemptId) {
+        Entry entry = entries.get(attemptId);
+        if (entry != null) {
+            entry.attempt().markDelivering();
+        }
     }
 
     private Release releaseAttempt(String attemptId) {

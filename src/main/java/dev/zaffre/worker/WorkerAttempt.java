@@ -89,6 +89,10 @@ final class WorkerAttempt {
         return addUsageOfChildren(ControlMessages.GET_USAGE, tasks.thenApply(LocalAttempt::observeUsage));
     }
 
+    void markDelivering() {
+        var _ = tasks.thenAccept(LocalAttempt::markDelivering);
+    }
+
     Release getRelease() {
         return release;
     }

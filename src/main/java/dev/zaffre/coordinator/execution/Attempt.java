@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.execution;
 
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.coordinator.scheduling.AttemptPlacement;
 import dev.zaffre.dispatch.ControlMessages;
@@ -28,6 +29,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,10 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
     /** A release that a relay has not acknowledged in this time goes to the workers of its range directly. */
     private static final Duration RELAYED_RELEASE_TIMEOUT = Duration.ofSeconds(1);
+
+    /** An attempt with a small result ends within this delay, and so sends no notification. */
+    private static final Executor NOTIFICATION_DELAY =
+            CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS, BlockingTasks::start);
 
     private final AttemptPlacement placement;
     private final AttemptSpec spec;
@@ -84,7 +91,13 @@ final class Attempt {
                 index -> getWorker(index).getConnection());
         List<TaskGroup> root =
                 placement.layout().listGroups(TaskLayout.COORDINATOR, TaskLayout.LocalInputs.NONE, Map.of());
-        RootBindings bindings = new RootBindings(context -> sinks.openSink(context, acknowledgement));
+        RootBindings bindings = new RootBindings(context -> {
+            var _ = context.getFragment()
+                    .queryMemory()
+                    .whenDelivering()
+                    .runAfterBothAsync(acknowledgement, this::notifyDelivery, NOTIFICATION_DELAY);
+            return sinks.openSink(context, acknowledgement);
+        });
         rootTask = host.createAttempt(id, root, bindings, spec.workload(), spec.getWorkClass(), spec.timed());
     }
 
@@ -145,6 +158,17 @@ final class Attempt {
                     tree.getChildren().stream().map(this::releaseRange).toList());
         }
         return releasedUsage;
+    }
+
+    /** A worker whose tasks send no result rows would otherwise restart the attempt to make room for another query. */
+    private void notifyDelivery() {
+        if (releasedUsage == null) {
+            workerIndexes.stream().forEach(workerIndex -> {
+                var _ = getWorker(workerIndex)
+                        .getConnection()
+                        .call(ControlMessages.MARK_DELIVERING, new AttemptId(getId()), ControlMessages.CALL_TIMEOUT);
+            });
+        }
     }
 
     private static CompletableFuture<Usage> addRootStatistics(CompletableFuture<Usage> workerUsage, Usage rootUsage) {

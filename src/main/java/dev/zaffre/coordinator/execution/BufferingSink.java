@@ -76,6 +76,7 @@ final class BufferingSink extends DelegatingFrameSink {
     public void write(Buffer frame, FrameTag tag) {
         awaitedFragmentIds.remove(ResultSources.getFragmentId(tag.sourceId()));
         if (awaitedFragmentIds.isEmpty() && tags.isEmpty() && !readsAhead) {
+            fragment.queryMemory().markDelivering();
             super.write(frame, tag);
         } else {
             frames.add(frame);
