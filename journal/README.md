@@ -191,6 +191,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [One failed write ended all read-ahead](failed-write-ended-read-ahead.md)
 - [A backup attempt took the spill space of its own query](backup-starved-its-own-query.md)
 - [Small results took the spool's reserve for pages](small-results-took-the-page-reserve.md)
+- [A worker that only scanned preempted a partly read export](scanning-worker-preempted-export.md)
 - [Idle sorts blocked large queries](idle-sorts-blocked-large-queries.md)
 - [Imports dropped, invented or changed values](imports-change-values.md)
 - [In an outage of the lookup store, queries took minutes to fail](lookup-outage-failed-queries-late.md)

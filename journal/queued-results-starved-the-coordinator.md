@@ -14,11 +14,14 @@ and the aggregation takes 0.9 s without a restart.
 **Cost.** Fewer results fit. The others keep their workers, and a union then delivers its first rows early, both as before the queue existed.
 
 **Second fix.** A root task that needed 80% to 90% of the limit still waited for the queued results. Beside such a task, they now count toward the
-last tenth of the limit. With a limit of 44MB, an aggregation that spills 36.7 MB had no row after 45 s and 109 restarts, and now takes 1.4 s without one.
+last tenth of the limit. With a limit of 44MB, an aggregation that spills 36.7 MB had no row after 45 s and 109 restarts, and took 1.4 s without one in the first run. Three later runs still waited, as described below.
 While it runs, less of that tenth is left for other users.
 
 **Still open.** A sort that already emits may use the whole limit, so it waits if it needs over 90% of it. So does a root task that needs over 90% of the
-free disk. Queues can exceed their tenth by a few frames, which lowers both thresholds by as much. Moving such a root task to a worker was analysed without code:
+free disk. Each idle result also spills about 1 MB of received frames outside that tenth, after 10 s or when memory is scarce, which lowers both thresholds.
+After 13 s, the six unions held 10.3 MB of the 44MB, and the aggregation waited again. It also waited in two runs on busy cores that began after 3 s,
+presumably for the same reason.
+Moving such a root task to a worker was analysed without code:
 a worker with a smaller limit would turn the wait into a failure.
 
 ## Memory
