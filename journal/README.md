@@ -312,6 +312,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A join to a long series compared every pair of rows](series-join-was-a-product.md)
 - [Subtotals lost a label that was spelled differently from its key](two-spellings-of-a-group-key.md)
 - [A worker of an undone upgrade replaced the catalog on separate machines](undone-upgrade-on-separate-machines.md)
+- [A coordinator with an empty disk adopted the group of an undone upgrade](empty-coordinator-adopted-undone-upgrade.md)
 - [The catalog hid a WITH query, and regclass missed capital letters](with-query-named-like-catalog.md)
 - [Consecutive drains failed a partly read export](consecutive-drains-failed-idle-export.md)
 - [A damaged table of fingerprints looped forever](damaged-fingerprints-looped-forever.md)

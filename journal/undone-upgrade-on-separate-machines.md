@@ -14,6 +14,6 @@ then migrates again. `cluster start` ignores a group of an earlier generation if
 **Failed attempt.** The first fix also ignored any group from a worker that the catalog does not list. An independent test showed that old disks of two
 original nodes then migrated again beside a current worker, and served old rows. Without a later generation, the two situations have the same disks,
 so that rule was removed. An upgrade by an earlier release, which recorded no generation, is not recognized either. A coordinator with an empty disk
-adopts the leftover group, which the workers reject, so the cluster stays `BUSY`; no fix was tried for that.
+adopted the leftover group, which [was fixed later](empty-coordinator-adopted-undone-upgrade.md).
 
 **Test.** `UndoneUpgradeTest`.

@@ -56,6 +56,16 @@ final class BranchTracker {
         return isGroupContested;
     }
 
+    /** Returns whether {@code group} continues format 3, has shown no quorum, and has no responsive majority without {@code self}. */
+    boolean isUnverifiedMigration(Member self, @Nullable VoterGroup group) {
+        return group != null
+                && group.format3Generation() != null
+                && isUnproven
+                && group.intersectsEveryQuorum(group.listVoterIds().stream()
+                        .filter(id -> id.equals(self.id()) || !peers.isResponsive(id))
+                        .count());
+    }
+
     /** Takes the status of a node of the same group. */
     void recordStatus(String nodeId, NodeStatus status) {
         divergedNodesById.remove(nodeId);

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -50,7 +51,8 @@ public final class CatalogNode {
     /** The groups that this process has left. It has forgotten its votes in them, so it never returns. */
     private final Set<Long> formerFingerprints = new HashSet<>();
 
-    private final Set<String> undoneUpgradeNodeIds = ConcurrentHashMap.newKeySet();
+    private final Map<String, Boolean> hasKeptDiskByUndoneNodeId = new ConcurrentHashMap<>();
+    private final Set<Long> undoneHistoryIds = new HashSet<>();
 
     private volatile @Nullable VoterGroup group;
 
@@ -75,6 +77,7 @@ public final class CatalogNode {
     private volatile boolean hasWriteFailed;
     private volatile BooleanSupplier isDiskUnusable = () -> false;
     private volatile boolean isLeader;
+    private volatile boolean mayLeaveGroup;
 
     /** A node whose tables are in an earlier format has no {@code stored} group, and joins only {@code requiredClusterId}. */
     CatalogNode(Member self, Environment environment, @Nullable StoredGroup stored, @Nullable Long requiredClusterId) {
@@ -120,7 +123,25 @@ public final class CatalogNode {
 
     /** Returns whether this node has kept its catalog of an earlier format instead of adopting the group of {@code nodeId}. */
     public boolean isFromUndoneUpgrade(String nodeId) {
-        return undoneUpgradeNodeIds.contains(nodeId);
+        return hasKeptDiskByUndoneNodeId.containsKey(nodeId);
+    }
+
+    /** Returns the group if {@link #leaveUndoneGroup} would have left it at the last tick. */
+    public @Nullable VoterGroup findUnverifiedGroup() {
+        return mayLeaveGroup ? group : null;
+    }
+
+    /** Leaves {@code undone}, and then ignores its history as a node with a later catalog of format 3 does. */
+    public void leaveUndoneGroup(VoterGroup undone) {
+        environment.execute(() -> {
+            if (undone.equals(group) && !hasKeptDisk && branches.isUnverifiedMigration(self, group)) {
+                LOGGER.warn("Leaving the catalog of {}, which remains from an undone upgrade", undone.listVoterIds());
+                undoneHistoryIds.add(undone.id().historyId());
+                stopGroup();
+                voter = null;
+                group = null;
+            }
+        });
     }
 
     public boolean isResponsive(String nodeId) {
@@ -288,7 +309,8 @@ public final class CatalogNode {
                 && (isOfOwnCluster(senderGroupId) || current.id().supersedes(senderGroupId))) {
             if (!(envelope.body() instanceof GroupUpdate update) || update.requestsReply()) {
                 sendMessage(
-                        sender.id(), GroupUpdate.of(createBranch(current), !(envelope.body() instanceof GroupUpdate)));
+                        sender.id(),
+                        GroupUpdate.of(createBranch(current), !(envelope.body() instanceof GroupUpdate), !hasKeptDisk));
             }
         } else if (senderGroupId != null && mayAdopt(senderGroupId) && !(envelope.body() instanceof GroupUpdate)) {
             sendMessage(sender.id(), new Heartbeat());
@@ -317,7 +339,7 @@ public final class CatalogNode {
         VoterGroup next = other.group();
         List<String> recipientIds = next.listVoterIds().contains(self.id()) ? next.listVoterIds() : List.of();
         if (!isOfOwnCluster(next.id())) {
-            if (mayAdopt(next.id()) && !keepsEarlierFormat(sender, other)) {
+            if (mayAdopt(next.id()) && !keepsEarlierFormat(sender, update)) {
                 adoptBranch(other, recipientIds);
             }
             return;
@@ -337,15 +359,17 @@ public final class CatalogNode {
         }
     }
 
-    /** Records a {@code sender} that may remain from an undone upgrade. A majority of its group's voters shows that it does not. */
-    private boolean keepsEarlierFormat(Member sender, Branch other) {
+    /** Records a {@code sender} that may remain from an undone upgrade. A majority of its voters' disks shows that it does not. */
+    private boolean keepsEarlierFormat(Member sender, GroupUpdate other) {
         VoterGroup next = other.group();
-        if (!other.isUnproven() || next.voters().contains(self) || !environment.isUndoneUpgrade(next)) {
+        if (!other.isUnproven()
+                || next.voters().contains(self)
+                || !(undoneHistoryIds.contains(next.id().historyId()) || environment.isUndoneUpgrade(next))) {
             return false;
         }
-        undoneUpgradeNodeIds.add(sender.id());
+        hasKeptDiskByUndoneNodeId.put(sender.id(), !other.hasLostDisk());
         return next.intersectsEveryQuorum(next.listVoterIds().stream()
-                .filter(id -> !isFromUndoneUpgrade(id))
+                .filter(id -> !hasKeptDiskByUndoneNodeId.getOrDefault(id, false))
                 .count());
     }
 
@@ -446,7 +470,7 @@ public final class CatalogNode {
         }
         enterGroup(next, log);
         branches.enterBranch(branch);
-        recipientIds.forEach(id -> sendMessage(id, GroupUpdate.of(branch, false)));
+        recipientIds.forEach(id -> sendMessage(id, GroupUpdate.of(branch, false, !hasKeptDisk)));
         try {
             writeGroup(new StoredGroup(next, log));
         } catch (IOException e) {
@@ -460,15 +484,19 @@ public final class CatalogNode {
         }
     }
 
-    private void enterGroup(VoterGroup next, @Nullable VoterLog log) {
+    private void stopGroup() {
         if (voter != null) {
             voter.stop();
         }
         if (group != null) {
             formerFingerprints.add(group.computeFingerprint());
         }
-        group = next;
         fence = null;
+    }
+
+    private void enterGroup(VoterGroup next, @Nullable VoterLog log) {
+        stopGroup();
+        group = next;
         initialLog = log;
         committedState = next.initialState();
         voter = next.listVoterIds().contains(self.id()) ? new Voter(this, next, log) : null;
@@ -477,6 +505,7 @@ public final class CatalogNode {
     private void runTick() {
         environment.schedule(TICK, this::runTick);
         isLeader = voter != null && voter.isLeader();
+        mayLeaveGroup = !hasKeptDisk && branches.isUnverifiedMigration(self, group);
         peers.setTime(TICK.multipliedBy(tickCount));
         Set<String> recipientIds = new TreeSet<>();
         if (self.isCoordinator()) {

@@ -30,21 +30,26 @@ record Envelope(
         }
     }
 
-    /** The sender's {@link Branch}. With {@code requestsReply}, a recipient that does not adopt it returns its own. */
+    /**
+     * The sender's {@link Branch}. With {@code requestsReply}, a recipient that does not adopt it returns its own. With
+     * {@code hasLostDisk}, the sender has the group only from other nodes.
+     */
     record GroupUpdate(
             VoterGroup group,
             CatalogVersion lastVersion,
             long committedGeneration,
             boolean isUnproven,
-            boolean requestsReply)
+            boolean requestsReply,
+            boolean hasLostDisk)
             implements Body {
-        static GroupUpdate of(Branch branch, boolean requestsReply) {
+        static GroupUpdate of(Branch branch, boolean requestsReply, boolean hasLostDisk) {
             return new GroupUpdate(
                     branch.group(),
                     branch.lastVersion(),
                     branch.committedGeneration(),
                     branch.isUnproven(),
-                    requestsReply);
+                    requestsReply,
+                    hasLostDisk);
         }
 
         Branch toBranch() {

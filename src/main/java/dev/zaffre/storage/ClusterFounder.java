@@ -28,7 +28,9 @@ import dev.zaffre.transport.TransportException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -107,6 +109,7 @@ final class ClusterFounder {
 
     private synchronized void tryFoundCluster(boolean isForced, Set<String> abandonedIds) {
         if (!isClusterUnknown()) {
+            leaveUndoneUpgrade();
             return;
         }
         List<CompletableFuture<NodeDescription>> peerCalls =
@@ -123,7 +126,9 @@ final class ClusterFounder {
         if (nodes.stream()
                 .anyMatch(node -> node.clusterId() != null
                         && node.format3Catalog() == null
-                        && !catalog.getNode().isFromUndoneUpgrade(node.nodeId()))) {
+                        && (!catalog.getNode().isFromUndoneUpgrade(node.nodeId())
+                                // A node of a group that was just left is still a candidate voter.
+                                || catalog.getNode().isResponsive(node.nodeId())))) {
             return;
         }
         Optional<Format3Catalog> newest = nodes.stream()
@@ -152,6 +157,31 @@ final class ClusterFounder {
             client.foundCluster(VoterGroup.createFirst(clusterId, clusterId, selectVoters(), CatalogVersion.EMPTY))
                     .join();
         }
+    }
+
+    /** A coordinator with an empty disk adopts any group. Most workers of a later catalog of format 3 show that it was undone. */
+    private void leaveUndoneUpgrade() {
+        VoterGroup group = catalog.getNode().findUnverifiedGroup();
+        if (group == null) {
+            return;
+        }
+        Map<String, Format3Catalog> laterCatalogsByNodeId = new HashMap<>();
+        for (CompletableFuture<NodeDescription> call : describeNodes(listWorkersWithClusterId().stream())) {
+            Format3Catalog legacy =
+                    call.isCompletedExceptionally() ? null : call.resultNow().format3Catalog();
+            if (legacy != null && legacy.hasChangedSince(group)) {
+                laterCatalogsByNodeId.put(call.resultNow().nodeId(), legacy);
+            }
+        }
+        laterCatalogsByNodeId.values().stream()
+                .max(Comparator.comparingLong(Format3Catalog::generation))
+                .map(Format3Catalog::workerIds)
+                .filter(ids -> 2
+                                * ids.stream()
+                                        .filter(laterCatalogsByNodeId::containsKey)
+                                        .count()
+                        > ids.size())
+                .ifPresent(_ -> catalog.getNode().leaveUndoneGroup(group));
     }
 
     private boolean isFirstCoordinator(List<CompletableFuture<NodeDescription>> peerCalls) {

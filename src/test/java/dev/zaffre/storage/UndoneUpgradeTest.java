@@ -49,7 +49,6 @@ class UndoneUpgradeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A coordinator with an empty disk adopts any group", withExceptions = AssertionError.class)
     void anEmptyCoordinatorIgnoresAnUndoneUpgrade() throws IOException {
         assertThat(adoptsFirstUpgrade(/* hasChanged= */ true, /* isOffline= */ false, List.of("worker-0")))
                 .isFalse();
@@ -94,7 +93,13 @@ class UndoneUpgradeTest {
                     "the added worker has offered its group",
                     () -> file.readGroup() != null || Instant.now().isAfter(deadline));
             cluster.startWorker("worker-0");
-            waitUntil("the coordinator has a group", () -> file.readGroup() != null);
+            CatalogFile workerFile = getCatalogFile(cluster, "worker-0");
+            waitUntil(
+                    "the coordinator and the restored worker have one history",
+                    () -> file.readGroup() != null
+                            && workerFile.readGroup() != null
+                            && file.readGroup().group().id().historyId()
+                                    == workerFile.readGroup().group().id().historyId());
             if (file.readGroup().group().id().historyId() == undone.id().historyId()) {
                 return true;
             }
