@@ -37,8 +37,10 @@ A first attempt compared the sequences of whole states. The uncommitted revocati
 
 **Still open.** If the leader is lost during a commit, only the next leader can tell whether that took effect, so the lease may expire during a slow election
 (`statementsContinueAfterALeadersLossDuringACommitIfWritesTakeSeconds`). A node also handles no message while it writes.
-An independent test of this fix found 8 to 10 s of `BUSY` if the leader is lost within a tick after a commit, before the other coordinators have read it. No fix was tried;
-`statementsContinueAfterALeadersLossJustAfterACommitIfWritesTakeSeconds` is expected to fail.
+
+**Just after a commit.** An independent test of this fix found 8 to 10 s of `BUSY` if the leader is lost within a tick after a commit, before the other coordinators have read it.
+The validator now also counts the committed version of the writer's `ApplyRequest`, which costs no message. On separate processes, 0 of 41 statements failed, against 15 to 19
+in each run before. `statementsContinueAfterALeadersLossJustAfterACommitIfWritesTakeSeconds` shows it.
 
 **Tests.** In `CatalogProtocolTest`: `statementsContinueDuringConcurrentCommitsOnSlowDisks` and `statementsContinueAfterALeadersLossIfWritesTakeSeconds`.
 `CatalogSimulationTest` gained a variant with slow disks, and passed 400 seeds. Its first 40 did not detect a validator that accepts a minority or ignores the generations, so
