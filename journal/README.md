@@ -335,3 +335,6 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An amount times three percentages overflowed from one million](product-of-three-quotients-overflowed.md)
 - [A repeated parameter had several types, and one before a list was truncated](repeated-parameter-had-several-types.md)
 - [A series from a truncated instant started in the day of UTC](series-started-in-the-day-of-utc.md)
+- [Changes did no work while a lost coordinator's lease expired](changes-waited-in-series-for-a-lease.md)
+- [Delayed queries queued twice](delayed-queries-queued-twice.md)
+- [A recovery ended a valid lease](recovery-ended-a-valid-lease.md)

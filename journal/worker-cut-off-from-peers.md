@@ -37,3 +37,13 @@ They ran on five cores of a busy machine, unless stated. No run had a wrong row,
 | Peer partitions, three cores | `4458f3c` | A replacement took 23 s just after the cold start. Once warm, dashboards took up to 9.4 s |
 | Peer partitions, six cores | `3f3786e`, with the third worker's probe | No violation in 3,320 queries and 5 faults. Changes took up to 10.2 s. Dashboards took up to 24 s in the first 30 s, which include a fault, and under 3 s in the other four |
 | Full, ten cores | `3f3786e` | One violation in 11,426 queries and 16 faults: a change took 15.4 s when the leader was cut off during the cold start. I did not find its cause |
+| Full, six cores | `fa81c964` | 85 violations in 10,898 queries and 12 faults, all waits above 30 s after full restarts: [queries queued twice](delayed-queries-queued-twice.md) |
+| Only full restarts, seed 5, 50 s, six cores | A build that logged its retries, for diagnosis | One late release. The retries came from suspected workers and links, without any partition. The cores were saturated, about 40% of them by JIT compilers |
+| Full, six cores | With promoted queries, and files stored before the begin's confirmation | 10 violations in 11,722 queries and 14 faults, and no overlong wait. Two changes [waited in series for a lease](changes-waited-in-series-for-a-lease.md) when the leader was cut off. Six slow changes and two late releases followed the last full restart |
+| Full, six cores | The catalog and admission of `01f23e9f` | 13 violations in 11,538 queries and 14 faults, none in a partition. Five changes took 16 to 23 s after the last full restart. One was given up after 60 s, which spanned two full restarts. Seven releases were late after one; six of them took 5.0 to 5.4 s |
+
+## Still open
+
+The full audit does not pass on six cores of a machine whose load average was 50 to 110. After a full restart, copies of small files take up to 10 s, and took 16 s in the run before.
+The profile showed no single cause: ten cold JVMs of two cores each compile, connect and serve the backlog at once. The late releases fall in the same periods, but were not traced.
+No fix was tried for these two, and no deterministic test shows them. The present code was not run on more cores.
