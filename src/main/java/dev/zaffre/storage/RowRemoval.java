@@ -3,7 +3,6 @@ package dev.zaffre.storage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.TableSchema;
@@ -26,7 +25,7 @@ final class RowRemoval {
     private final RewriteCalls rewriteCalls;
     private final @Nullable String predicate;
     private final Map<Long, Outputs> outputsByFileId = new HashMap<>();
-    private @Nullable List<Column> plannedColumns;
+    private @Nullable TableLayout plannedLayout;
     private PlanNode.@Nullable Scan scan;
 
     /** Without a {@code predicate}, no row is removed. */
@@ -35,14 +34,14 @@ final class RowRemoval {
         this.predicate = predicate;
     }
 
-    /** Throws if the predicate is invalid. Other columns may give it another meaning, so they discard the rewritten files. */
+    /** Throws if the predicate is invalid. Another layout may give it another meaning, and discards the rewritten files. */
     void planPredicate(TableSet tables, TableVersion table) {
         TableSchema schema = table.getManifest().schema();
-        List<Column> columns = Manifest.listStoredColumns(schema.columns());
-        if (predicate != null && !columns.equals(plannedColumns)) {
+        TableLayout layout = TableLayout.of(table.getManifest());
+        if (predicate != null && !layout.equals(plannedLayout)) {
             scan = PredicatePlanner.planPredicate(tables.getSchemas(), schema.name(), predicate)
                     .orElse(null);
-            plannedColumns = columns;
+            plannedLayout = layout;
             outputsByFileId.clear();
         }
     }

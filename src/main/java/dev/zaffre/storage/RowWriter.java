@@ -16,6 +16,7 @@ import dev.zaffre.storage.manifest.ManifestRevision;
 import dev.zaffre.storage.manifest.SchemaMerger;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /** Appends and deletes rows. Concurrent changes have the effect of running one after another. Its methods block. Thread-safe. */
@@ -72,15 +73,21 @@ final class RowWriter {
         requireCommonColumn(table.getManifest().schema(), stored);
         TableSet latest = change.readLatestTables();
         removal.rewriteInAdvance(latest, latest.getReadableTable(request.tableName()));
+        TableLayout layout = TableLayout.of(table.getManifest());
+        AtomicBoolean isOutdated = new AtomicBoolean();
         ManifestRevision committed =
                 committer.commitRevision(change, stored.schema().name(), (base, baseTable) -> {
-                    if (identity.isRepeat(baseTable.getIndex())) {
+                    isOutdated.set(!layout.equals(TableLayout.of(baseTable.getManifest())));
+                    if (isOutdated.get() || identity.isRepeat(baseTable.getIndex())) {
                         return new ManifestRevision(baseTable.getIndex());
                     }
                     ManifestRevision revision = removal.removeRows(base, baseTable);
                     identity.appendFiles(revision, stored);
                     return revision;
                 });
+        if (isOutdated.get()) {
+            return appendRows(request, change);
+        }
         return committed.isEmpty()
                 ? REPEAT
                 : new RowCounts(stored.schema().rowCount(), committed.getRemovedRowCount(), false);
