@@ -236,6 +236,25 @@ class RecoveryTest {
     }
 
     @Test
+    @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aQueuedQueryFailsInAnOutageWithoutWaitingForItsPermit() throws IOException {
+        Path groups = Files.writeString(stateDirectory.resolve("groups"), "all * max_running_queries=1");
+        Map<String, String> settings = new HashMap<>(SMALL_SPOOL);
+        settings.put("access.resource_groups_file", groups.toString());
+        startCluster(settings);
+        try (Query running = client.submit(QueryRequest.of("SELECT random() FROM generate_series(1, 10000000)"));
+                Query queued = client.submit(QueryRequest.of("SELECT * FROM sales"))) {
+            cluster.stopNode("worker-0");
+            cluster.stopNode("worker-1");
+
+            assertThatThrownBy(() -> QueryRows.appendRemainingPages(queued, new ArrayList<>()))
+                    .isInstanceOfSatisfying(
+                            ZaffreException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DATA_UNAVAILABLE));
+            assertThat(running.fetchStatus().state()).hasToString("RUNNING");
+        }
+    }
+
+    @Test
     void workersAreReleasedByALimitByCancellationAndByTheLossOfTheCoordinator() throws IOException {
         startCluster(SMALL_SPOOL);
         try (Query limited = client.submit(QueryRequest.of(EXPORT + "LIMIT 10"))) {

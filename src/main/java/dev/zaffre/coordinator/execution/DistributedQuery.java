@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -39,6 +40,9 @@ final class DistributedQuery implements PreparedQuery {
     /** A query that waits for space for longer runs without the sorts that only make it resumable. */
     private static final Duration MAX_ADDED_SORT_WAIT = Duration.ofSeconds(1);
 
+    /** Most queries start sooner, and need no additional placement. */
+    private static final Duration OUTAGE_CHECK_INTERVAL = Duration.ofSeconds(2);
+
     /** {@code fallbackPlanner} plans the statement again, for the same tables. */
     record PinnedPlan(
             QueryPlan plan,
@@ -53,6 +57,10 @@ final class DistributedQuery implements PreparedQuery {
     /** Whoever sets it, the start or an earlier cancellation, releases {@link #tables}. */
     private final AtomicBoolean claimed = new AtomicBoolean();
 
+    /** Excludes {@link #checkOutage} while the query runs, because {@link #execution} is not thread-safe. */
+    private final Semaphore executionPermit = new Semaphore(1);
+
+    private volatile long lastOutageCheckNanos = submittedNanos;
     private final CompletableFuture<Void> end = new CompletableFuture<>();
 
     private volatile @Nullable Double releasedAfterMillis;
@@ -96,6 +104,24 @@ final class DistributedQuery implements PreparedQuery {
     }
 
     @Override
+    public void checkOutage() {
+        if (claimed.get()
+                || System.nanoTime() - lastOutageCheckNanos < OUTAGE_CHECK_INTERVAL.toNanos()
+                || !executionPermit.tryAcquire()) {
+            return;
+        }
+        try {
+            if (lastOutageCheckNanos == submittedNanos) {
+                execution.checkPlacement();
+            }
+            lastOutageCheckNanos = System.nanoTime();
+            execution.checkOutage();
+        } finally {
+            executionPermit.release();
+        }
+    }
+
+    @Override
     public void start(String queryId, ResultWriter writer) {
         Permit permit = execution.requestStartPermit();
         var _ = end.thenRun(permit::close);
@@ -128,6 +154,7 @@ final class DistributedQuery implements PreparedQuery {
     }
 
     private void run(String queryId, ResultWriter writer) {
+        executionPermit.acquireUninterruptibly();
         try {
             if (plan.analyzedPlan() == null) {
                 runWithFallback(writer, current -> new SpoolTarget(current, writer, services.memoryShortage()));

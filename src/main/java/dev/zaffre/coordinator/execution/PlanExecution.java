@@ -383,10 +383,16 @@ final class PlanExecution {
                         /* concurrentCount= */ 1));
     }
 
-    private void checkOutage() {
+    /** Starts the timer of {@link #checkOutage} if the plan cannot run, however long ago its workers were lost. */
+    void checkPlacement() {
+        checkPlacement(new LayoutRequest(plan, tables, remainingSplits));
+    }
+
+    /** Throws if the plan has been unable to run for too long. */
+    void checkOutage() {
         // A build would fail at once, although its subqueries may still exclude the missing files.
         if (!buildsImage && services.attempts().getCrashIsolation().hasRecentLoss()) {
-            checkPlacement(new LayoutRequest(plan, tables, remainingSplits));
+            checkPlacement();
         }
         retries.checkOutage(() ->
                 canAvoidWorkers(new LayoutRequest(plan, tables, remainingSplits), worker -> !worker.isResponsive()));

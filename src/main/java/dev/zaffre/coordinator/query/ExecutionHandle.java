@@ -40,6 +40,12 @@ final class ExecutionHandle {
         }
     }
 
+    void checkOutage() {
+        if (state instanceof Active(PreparedQuery execution)) {
+            execution.checkOutage();
+        }
+    }
+
     void cancel() {
         if (state instanceof Active(PreparedQuery execution)) {
             execution.cancel();

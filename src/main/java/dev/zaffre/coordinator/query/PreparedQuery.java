@@ -22,6 +22,9 @@ public interface PreparedQuery {
     /** Throws BUSY if the workers have no memory for this query. It is called once, before admission. */
     void checkCapacity();
 
+    /** Throws if the query still waits for its start, and has long been unable to run. It is called periodically. */
+    default void checkOutage() {}
+
     /**
      * Starts the execution, which ends with {@link ResultWriter#finish} or {@link ResultWriter#fail} and then releases
      * its own resources. An exception from this method fails the query. It does nothing after {@link #cancel}.

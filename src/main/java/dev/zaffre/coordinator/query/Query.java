@@ -275,6 +275,12 @@ public final class Query {
         } else if (isStarted
                 && System.nanoTime() - startNanos > group.maxRunTime().toNanos()) {
             failWithTimeout("max_run_time=" + group.maxRunTime().toMillis() + "ms of resource group " + group.name());
+        } else {
+            try {
+                execution.checkOutage();
+            } catch (RuntimeException e) {
+                result.abortUnlessSpooled(ZaffreException.from(e));
+            }
         }
     }
 
