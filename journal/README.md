@@ -338,3 +338,5 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [Changes did no work while a lost coordinator's lease expired](changes-waited-in-series-for-a-lease.md)
 - [Delayed queries queued twice](delayed-queries-queued-twice.md)
 - [A recovery ended a valid lease](recovery-ended-a-valid-lease.md)
+- [An append kept the layout of a replaced table](append-kept-the-layout-of-a-replaced-table.md)
+- [Queued queries failed one group after another](queued-queries-failed-late.md)

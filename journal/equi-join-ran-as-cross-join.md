@@ -10,4 +10,7 @@ table or is no equality, and inner joins of stored tables skipped the check.
 
 **Cost.** The largest table is then built into an image or partitioned. It still probes if the tables without a key are estimated at up to 100 rows.
 
+**A regression.** An independent test of this fix found that a selectively filtered fact table counted as such a small table, so a range join broadcast all of it.
+Another start must now give the largest table a key. `PlanShapeTest.aFilteredTableProbesASmallerOneWithoutAKey` shows it.
+
 **Test.** `PlanShapeTest.everyJoinHasAKey`; its three new cases fail without the fix.

@@ -472,6 +472,14 @@ class PlanShapeTest {
                 JOIN sales s ON s.channel = coalesce(t.region, 'web') AND s.quantity < v.bound""").getFirst()).startsWith("SOURCE: sales");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"product_id = 7", "product_id IN (7, 8, 9)"})
+    void aFilteredTableProbesASmallerOneWithoutAKey(String filter) {
+        assertThat(describeShape("SELECT sku, region FROM product JOIN store ON unit_cost > store_id WHERE " + filter)
+                        .getFirst())
+                .startsWith("SOURCE: product");
+    }
+
     @Test
     void totalsAndPercentilesOfLargeGroupsSortNoRows() {
         assertThat(describeShape("SELECT amount / sum(amount) OVER () FROM sales"))
