@@ -122,10 +122,7 @@ final class SpaceScheduler {
         }
         result.discardSkippedRows(fetch);
         long missingBytes = estimateMissingBytes(result.log, fetch.request());
-        long uncommittedBytes = result.log.getUncommittedBytes(missingBytes);
-        // The headroom of small results can make their share the smaller one.
-        if (budget.canCommit(result.account, uncommittedBytes, purpose)
-                || budget.canCommit(result.account, uncommittedBytes, Purpose.PAGE)) {
+        if (budget.canCommit(result.account, result.log.getUncommittedBytes(missingBytes), purpose)) {
             result.reservePage(missingBytes);
             return true;
         }

@@ -121,25 +121,14 @@ final class SpoolBudget {
     private long getFreeBytes(SpoolAccount account, Purpose purpose, long capacity) {
         long headroom = switch (purpose) {
             case READ_AHEAD -> account.usage().getHeadroom();
-            case PAGE -> -countExemptBytes(smallUsage.getTotalAmount(), capacity);
+            case PAGE -> 0;
             case SMALL_RESULT -> account.smallUsage().getHeadroom();
         };
         return purpose.getShare(capacity) - usage.getTotalAmount() - headroom;
     }
 
     private static long getUserFreeBytes(SpoolAccount account, Purpose purpose) {
-        long exemptBytes = purpose == Purpose.PAGE
-                ? countExemptBytes(account.smallUsage().getUserAmount(), account.userLimit())
-                : 0;
-        return purpose.getShare(account.userLimit()) - account.usage().getUserAmount() + exemptBytes;
-    }
-
-    /**
-     * Returns the part of {@code smallBytes} that counts toward the last tenth of {@code limit}, and so not toward the share of pages.
-     * A quarter of that tenth stays free for new small results.
-     */
-    private static long countExemptBytes(long smallBytes, long limit) {
-        return Math.min(smallBytes, limit / 40 * 3);
+        return purpose.getShare(account.userLimit()) - account.usage().getUserAmount();
     }
 
     long getCapacity() {

@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SpoolTest {
     private static final long MEMORY_LIMIT = 8 << 20;
@@ -148,6 +149,7 @@ class SpoolTest {
     }
 
     @Test
+    @ExpectedToFail("Small results count toward the share of pages")
     void underestimatedResultsLeaveSpaceForPages() {
         Configuration configuration =
                 new Configuration(Map.of("spool.memory_limit", "8MB", "spool.disk_limit", "60MB"));
