@@ -11,6 +11,6 @@ so the other workers preempted the attempt for its spilled frames. A root task t
 **Fix.** The root task marks an unrepeatable result at its first spooled frame. Unless the attempt ends within 10 ms, the coordinator then sends
 `control.mark_delivering` to each of its workers. In one run, the export completed without a restart.
 
-**Cost.** A new message in protocol 6, once for each worker of such an attempt. A worker can still preempt the attempt until the message arrives.
+**Cost.** A new message, once for each worker of such an attempt. A worker can still preempt the attempt until the message arrives.
 
 **Test.** `DeliveringAttemptTest`.
