@@ -3,6 +3,7 @@ package dev.zaffre.coordinator.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.FinalFailure;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -29,9 +30,28 @@ class FingerprintMultisetTest {
     void aDamagedTableWithoutAnEmptySlotFailsTheSearch() {
         MemorySegment slots = allocateSlots(100);
         FingerprintMultiset multiset = new FingerprintMultiset(slots);
-        slots.fill((byte) 'x');
+        // Every slot is occupied and has a valid check value.
+        LongStream.range(0, slots.byteSize() / FingerprintMultiset.computeSize(0))
+                .forEach(multiset::addFingerprint);
 
-        assertThatThrownBy(() -> multiset.removeFingerprint(1)).isInstanceOf(FinalFailure.class);
+        assertThatThrownBy(() -> multiset.removeFingerprint(-1))
+                .isInstanceOf(FinalFailure.class)
+                .hasMessageContaining("none of its");
+    }
+
+    @Test
+    void eachFlippedBitOfASlotFailsTheSearch() {
+        MemorySegment slots = allocateSlots(0);
+        for (int bit = 0; bit < Byte.SIZE * slots.byteSize(); bit++) {
+            FingerprintMultiset multiset = new FingerprintMultiset(slots);
+            multiset.addFingerprint(42);
+            ByteBuffer bytes = slots.asByteBuffer();
+            bytes.put(bit / Byte.SIZE, (byte) (bytes.get(bit / Byte.SIZE) ^ (1 << (bit % Byte.SIZE))));
+
+            assertThatThrownBy(() -> multiset.removeFingerprint(42))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.DATA_CORRUPT)
+                    .hasMessageContaining("at offset 0");
+        }
     }
 
     @Test
