@@ -4,7 +4,7 @@
 
 **Cause.** `RepeatableValues` rejected every aggregation with a floating-point output, although keys have one representation of zero and NaN, and extremes use a total order.
 
-**Fix.** It rejects only floating-point sums and `ANY_VALUE`. The three statements now resume on real processes, and so do limits of groups with both zeros, without a duplicate.
+**Fix.** It rejects only floating-point sums. An independent test of this fix found the `ANY_VALUE` of a scalar subquery, which now prefers 0.0 to -0.0. The three statements now resume on real processes, and so do limits of groups with both zeros, without a duplicate.
 
 **Cost.** These results now have fingerprints, like [other aggregations](resumption-depended-on-row-order.md).
 

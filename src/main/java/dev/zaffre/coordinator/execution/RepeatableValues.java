@@ -100,10 +100,10 @@ record RepeatableValues(QueryPlan plan) {
                         .hasTotalOrder(image.plan().getRoot().root());
     }
 
-    /** Extremes order -0.0 below 0.0. A plan reads ANY_VALUE only for groups with one distinct value, which may be either zero. */
+    /** Extremes order -0.0 below 0.0. A plan reads ANY_VALUE only for groups with one distinct value. */
     private static boolean dependsOnRowOrder(AggregateCall call) {
         return switch (call.function()) {
-            case MIN, MAX -> false;
+            case MIN, MAX, ANY_VALUE -> false;
             case POWER_SUMS -> true;
             default -> Types.isApproximate(call.type());
         };

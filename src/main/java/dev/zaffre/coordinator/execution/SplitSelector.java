@@ -182,11 +182,13 @@ final class SplitSelector {
         PlanNode rows = step instanceof PlanNode.Project project
                 ? new PlanNode.Project(project.input(), project.filter(), List.of())
                 : new PlanNode.Project(step, null, List.of());
-        // Only a join that multiplies the rows reaches this limit.
+        // With several splits, only a join that multiplies the rows reaches this limit.
         long maxRowCount = LongMath.saturatedAdd(
                 Math.max(
                         neededRowCount,
-                        splits.stream().mapToLong(Split::rowCount).sum()),
+                        splits.size() == 1
+                                ? 0
+                                : splits.stream().mapToLong(Split::rowCount).sum()),
                 1);
         CountingTarget counts = new CountingTarget(/* isScan= */ true);
         if (!tryRunCount(scan.withRoot(new PlanNode.Limit(rows, 0, maxRowCount)), Map.of(scan.id(), splits), counts)) {

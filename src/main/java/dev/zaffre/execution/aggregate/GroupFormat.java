@@ -1,6 +1,7 @@
 package dev.zaffre.execution.aggregate;
 
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
@@ -90,7 +91,9 @@ final class GroupFormat {
                 new SumAccumulator(call, aggregation.inputTypes().get(call.argumentIndex()), fields, memory);
             case MIN -> new SelectingAccumulator(call, -1, fields, memory);
             case MAX -> new SelectingAccumulator(call, 1, fields, memory);
-            case ANY_VALUE -> new SelectingAccumulator(call, 0, fields, memory);
+            // The choice between -0.0 and 0.0 must not depend on the row order.
+            case ANY_VALUE ->
+                new SelectingAccumulator(call, call.type().getLayout() == Layout.DOUBLE ? 1 : 0, fields, memory);
             case EXACT_SUM, EXACT_POWER_SUMS ->
                 new ExactSumsAccumulator(call, aggregation.inputTypes().get(call.argumentIndex()), fields, memory);
             case POWER_SUMS ->

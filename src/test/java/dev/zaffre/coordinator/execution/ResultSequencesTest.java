@@ -88,6 +88,7 @@ class ResultSequencesTest {
     @ValueSource(
             strings = {
                 "SELECT DISTINCT sale_id, amount::double FROM sales",
+                "SELECT DISTINCT customer_id FROM sales WHERE amount < (SELECT unit_cost::double FROM product WHERE sku = 'a')",
                 "SELECT customer_id, min(amount::double), max(amount::real) FROM sales GROUP BY 1",
                 "SELECT customer_id FROM sales WHERE amount < (SELECT max(unit_cost::double) FROM product) GROUP BY 1"
             })
