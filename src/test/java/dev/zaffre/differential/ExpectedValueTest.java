@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -138,7 +139,7 @@ class ExpectedValueTest {
                 "SELECT UUID '00000000-0000-0000-0000-000000000017'::text::bytea = '00000000-0000-0000-0000-000000000017'",
                 "SELECT DATE '2024-01-01' + floor(n / 2) + ceil(n) * INTERVAL '1 day' = '2024-01-08' FROM numbers WHERE n = 5",
                 "SELECT regexp_replace('éaac', 'a*', '<\\&>', 'g') = '<>é<aa><>c<>'",
-                "SELECT bool_and(to_char(to_timestamp(n * 9973), 'YYYY-MM-DD HH24:MI:SS') || '+00' = to_timestamp(n * 9973)::text)"
+                "SELECT bool_and(to_char(to_timestamp(n * 9973), 'YYYY-MM-DD HH24:MI:SS') = to_timestamp(n * 9973)::text)"
                         + " FROM numbers",
                 "SELECT public.numbers.n = 0 FROM numbers ORDER BY n FETCH FIRST ROW ONLY",
                 "WITH t AS NOT MATERIALIZED (SELECT n FROM numbers LIMIT NULL) SELECT count(*) = 40000 FROM t"
@@ -219,7 +220,7 @@ class ExpectedValueTest {
     @Test
     void intervalFactorDoesNotOverflowOtherQuotients() throws IOException {
         statementReturnsTrue(
-                "SELECT avg(n + 1700000000000) * sum(n + 1700000000000) > 0"
+                "SELECT avg(n + 1700000000000) * sum(n + 1700000000000) = 28900000000153000000000202.5"
                         + " AND DATE '2024-01-01' + avg(n)::float8 * INTERVAL '1 day' > DATE '2024-01-01' FROM numbers WHERE n < 10");
     }
 
@@ -243,10 +244,16 @@ class ExpectedValueTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a * s > 0", "round(2 * a * s / 1000) > 0", "sum(a * s) OVER () > 0"})
+    @ValueSource(
+            strings = {
+                "a * s = 28900000000153000000000202.5",
+                "round(2 * a * s / 1000) = 57800000000306000000000",
+                "sum(a * s) OVER () = 28900000000153000000000202.5"
+            })
     void intervalFactorDoesNotOverflowItsOwnProducts(String condition) throws IOException {
         statementReturnsTrue(
-                "SELECT " + condition + " AND DATE '2024-01-01' + a * INTERVAL '1 ms' > DATE '2024-01-01'"
+                "SELECT " + condition
+                        + " AND DATE '2024-01-01' + a * INTERVAL '1 ms' = TIMESTAMP '2077-11-13 22:13:20.004500'"
                         + " FROM (SELECT avg(n + 1700000000000) AS a, sum(n + 1700000000000) AS s FROM numbers WHERE n < 10) t");
     }
 
@@ -267,6 +274,35 @@ class ExpectedValueTest {
     void productOfSeveralQuotientsKeepsItsIntegerDigits(String condition) throws IOException {
         statementReturnsTrue(
                 "SELECT " + condition + " FROM (VALUES (2000000.00, 7, 5, 3)) v(amount, tax, fee, discount)");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "SELECT max(j) FROM (SELECT 2 AS j) u, 1",
+        "SELECT max(n) FROM numbers, 1",
+        "SELECT max(t.n) FROM numbers t, 1",
+        "SELECT n, 0",
+        "SELECT max(n) FROM (SELECT * FROM numbers) u WHERE n = t.n, 0",
+        "SELECT max(u.n) FROM numbers u WHERE u.n = t.n, 0"
+    })
+    void groupByAllGroupsOnlyByACorrelatedSubquery(String subquery, int expectedRowCount) throws IOException {
+        statementReturnsTrue(
+                "SELECT count(*) = %d FROM (SELECT (%s), count(*) FROM numbers t WHERE n < 0 GROUP BY ALL) s"
+                        .formatted(expectedRowCount, subquery));
+    }
+
+    @Test
+    @ExpectedToFail("A subquery counts as correlated if its derived table has the name of an outer column")
+    void groupByAllDoesNotGroupByAnUncorrelatedDerivedTable() throws IOException {
+        groupByAllGroupsOnlyByACorrelatedSubquery("SELECT max(n) FROM (SELECT 2 AS n) u", 1);
+    }
+
+    @Test
+    @ExpectedToFail("A condition on a column of a WITH query can run before the semi join of its IN")
+    void inSubqueryGuardsTheDivisionOfAWithQuery() throws IOException {
+        statementReturnsTrue(
+                "WITH u AS MATERIALIZED (SELECT 10 / n AS r FROM numbers WHERE n IN (SELECT j FROM generate_series(-1, 3, 2) j))"
+                        + " SELECT count(*) = 2 FROM u WHERE r > 1");
     }
 
     @Test

@@ -37,8 +37,11 @@ final class ClientTimes {
     /** The nearest constant from which each tracked value is computed. */
     private final IdentityHashMap<Expression, Expression> constantsByTime = new IdentityHashMap<>();
 
-    /** The columns of the series that start at an untyped value and end at an instant. */
+    /** The columns of the series that start at an untyped value and end at an instant, and {@link #parameterSeriesFields}. */
     private final Set<Expression> instantSeriesFields = new HashSet<>();
+
+    /** The columns of the series that start at a {@code timestamptz} parameter in UTC. */
+    private final Set<Expression> parameterSeriesFields = new HashSet<>();
 
     ClientTimes(BindContext context) {
         this.context = context;
@@ -64,7 +67,12 @@ final class ClientTimes {
     /** Returns the values of {@code arguments}, with each {@code timestamptz} that has the client's fields in UTC. */
     List<Expression> convertInstants(List<TrackedValue> arguments) {
         return arguments.stream()
-                .map(argument -> isClientInstant(argument) ? convertToUtc(argument.value()) : argument.value())
+                .map(argument -> isClientInstant(argument)
+                                || (context.usesLocalFields
+                                        && isClientTime(argument)
+                                        && argument.origins().contains(TrackedValue.Origin.ZONED_DATE))
+                        ? convertToUtc(argument.value())
+                        : argument.value())
                 .toList();
     }
 
@@ -114,13 +122,22 @@ final class ClientTimes {
         }
     }
 
-    void recordSeries(Expression field, List<TrackedValue> arguments) {
+    void recordSeries(Expression field, List<TrackedValue> arguments, boolean startsAtParameter) {
         recordBesideInstant(field, arguments.subList(0, 1), arguments);
         if (getOffsets().usesLocalZone()
                 && !arguments.getFirst().hasOrigin()
                 && arguments.get(1).isInstant()) {
             instantSeriesFields.add(field);
+        } else if (getOffsets().usesLocalZone() && startsAtParameter && isInstantInAllRows(arguments.getFirst())) {
+            instantSeriesFields.add(field);
+            parameterSeriesFields.add(field);
         }
+    }
+
+    boolean isParameterSeriesElement(TrackedValue time) {
+        return findSeriesField(time.value())
+                .filter(parameterSeriesFields::contains)
+                .isPresent();
     }
 
     /** Returns the one of {@link #instantSeriesFields} that {@code time} copies or shifts by an interval. */
@@ -146,11 +163,29 @@ final class ClientTimes {
         }
     }
 
-    /** Tracks the {@code output} of a set operation or of VALUES if all of its {@code sources} are tracked. */
+    /** Tracks the {@code output} of a set operation or of VALUES if all of its {@code sources} are tracked or NULL. */
     void recordUnion(ColumnReference output, List<TrackedValue> sources) {
-        if (sources.stream().allMatch(this::isClientTime)) {
-            recordSource(output, sources.getFirst().value());
+        if (sources.stream().allMatch(source -> isClientTime(source) || isNullLiteral(source.value()))) {
+            sources.stream()
+                    .filter(this::isClientTime)
+                    .findFirst()
+                    .ifPresent(source -> recordSource(output, source.value()));
+            if (context.usesLocalFields && isClientInstant(context.trackColumn(output))) {
+                context.originsByColumn.put(output, ValueOrigins.ZONED_LOCAL_TIME);
+            }
         }
+    }
+
+    private boolean isNullLiteral(Expression value) {
+        return resolveLiteral(value) instanceof Literal literal && literal.text() == null;
+    }
+
+    /** Returns the literal that defines {@code value} if that is such a column, and otherwise {@code value}. */
+    private Expression resolveLiteral(Expression value) {
+        return value instanceof ColumnReference column
+                        && context.columns.findDefinition(column) instanceof Literal literal
+                ? literal
+                : value;
     }
 
     /** Returns {@code values}, which are the bounds of a series, with the end in the zone of the start. */
@@ -179,33 +214,62 @@ final class ClientTimes {
         return isInstantInAllRows(bounds.getFirst()) ? convertOperands(values, bounds) : values;
     }
 
-    /** Converts the tracked fields of {@code inputs} to UTC where another input of their set operation has an instant. */
+    /** Converts the fields of {@code inputs} to the client's zone where their set operation mixes instants and local times. */
     List<BoundRelation> convertSetOperands(List<BoundRelation> inputs) {
         if (!context.usesLocalFields) {
             return inputs;
         }
-        List<Integer> instantIndexes = IntStream.range(
+        List<Integer> mixedIndexes = IntStream.range(
                         0, inputs.getFirst().fields().size())
-                .filter(index -> inputs.stream()
-                        .map(input -> context.trackColumn(input.fields().get(index)))
-                        .anyMatch(this::isInstantInAllRows))
+                .filter(index -> findLocalPeer(Lists.transform(
+                                inputs,
+                                input -> context.trackColumn(input.fields().get(index))))
+                        .isPresent())
                 .boxed()
                 .toList();
         return inputs.stream()
-                .map(input -> convertFieldsToUtc(input, instantIndexes))
+                .map(input -> convertFieldsFromUtc(input, mixedIndexes))
                 .toList();
     }
 
-    private BoundRelation convertFieldsToUtc(BoundRelation input, List<Integer> indexes) {
+    private BoundRelation convertFieldsFromUtc(BoundRelation input, List<Integer> indexes) {
         Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
         List<ColumnReference> fields = new ArrayList<>(input.fields());
         for (int index : indexes) {
-            if (isClientTime(context.trackColumn(fields.get(index)))) {
-                fields.set(index, context.columns.assign(convertToUtc(fields.get(index)), assignments));
-                context.originsByColumn.put(fields.get(index), Set.of(TrackedValue.Origin.INSTANT));
+            TrackedValue field = context.trackColumn(fields.get(index));
+            Expression value = Types.isTemporal(field.value().type()) ? field.value() : resolveLiteral(field.value());
+            if (!isClientTime(field) && isTime(value) && !ParameterContexts.isUnresolved(value)) {
+                Expression time = convertToLocalTimes(List.of(new TrackedValue(value, field.origins())))
+                        .getFirst();
+                fields.set(index, context.columns.assign(Coercions.coerce(time, Type.TIMESTAMP), assignments));
+                if (!fields.get(index).equals(field.value())) {
+                    context.originsByColumn.put(fields.get(index), ValueOrigins.ZONED_LOCAL_TIME);
+                }
+                recordClientTime(fields.get(index));
             }
         }
         return new BoundRelation(Relations.extend(input.relation(), assignments), fields);
+    }
+
+    /** Returns a local time among {@code times}, which get a common type, if their instants must be converted to the client's zone. */
+    private Optional<TrackedValue> findLocalPeer(List<TrackedValue> times) {
+        if (times.stream().anyMatch(this::isClientTime) && times.stream().anyMatch(TrackedValue::isInstant)) {
+            return times.stream().filter(this::isClientTime).findFirst();
+        }
+        if (times.stream().noneMatch(this::isInstantInAllRows)
+                || times.stream().anyMatch(TrackedValue::isColumnAtUtc)) {
+            return Optional.empty();
+        }
+        return times.stream()
+                .filter(time -> !isInstantInAllRows(time)
+                        && isTime(resolveLiteral(time.value()))
+                        && !LocalComparison.endsWithOffset(resolveLiteral(time.value())))
+                .findFirst();
+    }
+
+    /** Beside an instant, a string literal is a time. */
+    private boolean isTime(Expression value) {
+        return Types.isTemporal(value.type()) || (Coercions.isUntyped(value) && !isNullLiteral(value));
     }
 
     /** Converts {@code values}, the sides of a {@code mergedColumn} of USING, to UTC if both are instants. */
@@ -217,22 +281,18 @@ final class ClientTimes {
         return sides.stream().anyMatch(this::isInstantInAllRows) ? convertInstants(sides) : values;
     }
 
-    /** Returns a tracked {@code timestamptz} among {@code operands} if the call {@code name} selects between it and other instants. */
+    /** Returns a time with local fields among {@code operands} if the call {@code name} selects between it and instants. */
     Optional<TrackedValue> findSelectedInstant(String name, List<TrackedValue> operands) {
-        if (constantsByTime.isEmpty()
-                || !(name.matches("least|greatest|coalesce|case|lag|lead")
-                        || (context.usesLocalFields && name.equals("nullif")))) {
+        if (context.usesLocalFields && name.matches("least|greatest|coalesce|ifnull|nullif|case|lag|lead")) {
+            return findLocalPeer(operands);
+        }
+        if (constantsByTime.isEmpty() || !name.matches("least|greatest|coalesce|case|lag|lead")) {
             return Optional.empty();
         }
         boolean hasKnownZones = operands.stream()
                 .filter(operand -> operand.value().type().equals(Type.TIMESTAMP))
                 .allMatch(time -> isClientTime(time) || isInstantInAllRows(time));
-        boolean convertsLocalTimes =
-                context.usesLocalFields && operands.stream().anyMatch(TrackedValue::isInstant);
-        return operands.stream()
-                .filter(convertsLocalTimes ? this::isClientTime : this::isClientInstant)
-                .findFirst()
-                .filter(_ -> hasKnownZones);
+        return operands.stream().filter(this::isClientInstant).findFirst().filter(_ -> hasKnownZones);
     }
 
     /** Converts {@code values}, the {@code arguments} of a call {@code name} that is no comparison, to the zone that it needs. */
@@ -327,7 +387,7 @@ final class ClientTimes {
         return applyZone(ScalarFunction.TO_LOCAL_TIME, instant);
     }
 
-    private Expression convertToUtc(Expression time) {
+    Expression convertToUtc(Expression time) {
         return applyZone(ScalarFunction.FROM_LOCAL_TIME, time);
     }
 

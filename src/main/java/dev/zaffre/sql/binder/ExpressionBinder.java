@@ -326,6 +326,8 @@ final class ExpressionBinder {
             case "/" ->
                 Arithmetic.bindDivision(origins.listValues(operands), parameterPeers.hasExtractedField(operands));
             case "||" -> Operators.bind(name, Operators.castBesideText(operands, values));
+            case "date_trunc" ->
+                localComparison == null ? localFields.truncateTime(call, values) : Operators.bind(name, values);
             case "date_add" -> {
                 operands.forEach(this::recordFactor);
                 yield Operators.bind(name, values);
@@ -337,8 +339,7 @@ final class ExpressionBinder {
 
     /** A {@link #localComparison} has already converted {@code values}, the operands of {@code call}, to local times. */
     private List<Expression> convertInstants(RexCall call, List<Expression> values) {
-        List<Expression> times = localComparison == null ? localFields.convertOperands(call, values) : values;
-        return new InstantText(context, origins).convertOperands(call, times);
+        return localComparison == null ? localFields.convertOperands(call, values) : values;
     }
 
     private Expression readLocalClock() {

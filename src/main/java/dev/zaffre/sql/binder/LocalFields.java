@@ -23,6 +23,27 @@ record LocalFields(BindContext context, ValueOrigins origins) {
                 .toList();
     }
 
+    /** Binds a {@code call} of {@code date_trunc} with {@code values}. The hours of the client's zone may start within those of UTC. */
+    Expression truncateTime(RexNode call, List<Expression> values) {
+        Expression result = Operators.bind("date_trunc", values);
+        if (!context.usesLocalFields
+                || readsFields(call)
+                || !context.clientTimes.isInstantInAllRows(
+                        origins.getValue(ExpressionBinder.getOperands(call).getLast()))) {
+            return result;
+        }
+        Expression localClock = readClock();
+        Expression localHour =
+                context.clientTimes.convertToUtc(Operators.bind("date_trunc", List.of(values.getFirst(), localClock)));
+        Expression utcHour = Operators.bind("date_trunc", List.of(values.getFirst(), localHour));
+        if (localHour.equals(utcHour)) {
+            return result;
+        }
+        Interval offset = Interval.subtract(localHour, utcHour);
+        return offset.addTo(Operators.bind(
+                "date_trunc", List.of(values.getFirst(), offset.negate().addTo(values.getLast()))));
+    }
+
     /** Returns the value of {@code localtimestamp}. */
     Expression readClock() {
         return context.usesLocalFields ? context.clientTimes.convertFromUtc(context.readClock()) : context.readClock();
@@ -35,6 +56,10 @@ record LocalFields(BindContext context, ValueOrigins origins) {
             context.needsLocalFields |= ExpressionBinder.hasName(node, Operation.SERIES)
                     && context.source.parameters().getOffsets().usesLocalZone()
                     && containsLocalBound(node);
+            context.needsLocalFields |= context.source.parameters().getOffsets().usesLocalZone()
+                    && origins.listValues(ExpressionBinder.getOperands(node)).stream()
+                            .anyMatch(context.clientTimes::isParameterSeriesElement)
+                    && readsFields(node);
         } else if (Types.isTemporal(time.value().type())
                 && (time.isLocalTime() || !time.isInstant())
                 && hasLocalFields(node)) {
@@ -46,6 +71,10 @@ record LocalFields(BindContext context, ValueOrigins origins) {
         List<TrackedValue> operands = origins.listValues(ExpressionBinder.getOperands(node));
         if (readsFields(node)) {
             return operands.stream().anyMatch(time -> hasUtcFields(time) || context.clientTimes.isClientTime(time));
+        }
+        if (ExpressionBinder.findOperation(node) instanceof Operation.Cast) {
+            // The text of an instant has local fields and no offset.
+            return hasLocalFields(ExpressionBinder.getOperands(node).getFirst());
         }
         return ExpressionBinder.findOperation(node) instanceof Operation.Named named
                 && switch (named.name()) {
@@ -75,7 +104,11 @@ record LocalFields(BindContext context, ValueOrigins origins) {
     private boolean readsFields(RexNode call) {
         List<RexNode> operands = ExpressionBinder.getOperands(call);
         return switch (ExpressionBinder.findOperation(call)) {
-            case Operation.Cast cast -> cast.target().name().matches("date|timestamp|datetime");
+            case Operation.Cast cast ->
+                cast.target().name().matches("date|timestamp|datetime")
+                        || Casts.TEXT_TYPE_NAMES.contains(cast.target().name());
+            case Operation.Named named
+            when named.name().equals("||") || named.name().startsWith("concat") -> true;
             case Operation.Named named
             when named.name().equals("date_trunc") ->
                 operands.size() == 2

@@ -94,6 +94,11 @@ record ParameterPeers(BindContext context, ValueOrigins origins, List<ColumnRefe
         } else if ((ParameterTypes.unifiesOperands(name) || name.equals("ifnull") || name.equals(Operation.SERIES))
                 && hasExtractedField(operands)) {
             values.forEach(ParameterPeers::recordNumeric);
+        } else if (name.equals(Operation.SERIES)
+                && values.stream().anyMatch(bound -> bound.type().equals(Type.DATE))
+                && !context.source.parameters().getOffsets().usesLocalZone()) {
+            // PostgreSQL infers timestamptz. Outside UTC, the parameter must keep local fields, like the date.
+            values.forEach(ParameterContexts::recordInstant);
         } else if (name.equals("date")) {
             recordTimeArguments(operands);
         }
@@ -109,10 +114,7 @@ record ParameterPeers(BindContext context, ValueOrigins origins, List<ColumnRefe
                 && times.stream()
                         .allMatch(time -> !time.value().type().equals(Type.TIMESTAMP)
                                 || time.origins().contains(TrackedValue.Origin.ZONED_DATE))) {
-            for (TrackedValue time : times) {
-                ParameterContexts.recordInstant(time.value());
-                ParameterContexts.recordCoercion(time.value(), Type.TIMESTAMP);
-            }
+            times.forEach(time -> ParameterContexts.recordZonePreference(time.value()));
         }
     }
 

@@ -383,12 +383,12 @@ public final class RelationBinder {
         sourcesByField.forEach(new LocalTimeParameters(context, new ValueOrigins(context))::recordUnification);
         BoundRelation result = combineInputs(operation, inputs);
         inputs.forEach(input -> context.extractedFields.addCopies(input.fields(), result.fields()));
-        Streams.forEachPair(result.fields().stream(), sourcesByField.stream(), context.clientTimes::recordUnion);
         Streams.forEachPair(
                 sourcesByField.stream(),
                 result.fields().stream(),
                 (sources, field) ->
                         context.originsByColumn.put(field, ValueOrigins.deriveOrigins("coalesce", sources, field)));
+        Streams.forEachPair(result.fields().stream(), sourcesByField.stream(), context.clientTimes::recordUnion);
         return result;
     }
 

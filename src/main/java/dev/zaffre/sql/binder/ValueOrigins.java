@@ -25,7 +25,7 @@ import org.apache.calcite.rex.RexNode;
  */
 final class ValueOrigins {
     /** A {@code timestamptz} with local fields has the origins of a column with the clock as its default. */
-    private static final Set<Origin> ZONED_LOCAL_TIME = Set.of(Origin.LOCAL_TIME, Origin.CLOCK);
+    static final Set<Origin> ZONED_LOCAL_TIME = Set.of(Origin.LOCAL_TIME, Origin.CLOCK);
 
     private final BindContext context;
     private final IdentityHashMap<RexNode, TrackedValue> valuesByNode = new IdentityHashMap<>();
@@ -101,14 +101,23 @@ final class ValueOrigins {
         };
         valuesByNode.put(node, new TrackedValue(value, origins));
         if (ExpressionBinder.hasName(node, Operation.SERIES)) {
-            context.clientTimes.recordSeries(value, listValues(operands));
+            context.clientTimes.recordSeries(value, listValues(operands), containsParameter(operands.getFirst()));
         }
     }
 
     /** Returns the origins of {@code result}, and tracks it if {@link ClientTimes} gave all its operands the client's zone. */
     private Set<Origin> recordCall(String name, List<TrackedValue> operands, Expression result) {
+        if (context.usesLocalFields
+                && name.equals(Operation.SERIES)
+                && context.clientTimes.isInstantInAllRows(operands.getFirst())) {
+            // The elements are in UTC, like the start, whatever the end is.
+            return operands.getFirst().origins();
+        }
         Optional<TrackedValue> source = context.clientTimes.findSelectedInstant(name, operands);
         source.ifPresent(instant -> context.clientTimes.recordSource(result, instant.value()));
+        if (context.usesLocalFields && source.isPresent()) {
+            context.clientTimes.recordClientTime(result);
+        }
         return source.isPresent() ? ZONED_LOCAL_TIME : deriveOrigins(name, operands, result);
     }
 

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -20,6 +21,7 @@ import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
@@ -184,12 +186,13 @@ final class NameValidator extends SqlValidatorImpl {
     }
 
     /** Replaces GROUP BY ALL with the ordinals of the select items that read a column, and have no aggregate or window. */
-    private static void expandGroupByAll(SqlSelect select) {
+    private void expandGroupByAll(SqlSelect select) {
         SqlNodeList keys = select.getGroup();
         if (keys == null || keys.isEmpty() || !OpaqueFunction.hasName(keys.getFirst(), Operation.GROUP_BY_ALL)) {
             return;
         }
         keys.clear();
+        List<SqlNode> keyInputs = new ArrayList<>();
         SqlNodeList items = select.getSelectList();
         for (int index = 0; index < items.size(); index++) {
             SqlNode value = SqlUtil.stripAs(items.get(index));
@@ -197,8 +200,59 @@ final class NameValidator extends SqlValidatorImpl {
                     && !ExpressionNormalizer.containsOperation(value, Operation.Aggregate.class)
                     && !ExpressionNormalizer.containsOperation(value, Operation.Window.class)) {
                 keys.add(SqlLiteral.createExactNumeric(String.valueOf(index + 1), value.getParserPosition()));
+                listNamesAndSubqueries(value).forEach(keyInputs::add);
             }
         }
+        // Without keys, an aggregate also has a row for an empty input.
+        SelectScope scope = requireNonNull(getRawSelectScope(select));
+        if (items.stream().anyMatch(item -> ExpressionNormalizer.containsOperation(item, Operation.Aggregate.class))
+                && keyInputs.stream().allMatch(input -> input.isA(SqlKind.QUERY))
+                && keyInputs.stream()
+                        .flatMap(query -> listOuterReferences(query, scope))
+                        .findAny()
+                        .isEmpty()) {
+            keys.clear();
+        }
+    }
+
+    /**
+     * Lists the parts of {@code node}, in a subquery, that may read an input column of {@code outerScope}. The columns of a derived
+     * table are disregarded: reading its row type rewrites it, after which the subquery differs from its group key.
+     */
+    private Stream<SqlNode> listOuterReferences(@Nullable SqlNode node, SelectScope outerScope) {
+        return switch (node) {
+            case SqlIdentifier name -> resolvesInScope(name, outerScope) ? Stream.of(name) : Stream.empty();
+            case SqlCall call when call.getKind() == SqlKind.WITH -> Stream.of(call);
+            case SqlNodeList list -> list.stream().flatMap(element -> listOuterReferences(element, outerScope));
+            case SqlSelect select
+            when hasOnlyNamedTables(select.getFrom()) ->
+                Stream.concat(
+                        listOuterReferences(select.getFrom(), outerScope),
+                        select.getOperandList().stream()
+                                .filter(operand -> !Objects.equals(operand, select.getFrom()))
+                                .flatMap(operand -> listOuterReferences(operand, outerScope))
+                                .filter(reference -> !(reference instanceof SqlIdentifier name
+                                        && resolvesInScope(name, requireNonNull(getRawSelectScope(select))))));
+            case SqlCall call ->
+                call.getOperandList().stream()
+                        .limit(call.getKind() == SqlKind.AS ? 1 : call.operandCount())
+                        .flatMap(operand -> listOuterReferences(operand, outerScope));
+            case null, default -> Stream.empty();
+        };
+    }
+
+    private static boolean hasOnlyNamedTables(@Nullable SqlNode from) {
+        return from instanceof SqlJoin join
+                ? hasOnlyNamedTables(join.getLeft()) && hasOnlyNamedTables(join.getRight())
+                : from != null && SqlUtil.stripAs(from) instanceof SqlIdentifier;
+    }
+
+    private boolean resolvesInScope(SqlIdentifier name, SelectScope scope) {
+        return name.names.size() == 1
+                ? !name.isStar() && isInputColumn(name, scope)
+                : scope.getChildren().stream()
+                        .map(table -> SqlValidatorUtil.alias(requireNonNull(table.getEnclosingNode())))
+                        .anyMatch(name.names.get(name.names.size() - 2)::equalsIgnoreCase);
     }
 
     @Override

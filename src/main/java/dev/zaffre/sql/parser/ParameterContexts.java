@@ -54,6 +54,9 @@ public final class ParameterContexts {
 
         boolean isResolved;
         boolean isZoned;
+        /** Whether the reference is an argument of a function that has a {@code timestamptz} variant. */
+        boolean prefersZone;
+
         boolean isLocalTime;
         /** Whether the instant beside the reference is a local time with the clock as its default. */
         boolean isBesideLocalTime;
@@ -99,15 +102,22 @@ public final class ParameterContexts {
                                 ? reference.comparand
                                 : Comparand.OTHER,
                         (first, later) -> first == later ? first : Comparand.OTHER));
+        Set<Integer> unzonedIndexes = references.stream()
+                .filter(reference -> !reference.prefersZone
+                        && (Type.DATE.equals(reference.type)
+                                || (Type.TIMESTAMP.equals(reference.type) && !reference.isZoned)))
+                .map(reference -> reference.parameterIndex)
+                .collect(Collectors.toSet());
         for (Reference reference : references) {
             if (reference.type != null) {
+                boolean infersZone = reference.prefersZone && !unzonedIndexes.contains(reference.parameterIndex);
                 boolean isDivided =
                         suggestedTypes.get(reference.parameterIndex).conversion() == ParameterType.Conversion.DIVIDED;
                 typesByIndex.merge(
                         reference.parameterIndex,
                         new ContextType(
-                                reference.type,
-                                reference.isZoned && reference.type.equals(Type.TIMESTAMP),
+                                infersZone ? Type.TIMESTAMP : reference.type,
+                                infersZone || (reference.isZoned && reference.type.equals(Type.TIMESTAMP)),
                                 localTimeIndexes.contains(reference.parameterIndex),
                                 reference.isBesideLocalTime,
                                 comparandsByIndex.getOrDefault(reference.parameterIndex, Comparand.OTHER)),
@@ -143,6 +153,11 @@ public final class ParameterContexts {
 
     public static void recordCast(Expression value, Type type) {
         recordType(value, type, /* isResolved= */ true);
+    }
+
+    /** Records that {@code value} is an instant unless another reference to its parameter is a time without a zone. */
+    public static void recordZonePreference(Expression value) {
+        findUnresolved(value).ifPresent(reference -> reference.prefersZone = true);
     }
 
     /** Records that {@code value} is an instant if it is converted to TIMESTAMP afterwards. */

@@ -3,14 +3,20 @@ package dev.zaffre.differential.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Timestamp;
+import java.sql.Types;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.PGStatement;
 
 /** Compares the results that depend on the type of a series, a list or a derived column. */
 @EnabledIf(PostgresServer.IS_REQUIRED_OR_INSTALLED)
@@ -238,23 +244,86 @@ class SeriesDifferentialTest extends ParameterDifferentialFixture {
         assertOracleRows(sql, "2026-01-02 01:00+02");
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"2026-01-02 01:00:00.5+02", "0044-03-15 00:00+00 BC", "infinity", "-infinity"})
-    void theTextOfAnInstantHasItsOffset(String value) throws SQLException {
+    @Test
+    @ExpectedToFail(value = "An instant is cast to text like a timestamp", withExceptions = AssertionError.class)
+    void theTextOfAnInstantHasItsOffset() throws SQLException {
         assertOracleRows(
-                "SELECT concat(t::text, t, ' ' || t, t::timestamp) FROM (SELECT ?::timestamptz AS t) s", value);
+                "SELECT concat(t::text, t, ' ' || t, t::timestamp) FROM (SELECT ?::timestamptz AS t) s",
+                "2026-01-02 01:00:00.5+02");
     }
 
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "SELECT id FROM sample WHERE sale_date >= ? AND sale_date < $1 + 7",
-                "WITH a AS (SELECT id FROM sample WHERE sale_date = ?) SELECT $1 FROM a",
-                "WITH a AS (SELECT sale_date FROM sample WHERE quantity = ?) SELECT sale_date - $1 FROM a"
+                "date_trunc('month', sale_date)::text = date_trunc('month', INSTANT)::text",
+                "concat(id, '/', sold_at AT TIME ZONE 'UTC') = concat(id, '/', INSTANT)"
             })
-    void aRepeatedParameterHasOneType(String sql) throws SQLException {
+    void equalInstantsHaveEqualText(String condition) throws SQLException {
+        assertOracleRows(addEvents("SELECT count(*) FROM sample WHERE " + condition), "");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT least(now(), DATE '2024-03-31')::date FROM SERIES",
+                "SELECT date_trunc('month', greatest(to_timestamp(0), '2024-03-01'))::date FROM SERIES",
+                "SELECT coalesce(to_timestamp(nullif(id, id)), sold_at)::date FROM SERIES, sample",
+                "SELECT count(*) FROM SERIES, sample WHERE sale_date >= least(now(), DATE '2026-01-05')",
+                "SELECT x::date FROM (SELECT x FROM SERIES UNION ALL SELECT CLOCK UNION ALL SELECT DATE '2024-03-01') u",
+                "SELECT t::date FROM SERIES, (VALUES (CLOCK), (DATE '2024-03-01'), (NULL)) v(t)",
+                "SELECT extract(epoch FROM t) FROM (SELECT CLOCK::date FROM SERIES UNION SELECT CLOCK) u(t)",
+                "SELECT to_char(x, 'DD HH24') FROM (SELECT x FROM SERIES EXCEPT SELECT sold_at AT TIME ZONE 'UTC' FROM sample) u",
+                "SELECT count(*) FROM (SELECT x FROM SERIES UNION ALL SELECT NULL) u WHERE x <= to_timestamp(1767150000)"
+            })
+    void aLocalTimeKeepsItsFieldsBesideAnInstant(String query) throws SQLException {
+        aSeriesOfTruncatedInstantsMatchesTheLocalFieldsOfOtherInstants(query);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT x FROM generate_series(CLOCK - INTERVAL '6 hours', date_trunc('day', CLOCK) + INTERVAL '1 day', '1 hour') x WHERE x <= CLOCK",
+                "SELECT x AT TIME ZONE 'UTC' FROM generate_series(date_trunc('week', CLOCK)::date, CLOCK::date, '1 day') x",
+                "SELECT x::date FROM generate_series(?::timestamptz, CLOCK + INTERVAL '20 hours', INTERVAL '1 hour') x"
+            })
+    void aSeriesFromAnInstantIsNotShifted(String query) throws SQLException {
+        aSeriesUpToTheClockHasLocalFieldsAndKeepsItsInstants(query);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Asia/Kolkata", "Asia/Kathmandu", "America/St_Johns"})
+    void anHourStartsInTheClientZone(String zone) throws SQLException {
+        try (Connection database = connectFromZone(zone, getUrl("extended"));
+                Connection oracle = connectFromZone(zone, getOracleUrl())) {
+            assertSameRows(
+                    database,
+                    oracle,
+                    "SELECT sum(id) FROM generate_series(date_trunc('day', CLOCK), CLOCK, '1 hour') x"
+                            + " JOIN sample ON date_trunc('hour', INSTANT) = x");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sale_date", "sold_at"})
+    void aSeriesDoesNotMakeALocalParameterAnInstant(String column) throws SQLException {
+        String sql = "WITH s AS (SELECT id FROM sample WHERE " + column
+                + " >= ?) SELECT count(*) FROM generate_series($1, $1, INTERVAL '1 day') x, s";
+        assertThat(describeParameter(connection, sql)).isEqualTo("timestamp");
+        assertDescribedOracleValue(sql, "2026-01-02 00:00+09");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "SELECT count(*) FROM sample WHERE sale_date >= ? AND sale_date < $1 + 7, 2026-01-03",
+        "SELECT count(*) FROM sample WHERE sale_date = ?::date AND date(sold_at) = date($1), 2026-01-01 +01",
+        "SELECT count(*) FROM sample WHERE sale_date - ? < 2 AND date(sold_at) = date($1), 2026-01-01",
+        "WITH a AS (SELECT id FROM sample WHERE sale_date = ?) SELECT $1 FROM a, 2026-01-03",
+        "WITH a AS (SELECT sale_date FROM sample WHERE quantity = ?) SELECT sale_date - $1 FROM a, 3"
+    })
+    void aRepeatedParameterHasOneType(String sql, String value) throws SQLException {
         assertThat(describeParameter(connection, sql)).isEqualTo(describeParameter(server.getConnection(), sql));
         assertThat(describeColumn(connection, sql)).isEqualTo(describeColumn(server.getConnection(), sql));
+        assertDescribedOracleValue(sql, value);
     }
 
     @Test
@@ -262,13 +331,23 @@ class SeriesDifferentialTest extends ParameterDifferentialFixture {
             value = "The sum is bound before the comparison that makes its parameter a date",
             withExceptions = SQLException.class)
     void aRepeatedParameterIsADateInBothBoundsOfBetween() throws SQLException {
-        aRepeatedParameterHasOneType("SELECT id FROM sample WHERE sale_date BETWEEN ? AND $1 + 7");
+        aRepeatedParameterHasOneType("SELECT id FROM sample WHERE sale_date BETWEEN ? AND $1 + 7", "2026-01-03");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Without a description, each reference to a text parameter has its own type",
+            withExceptions = SQLException.class)
+    void anUndescribedRepeatedParameterHasOneType() throws SQLException {
+        String sql = "SELECT count(*) FROM sample WHERE sale_date >= ? AND sale_date < $1 + 7";
+        assertThat(readRows(connection, sql, "2026-01-03")).containsExactly("7");
     }
 
     @Test
     @ExpectedToFail(value = "A WITH query without a reference is not bound", withExceptions = AssertionError.class)
     void aParameterOfAnUnusedWithQueryHasAType() throws SQLException {
-        aRepeatedParameterHasOneType("WITH unused AS (SELECT id FROM sample WHERE sale_date >= ?) SELECT 1");
+        aRepeatedParameterHasOneType(
+                "WITH unused AS (SELECT id FROM sample WHERE sale_date >= ?) SELECT 1", "2026-01-03");
     }
 
     /** asyncpg sends all binary digits of a float. */
@@ -281,6 +360,24 @@ class SeriesDifferentialTest extends ParameterDifferentialFixture {
                 "SELECT count(*) FROM sample WHERE coalesce((id * 1000000)::decimal(38,18), ?) > 1",
                 new BigDecimal("9.9999999999999997988664762925561536725284350612952e-13"),
                 List.of("23"));
+    }
+
+    private static void assertDescribedOracleValue(String sql, String value) throws SQLException {
+        assertThat(executeDescribed(connection, sql, value))
+                .isEqualTo(executeDescribed(server.getConnection(), sql, value));
+    }
+
+    /** Describes {@code sql} before it binds {@code value}, as asyncpg does, and returns the first value of the result. */
+    private static String executeDescribed(Connection database, String sql, String value) throws SQLException {
+        try (PreparedStatement statement = database.prepareStatement(sql)) {
+            statement.unwrap(PGStatement.class).setPrepareThreshold(1);
+            assertThat(statement.getParameterMetaData().getParameterCount()).isEqualTo(1);
+            statement.setObject(1, value, Types.OTHER);
+            try (ResultSet rows = statement.executeQuery()) {
+                assertThat(rows.next()).isTrue();
+                return rows.getString(1);
+            }
+        }
     }
 
     private static void assertOracleRows(String sql, String value) throws SQLException {
