@@ -330,6 +330,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An equi-join ran as a cross join](equi-join-ran-as-cross-join.md)
 - [A sort over an underestimated limit did not resume](underestimated-limit-did-not-resume.md)
 - [Groups with a floating-point column did not resume](floating-point-groups-did-not-resume.md)
+- [GROUP BY ALL grouped by an uncorrelated subquery, and a WITH query loses its guard](group-by-all-and-with-guard.md)
+- [The fixes of series and offsets caused wrong answers](local-fields-regressed.md)
 - [A parameter with many decimal places overflows `coalesce`](long-numeric-default-overflows.md)
 - [A function dropped its parameter's offset, and the text of an instant had none](offsets-of-arguments-and-text.md)
 - [An amount times three percentages overflowed from one million](product-of-three-quotients-overflowed.md)
