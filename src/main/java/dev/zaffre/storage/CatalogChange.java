@@ -20,12 +20,10 @@ final class CatalogChange implements AutoCloseable {
     /** Like a query's, it delays the stop of a worker that is drained while the change may assign files to it. */
     private final TableSnapshot snapshot;
 
-    private final CommitBatcher.LocalCommit begin;
     private CommitBatcher.@Nullable LocalCommit lastCommit;
     private @Nullable Connection client;
 
-    CatalogChange(CatalogPublisher publisher, long id, TablePins pins, CommitBatcher.LocalCommit begin) {
-        this.begin = begin;
+    CatalogChange(CatalogPublisher publisher, long id, TablePins pins) {
         this.id = id;
         this.pins = pins;
         snapshot = new TableSnapshot(pins, null);
@@ -77,7 +75,6 @@ final class CatalogChange implements AutoCloseable {
     /** Blocks until every later statement on every coordinator sees the last commit, or the one that it conflicted with. */
     void awaitConfirmation() {
         if (lastCommit == null) {
-            begin.awaitConfirmation().run();
             return;
         }
         try {
@@ -101,8 +98,6 @@ final class CatalogChange implements AutoCloseable {
     }
 
     private boolean commitUpdate(CatalogUpdate update) throws IOException {
-        // A coordinator that does not know of the change could delete its manifests.
-        begin.awaitConfirmation().run();
         lastCommit = publisher.commitUpdate(id, update, this::requireClient);
         return lastCommit.hasResult();
     }

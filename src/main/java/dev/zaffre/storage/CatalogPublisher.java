@@ -84,15 +84,15 @@ final class CatalogPublisher {
         });
     }
 
-    /** Blocks until the change may store files, which it does while the lease of a lost coordinator expires. The caller closes it. */
+    /** Blocks until every lease holder knows of the change, because one that does not lets workers delete its files. The caller closes it. */
     CatalogChange beginChange() {
         long changeId = ThreadLocalRandom.current().nextLong();
         List<String> workerIds = listKnownWorkerIds();
         runningChangeIds.add(changeId);
         try {
-            CommitBatcher.LocalCommit begin = batcher.commitRootLocally((root, generation) -> Optional.of(
+            var _ = batcher.commitRoot((root, generation) -> Optional.of(
                     addKnownWorkers(root, workerIds).withChange(new OpenChange(changeId, self, generation + 1))));
-            return new CatalogChange(this, changeId, pins, begin);
+            return new CatalogChange(this, changeId, pins);
         } catch (RuntimeException e) {
             endChange(changeId);
             throw e;

@@ -47,29 +47,19 @@ class LostCoordinatorTest {
     }
 
     @Test
-    void aChangeStoresItsFilesWhileTheLeaseOfALostCoordinatorExpires() {
-        int fileCount = 1;
-        Duration storageTime;
-        // A starved machine may need several attempts. No attempt that waits for the lease first can succeed.
-        do {
-            Append append = new Append("t", writeRows(fileCount), null, null);
-            int expectedCount = ++fileCount;
-            Stopwatch leaseAge = addAndStopCoordinator();
-            Stopwatch changeAge = Stopwatch.createStarted();
-            var change = CompletableFuture.supplyAsync(
-                    () -> cluster.call(WRITER, TableAdministration.APPEND_ROWS, append), Thread::startVirtualThread);
+    void aChangeStoresNoFileWhileAnOutdatedCoordinatorHasALease() {
+        Append append = new Append("t", writeRows(1), null, null);
+        Stopwatch leaseAge = addAndStopCoordinator();
+        var change = CompletableFuture.supplyAsync(
+                () -> cluster.call(WRITER, TableAdministration.APPEND_ROWS, append), Thread::startVirtualThread);
 
-            waitUntil(
-                    "the file is stored",
-                    () -> cluster.listFiles("worker-0", ".index").size() == expectedCount);
-            storageTime = changeAge.elapsed();
+        waitUntil(
+                "the file is stored",
+                () -> cluster.listFiles("worker-0", ".index").size() == 2);
 
-            assertThat(change).succeedsWithin(Duration.ofSeconds(90));
-            assertThat(leaseAge.elapsed()).isGreaterThan(LEASE_DURATION);
-        } while (storageTime.compareTo(LEASE_DURATION) >= 0 && fileCount <= 4);
-
-        assertThat(storageTime).isLessThan(LEASE_DURATION);
-        assertThat(cluster.readTable("t")).hasSize(fileCount);
+        assertThat(leaseAge.elapsed()).isGreaterThan(LEASE_DURATION);
+        assertThat(change).succeedsWithin(Duration.ofSeconds(90));
+        assertThat(cluster.readTable("t")).hasSize(2);
     }
 
     @Test

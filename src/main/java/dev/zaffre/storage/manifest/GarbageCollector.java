@@ -16,8 +16,7 @@ import org.slf4j.LoggerFactory;
  * Decides when a node may delete its data files, or its manifest blobs. Every file is stored for a change whose begin is
  * confirmed. So once the changes that were open when a file was first unneeded have ended, a commit has removed the file
  * or aborted its change. That holds only within one history of the catalog: the files that a new history does not know are
- * retained. A data file may be stored up to one lease before that confirmation: the change's coordinator already knows of it,
- * and a worker deletes nothing without a coordinator that was connected so recently. Thread-safe.
+ * retained. Thread-safe.
  */
 public final class GarbageCollector<T> {
     private static final Logger LOGGER = LoggerFactory.getLogger(GarbageCollector.class);
