@@ -8,14 +8,16 @@
 - A change kept its table's lock until its confirmation. The second append waited for that lock.
 - A change stored no file before its begin was confirmed, and cold copies took 1 to 4 s. That would explain the 15.4 s of an earlier run, whose logs were not examined.
 
-**Fix.** Those steps wait for the other coordinators for at most 1 s. The change awaits the confirmation of its begin before it stores a manifest, and that
-of its last commit before any response, also a refusal. Nothing changes while another coordinator has an unlimited lease.
+**Fix.** The first two steps wait for the other coordinators for at most 1 s. The change awaits the confirmation of its last commit before any response, also a refusal.
+Nothing changes while another coordinator has an unlimited lease.
 
-**Why it is safe.** A worker deletes a file only if all of its coordinators agree, including those that were connected in the last minute. The change's own
-coordinator is one of them and knows of the change. A coordinator that does not know of it has a lease for at most 7 s more. The argument fails only for a worker
-that is restarted within those 7 s with a `--coordinators` that omits the change's coordinator, while the outdated one reaches it.
+**Undone.** `01f23e9f` also let a change store files before its begin was confirmed. A worker that was restarted during the lease, with a `--coordinators` that omits the change's
+coordinator, could then have deleted them at the request of the outdated one. That follows from the code and was not reproduced. `7a17e8b7` restores the wait; no release lacked it.
+A check of the files after the confirmation was considered, but not written: it would have to exclude deletions in progress, in every kind of change.
 
-**Cost.** No format or message changed. Speed without faults was not measured.
+**Cost.** No format or message changed. Speed without faults was not measured. A change that begins just after a coordinator is lost waits for the lease and then copies.
+In the audit's cold start, changes on the remaining coordinators took up to 11.0 s on twelve cores, and 17.2 and 18.1 s on six, which misses the limit of 15 s.
+The run on six cores with `01f23e9f` had no violation there.
 
-**Tests.** `LostCoordinatorTest.aChangeStoresItsFilesWhileTheLeaseOfALostCoordinatorExpires` fails without the fix. `aRefusalWaitsForTheLeaseOfALostCoordinator` and
-`CommitSafetyTest.aCommitWaitsForTheLeaseOfALostCoordinator` guard the remaining waits. No test times the first two steps.
+**Tests.** `LostCoordinatorTest.aChangeStoresNoFileWhileAnOutdatedCoordinatorHasALease` fails with `01f23e9f`. `aRefusalWaitsForTheLeaseOfALostCoordinator` and
+`CommitSafetyTest.aCommitWaitsForTheLeaseOfALostCoordinator` guard the other waits. No test times the first two steps.

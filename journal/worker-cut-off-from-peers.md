@@ -41,9 +41,22 @@ They ran on five cores of a busy machine, unless stated. No run had a wrong row,
 | Only full restarts, seed 5, 50 s, six cores | A build that logged its retries, for diagnosis | One late release. The retries came from suspected workers and links, without any partition. The cores were saturated, about 40% of them by JIT compilers |
 | Full, six cores | With promoted queries, and files stored before the begin's confirmation | 10 violations in 11,722 queries and 14 faults, and no overlong wait. Two changes [waited in series for a lease](changes-waited-in-series-for-a-lease.md) when the leader was cut off. Six slow changes and two late releases followed the last full restart |
 | Full, six cores | The catalog and admission of `01f23e9f` | 13 violations in 11,538 queries and 14 faults, none in a partition. Five changes took 16 to 23 s after the last full restart. One was given up after 60 s, which spanned two full restarts. Seven releases were late after one; six of them took 5.0 to 5.4 s |
+| Full, twelve cores | `e7ef46c8`, for diagnosis, with thread dumps after the last two full restarts | No violation in 12,465 queries and 18 faults |
+| Full, twelve cores | `e9e878da` with `7a17e8b7`, which [stores files only after the begin's confirmation](changes-waited-in-series-for-a-lease.md) | No violation in 12,490 queries and 19 faults. Changes took up to 14.2 s when the leader was cut off during the cold start |
+| Full, six cores | The same build, to measure the cost of that commit | 2 violations in 11,444 queries and 16 faults: changes took 17.2 and 18.1 s when the leader was cut off during the cold start, with no idle CPU time. None followed a full restart, although nothing there was fixed |
 
 ## Still open
 
-The full audit does not pass on six cores of a machine whose load average was 50 to 110. After a full restart, copies of small files take up to 10 s, and took 16 s in the run before.
-The profile showed no single cause: ten cold JVMs of two cores each compile, connect and serve the backlog at once. The late releases fall in the same periods, but were not traced.
-No fix was tried for these two, and no deterministic test shows them. The present code was not run on more cores.
+The full audit does not pass on six cores of a busy machine. The delays after a full restart come from CPU starvation; no timeout, throttle or backoff was found that starts them.
+
+- Even twelve cores had under 5% of idle time for 20 s after a restart. JIT compilers used about 40% of the nodes' CPU time.
+- A node of two cores has one network thread. In the worst 10 s, those of the workers ran for 13 to 19% of the time, and waited in the kernel's run queue for 43 to 73% (`schedstat`).
+- That thread also assembles the tasks of each attempt: 27 of its 48 stacks that were not idle. In one, it was blocked on the column cache's monitor. Reads of files and releases queue behind this work.
+- All 10 stacks of a change's copies waited for a response to `storage.read`. None was in a retry delay, and these copies are not throttled.
+- In the run with 13 violations, two live workers left `storage.read` unanswered for its timeout of 10 s, and one of them also a ping. The five late releases that the report lists
+  fall in those same seconds. A release waits 1 s for a relay and then asks each worker directly; no worker was dead. The logs do not show which worker answered last.
+
+The stacks and scheduler times are from twelve cores, where no limit was missed, so the same cause on six cores is an inference.
+
+`StalledStartTest` is expected to fail: it stalls one start and shows that a release queues behind it. It covers that queue, and not the starvation itself.
+It passes if attempts start on other threads. That would add a thread switch to every query and free no CPU; it was neither kept nor tried in the audit.
