@@ -35,3 +35,6 @@ for each subset of their columns. A tag has another separator, because earlier o
 NULL is refused without an id. Stored NULLs stay.
 
 **Tests.** `LinkLayoutTest` with `link-layouts.csv`, and `LinkedAppendTest`.
+
+**Later finding, not changed.** A tag of the unreleased commit `fa81c964` now counts as one without directories. Its request id, reused for identical
+files below an outer partition directory, is therefore a repeat, as it is in `4458f3c`. Refusing that would also refuse the retry of a released version's append.

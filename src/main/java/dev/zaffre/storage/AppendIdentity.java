@@ -14,7 +14,9 @@ import dev.zaffre.storage.manifest.Manifest;
 import dev.zaffre.storage.manifest.ManifestIndex;
 import dev.zaffre.storage.manifest.ManifestRevision;
 import dev.zaffre.storage.manifest.NamedRequest;
+import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +24,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * release 72eaf68 are only REQUEST, so where that does not decide, the rows are compared with the stored ones.
  * Except in the tags of earlier releases, CONTENT is followed by {@code #} and a hash of each of the
  * {@link SourceTable#getSourceDirectories}. A tag without that separator may lack some or all of those hashes.
+ * The hashes of the source path and of its {@link FileFingerprint}s follow them.
  */
 final class AppendIdentity {
     private static final String SEPARATOR = Manifest.REQUEST_ID_SEPARATOR;
@@ -95,6 +99,9 @@ final class AppendIdentity {
                 .collect(Collectors.joining(DIRECTORY_SEPARATOR, DIRECTORY_SEPARATOR, ""));
         String prefix = (explicitId == null ? contentId + SEPARATOR : explicitId + SEPARATOR + contentId)
                 + directoryHashes
+                + computeSourceHash()
+                + sumFingerprints(FileFingerprint::columnsHash)
+                + sumFingerprints(FileFingerprint::valuesHash)
                 + SEPARATOR;
         revision.appendFiles(stored.withEntries(stored.entries().stream()
                 .filter(entry -> entry.countRows() > 0)
@@ -138,7 +145,8 @@ final class AppendIdentity {
         return namings.get().stream()
                         .anyMatch(naming ->
                                 content.startsWith(computeContentId(naming)) && mayBeSameSource(naming, content))
-                || EnumSet.of(Overlap.ALL, Overlap.DELETED).contains(computeOverlap(table));
+                || EnumSet.of(Overlap.ALL, Overlap.DELETED).contains(computeOverlap(table))
+                || !selectRelinkedTags(Stream.of(content)).isEmpty();
     }
 
     /** Returns a hash of the files and the predicate. */
@@ -220,7 +228,47 @@ final class AppendIdentity {
                                     + " Leave them out, or name a new --request-id to append all of these files")
                             .formatted(request.source().directory(), request.tableName()));
         }
-        return overlap == Overlap.ALL;
+        return overlap == Overlap.ALL || isRelinkedRepeat(table);
+    }
+
+    /** Throws INVALID_REQUEST if the same source was appended before it gained or lost a partition value. */
+    private boolean isRelinkedRepeat(ManifestIndex table) {
+        List<String> tags = selectRelinkedTags(table.streamRequestIds(""));
+        String valuesHash = sumFingerprints(FileFingerprint::valuesHash);
+        if (!tags.isEmpty()
+                && tags.stream().noneMatch(tag -> getField(tag, CONTENT_FIELD).endsWith(valuesHash))) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    ("The files of %s were already appended to %s with other partition values, because a symbolic link has"
+                                    + " changed; no table was changed. If this is not a repeat, name a new --request-id")
+                            .formatted(request.source().directory(), request.tableName()));
+        }
+        return !tags.isEmpty();
+    }
+
+    /**
+     * Returns those of {@code tags} that have this source with other partition columns, as when a link became a copy or the reverse.
+     * A link that leads to another value of the same columns is a new request.
+     */
+    private List<String> selectRelinkedTags(Stream<String> tags) {
+        String sourceHash = computeSourceHash();
+        String columnsHash = sumFingerprints(FileFingerprint::columnsHash);
+        return tags.filter(tag -> tag.contains(sourceHash) && !tag.contains(sourceHash + columnsHash))
+                .toList();
+    }
+
+    /** Returns a hash of the request and of its files that is the same for a symbolic link and a copy. */
+    private String computeSourceHash() {
+        return computeFileField(List.of(
+                Path.of(request.source().directory()).normalize().toString(),
+                sumFingerprints(FileFingerprint::relativeId)));
+    }
+
+    private String sumFingerprints(ToLongFunction<FileFingerprint> getHash) {
+        return HexFormat.of()
+                .toHexDigits(files.get().getFingerprints().stream()
+                        .mapToLong(getHash)
+                        .sum());
     }
 
     /** How many of the workers' files the table has from appends with the same explicit id and predicate. */

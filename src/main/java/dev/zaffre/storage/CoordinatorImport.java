@@ -7,6 +7,7 @@ import dev.zaffre.storage.manifest.StagingDirectory;
 import dev.zaffre.storage.manifest.StorageDirectory;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** Imports files from the coordinator's machine. The coordinator converts them, and the workers copy them from it. */
@@ -46,6 +47,11 @@ final class CoordinatorImport implements FileImport {
     @Override
     public List<String> listSourceDirectories() {
         return source.getSourceDirectories();
+    }
+
+    @Override
+    public Set<FileFingerprint> getFingerprints() {
+        return source.getFingerprints();
     }
 
     @Override

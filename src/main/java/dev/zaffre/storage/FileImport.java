@@ -38,6 +38,9 @@ interface FileImport {
     /** See {@link SourceTable#getSourceDirectories}. */
     List<String> listSourceDirectories();
 
+    /** See {@link SourceTable#getFingerprints}. */
+    Set<FileFingerprint> getFingerprints();
+
     /** Returns the sum of {@link RowSample#hashRows} over all rows. It reads every file again. */
     long sumRowHashes(List<Column> columns);
 

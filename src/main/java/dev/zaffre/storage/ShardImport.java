@@ -53,6 +53,7 @@ final class ShardImport implements FileImport {
      * @param rowSamples see {@link SourceTable#sampleRows}
      * @param omittedDirectories see {@link SourceTable#getOmittedDirectories}
      * @param sourceDirectories see {@link SourceTable#getSourceDirectories}
+     * @param fingerprints see {@link SourceTable#getFingerprints}
      */
     record Shard(
             Manifest manifest,
@@ -60,7 +61,8 @@ final class ShardImport implements FileImport {
             Map<String, Set<Long>> earlierFileIds,
             List<RowSample> rowSamples,
             Map<String, Set<String>> omittedDirectories,
-            List<String> sourceDirectories) {}
+            List<String> sourceDirectories,
+            Set<FileFingerprint> fingerprints) {}
 
     private final Holdings holdings;
     private final WorkerCalls workerCalls;
@@ -98,7 +100,10 @@ final class ShardImport implements FileImport {
                     shards.stream()
                             .flatMap(shard -> shard.sourceDirectories().stream())
                             .distinct()
-                            .toList());
+                            .toList(),
+                    shards.stream()
+                            .flatMap(shard -> shard.fingerprints().stream())
+                            .collect(Collectors.toSet()));
         });
     }
 
@@ -140,7 +145,8 @@ final class ShardImport implements FileImport {
                     source.getEarlierFileIds(),
                     source.sampleRows(),
                     source.getOmittedDirectories(),
-                    source.getSourceDirectories());
+                    source.getSourceDirectories(),
+                    source.getFingerprints());
             for (SourceFile file : converted.getFiles()) {
                 files.writeCopy(file.index(), file::writeContent);
                 Files.delete(file.path());
@@ -181,6 +187,11 @@ final class ShardImport implements FileImport {
     @Override
     public List<String> listSourceDirectories() {
         return merged.sourceDirectories();
+    }
+
+    @Override
+    public Set<FileFingerprint> getFingerprints() {
+        return merged.fingerprints();
     }
 
     @Override

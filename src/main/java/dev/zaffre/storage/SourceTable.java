@@ -70,6 +70,7 @@ public final class SourceTable {
     private final List<SourceFile> files;
     private final Map<String, FileNaming> earlierNamings;
     private final List<String> sourceDirectories;
+    private final Set<FileFingerprint> fingerprints;
     private final List<ColumnUnit> durationUnits;
     /** In table order; an unsupported column has no type. */
     private final Map<String, @Nullable Type> typesByName;
@@ -81,12 +82,14 @@ public final class SourceTable {
             ImportOptions options,
             List<SourceFile> files,
             Map<String, FileNaming> earlierNamings,
-            List<String> sourceDirectories) {
+            List<String> sourceDirectories,
+            Set<FileFingerprint> fingerprints) {
         this.name = name;
         this.options = options;
         this.files = files;
         this.earlierNamings = earlierNamings;
         this.sourceDirectories = sourceDirectories;
+        this.fingerprints = fingerprints;
         durationUnits = DurationUnits.mergeUnits(Lists.transform(files, SourceFile::durationUnits));
         Map<String, Type> partitionTypes =
                 Partitions.inferTypes(Lists.transform(files, file -> file.file().name()), options.knownColumns());
@@ -175,9 +178,9 @@ public final class SourceTable {
         }
         Map<Map<Path, String>, Set<Long>> fileIdsByNames = new HashMap<>(Map.of(names, getFileIds(files)));
         Set<String> valueDirectories = findValueDirectories(files, names);
-        Set<String> unusedDirectories = findOmittedDirectories(
-                findValueDirectories(files, completeNames.apply(options.outerPartitions(), links.getColumnNames())),
-                names);
+        Map<Path, String> linkedNames = completeNames.apply(options.outerPartitions(), links.getColumnNames());
+        String sourcePrefix = "/" + PartitionPaths.joinDirectories(options.sourceDirectories());
+        Set<String> unusedDirectories = findOmittedDirectories(findValueDirectories(files, linkedNames), names);
         return new SourceTable(
                 name,
                 options,
@@ -189,7 +192,17 @@ public final class SourceTable {
                                 findOmittedDirectories(valueDirectories, earlier)))),
                 Stream.concat(options.sourceDirectories().stream(), unusedDirectories.stream())
                         .distinct()
-                        .toList());
+                        .toList(),
+                options.isAppend()
+                        ? files.parallelStream()
+                                .map(file -> FileFingerprint.computeFingerprint(
+                                        file,
+                                        name + "/" + directory.relativize(file.path()),
+                                        sourcePrefix
+                                                + linkedNames.getOrDefault(
+                                                        file.path(), file.file().name())))
+                                .collect(Collectors.toSet())
+                        : Set.of());
     }
 
     private static Set<String> findValueDirectories(List<SourceFile> files, Map<Path, String> namesByPath) {
@@ -223,7 +236,8 @@ public final class SourceTable {
                 options,
                 files.stream().flatMap(file -> file.slice(rowCount).stream()).toList(),
                 earlierNamings,
-                sourceDirectories);
+                sourceDirectories,
+                fingerprints);
     }
 
     /** Returns this table as segment files in {@code staging}, which are what a cluster stores. */
@@ -242,7 +256,7 @@ public final class SourceTable {
                     int duplicateCount = countsByFileId.merge(file.file().id(), 1, Integer::sum) - 1;
                     segmentFiles.add(file.withSalt(options.salt() + duplicateCount));
                 }
-                return new SourceTable(name, options, segmentFiles, earlierNamings, sourceDirectories);
+                return new SourceTable(name, options, segmentFiles, earlierNamings, sourceDirectories, fingerprints);
             } catch (ExecutionException e) {
                 conversions.forEach(conversion -> conversion.cancel(false));
                 Throwables.throwIfInstanceOf(requireNonNull(e.getCause()), IOException.class);
@@ -258,7 +272,8 @@ public final class SourceTable {
                 options,
                 files.stream().map(file -> file.withSalt(file.sourceFileId())).toList(),
                 earlierNamings,
-                sourceDirectories);
+                sourceDirectories,
+                fingerprints);
     }
 
     /** Returns the columns of a supported type. */
@@ -309,6 +324,11 @@ public final class SourceTable {
     /** Returns {@link ImportOptions#sourceDirectories}, and the directories behind links that gave no value but may in a repeat. */
     List<String> getSourceDirectories() {
         return sourceDirectories;
+    }
+
+    /** Returns the fingerprint of each Parquet file of an append, and none for another import. */
+    Set<FileFingerprint> getFingerprints() {
+        return fingerprints;
     }
 
     List<FileChecksum> computeChecksums(List<Column> columns) {

@@ -2,6 +2,7 @@ package dev.zaffre.storage;
 
 import static dev.zaffre.storage.StorageCluster.WRITER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.storage.TableAdministration.Action;
 import dev.zaffre.storage.TableAdministration.Append;
@@ -13,6 +14,7 @@ import dev.zaffre.testing.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +93,57 @@ class LinkedAppendTest {
     @Test
     void aLinkToAFileHasTheOuterPartitionValuesOfItsTarget() {
         equivalentPathsHaveTheSameValuesAndIdentity("new.parquet", "day=2/batch/new.parquet", 2, false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false,", "false, false,", "true, true,", "true, false, load"})
+    void aRelinkedSourceWithTheSameValuesIsARepeat(boolean startsAsLink, boolean isOnWorkers, String requestId)
+            throws IOException {
+        DuckDb.writeParquet(root.resolve("day=4/batch/a.parquet"), "SELECT 305 AS id, 7 AS \"day\"");
+        Append request =
+                new Append("t", new Source(root.resolve("incoming").toString(), isOnWorkers, 0), null, requestId);
+        replaceIncomingFile("day=4/batch/a.parquet", startsAsLink);
+        var _ = cluster.call(WRITER, TableAdministration.APPEND_ROWS, request);
+        replaceIncomingFile("day=4/batch/a.parquet", !startsAsLink);
+
+        assertThat(cluster.call(WRITER, TableAdministration.APPEND_ROWS, request)
+                        .isRepeat())
+                .isTrue();
+        assertThat(cluster.readTable("t")).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+    void aRelinkedSourceWithOtherValuesIsRefused(boolean startsAsLink, boolean isOnWorkers) throws IOException {
+        replaceIncomingFile("day=2/batch/new.parquet", startsAsLink);
+        var _ = appendPath("incoming", isOnWorkers);
+        replaceIncomingFile("day=2/batch/new.parquet", !startsAsLink);
+
+        assertThatThrownBy(() -> appendPath("incoming", isOnWorkers))
+                .hasMessageContaining("a symbolic link has changed");
+        assertThat(cluster.readTable("t")).hasSize(2);
+    }
+
+    @Test
+    void anotherPartitionOrOtherContentAtTheSamePathIsANewRequest() throws IOException {
+        Files.copy(
+                root.resolve("day=2/batch/new.parquet"),
+                Files.createDirectories(root.resolve("day=4/batch")).resolve("new.parquet"));
+        for (String directory : List.of("day=2/batch", "day=4/batch", "disk")) {
+            replaceIncomingFile(directory + "/new.parquet", true);
+
+            assertThat(appendPath("incoming", false).appendedRowCount()).isEqualTo(1);
+        }
+    }
+
+    private void replaceIncomingFile(String target, boolean isLink) throws IOException {
+        Path path = Files.createDirectories(root.resolve("incoming")).resolve("a.parquet");
+        Files.deleteIfExists(path);
+        if (isLink) {
+            Files.createSymbolicLink(path, root.resolve(target));
+        } else {
+            Files.copy(root.resolve(target), path);
+        }
     }
 
     private void createLink(String path, String target) throws IOException {

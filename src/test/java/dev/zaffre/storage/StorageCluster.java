@@ -159,7 +159,8 @@ final class StorageCluster implements AutoCloseable {
                                     Map.of(),
                                     List.of(),
                                     Map.of(),
-                                    List.of()));
+                                    List.of(),
+                                    Set.of()));
         }
         return joinWithoutFiles(transport, Long.MAX_VALUE);
     }
