@@ -103,6 +103,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A scalar subquery could not read a query two levels out](scalar-subquery-two-levels-out.md)
 - [A second cluster was founded by accident](second-cluster-founded-by-accident.md)
 - [A second link made a repeated append store its rows again](second-link-repeated-append.md)
+- [A repeated append was stored twice after a link became a copy](relinked-append-stored-twice.md)
 - [A series or an aggregate of pgjdbc's timestamps met instants in UTC](series-of-client-times.md)
 - [A short regular expression exhausted the heap](regex-size.md)
 - [A silent coordinator stopped the repair of copies](silent-coordinator-stopped-repairs.md)
@@ -126,6 +127,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A takeover went unnoticed during a handshake with a Redis replica](takeover-during-redis-handshake.md)
 - [A terminated command removed rows that were confirmed after it](terminated-command-commits-later.md)
 - [A terminated command undid a later one that changed no row](terminated-command-undid-identical-change.md)
+- [A terminated append committed after a delete that found no row](terminated-append-after-empty-delete.md)
 - [A test freed memory during a read](test-freed-memory-during-a-read.md)
 - [A timeout hid the lookup store's error](timeout-hid-lookup-error.md)
 - [A truncated page looked complete](truncated-http-pages.md)
