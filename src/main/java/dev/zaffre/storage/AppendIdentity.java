@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 final class AppendIdentity {
     private static final String SEPARATOR = Manifest.REQUEST_ID_SEPARATOR;
     private static final String DIRECTORY_SEPARATOR = "#";
+    /** In the tags of fa81c96, which lack only the directories behind links. */
+    private static final String EARLIER_DIRECTORY_SEPARATOR = "@";
+
     private static final int CONTENT_FIELD = 1;
     private static final int FILE_FIELD = 2;
 
@@ -160,8 +163,9 @@ final class AppendIdentity {
         return naming.omittedDirectories().stream().map(ContentHash::compute).allMatch(tag::contains);
     }
 
-    private static boolean mayBeSameSource(FileNaming naming, String tag) {
-        return !tag.contains(DIRECTORY_SEPARATOR) || isSameSource(naming, tag);
+    static boolean mayBeSameSource(FileNaming naming, String tag) {
+        return !(tag.contains(DIRECTORY_SEPARATOR) || tag.contains(EARLIER_DIRECTORY_SEPARATOR))
+                || isSameSource(naming, tag);
     }
 
     /** Compares a checksum of all rows, with their partition values. */
