@@ -31,6 +31,7 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A compaction during a rack's outage moved old rows into one rack](compaction-left-rows-in-one-rack.md)
 - [A comparison with the clock converted text, and missed other spellings](clock-comparison-spellings.md)
 - [A coordinator's stalled disk went unnoticed](coordinator-disk-stall.md)
+- [A coordinator with an older backup stalled a second upgrade](old-coordinator-stalled-second-upgrade.md)
 - [A coordinator's stalled disk blocked results](stalled-disk-blocked-results.md)
 - [A coordinator's stalled disk ended Flight streams](stalled-disk-ended-flight-streams.md)
 - [A damaged copy stayed in service after a repair had failed on it](damaged-repair-source.md)

@@ -26,6 +26,8 @@ class UndoneUpgradeTest {
     @TempDir
     Path root;
 
+    private boolean hasOlderCoordinatorBackup;
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anUndoneUpgradeDoesNotReplaceLaterChanges(boolean isOffline) throws IOException {
@@ -51,6 +53,17 @@ class UndoneUpgradeTest {
     @Test
     void anEmptyCoordinatorIgnoresAnUndoneUpgrade() throws IOException {
         assertThat(adoptsFirstUpgrade(/* hasChanged= */ true, /* isOffline= */ false, List.of("worker-0")))
+                .isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The coordinator's own cluster id, without a format 3 catalog, prevents the migration",
+            withExceptions = AssertionError.class)
+    void aCoordinatorWithAnOlderBackupMigratesAfterLeavingAnUndoneUpgrade() throws IOException {
+        hasOlderCoordinatorBackup = true;
+
+        assertThat(adoptsFirstUpgrade(/* hasChanged= */ true, /* isOffline= */ false, List.of(WRITER, "worker-0")))
                 .isFalse();
     }
 
@@ -86,14 +99,31 @@ class UndoneUpgradeTest {
                 cluster.importTables(2, 1);
             }
             cluster.startCoordinator(WRITER);
-            cluster.startWorker("worker-1");
             CatalogFile file = getCatalogFile(cluster, WRITER);
+            if (hasOlderCoordinatorBackup) {
+                // As with a backup from before the first upgrade, it has the cluster id but no later generation.
+                file.archiveFile();
+            }
+            cluster.startWorker("worker-1");
             Instant deadline = Instant.now().plusSeconds(5);
             waitUntil(
                     "the added worker has offered its group",
-                    () -> file.readGroup() != null || Instant.now().isAfter(deadline));
+                    () -> file.readGroup() != null
+                            || (!hasOlderCoordinatorBackup && Instant.now().isAfter(deadline)));
+            StoredGroup adopted = file.readGroup();
+            if (adopted != null && hasChanged && restoredIds.contains(WRITER) && !hasOlderCoordinatorBackup) {
+                assertThat(adopted.group().id().historyId())
+                        .isNotEqualTo(undone.id().historyId());
+            }
             cluster.startWorker("worker-0");
             CatalogFile workerFile = getCatalogFile(cluster, "worker-0");
+            if (hasOlderCoordinatorBackup) {
+                Instant migrationDeadline = Instant.now().plusSeconds(15);
+                waitUntil(
+                        "the migration has ended",
+                        () -> workerFile.readGroup() != null || Instant.now().isAfter(migrationDeadline));
+                assertThat(workerFile.readGroup()).isNotNull();
+            }
             waitUntil(
                     "the coordinator and the restored worker have one history",
                     () -> file.readGroup() != null
