@@ -61,9 +61,19 @@ final class CrashHistory {
         if (runTime.compareTo(isolationTime) > 0) {
             isolationTime = Duration.ZERO;
         }
+        // A process that joined again may have lost its new connection too before checkNextAttempt lists the members.
+        attempts.forEach(attempt -> attempt.workers().removeIf(worker -> hasRejoined(worker, workers)));
         attempts.add(new FailedAttempt(new ArrayList<>(workers), runTime, isolationTime.isPositive(), backupCount));
         backupCount = 0;
         workers.forEach(worker -> usedWorkerIds.add(worker.getId()));
+    }
+
+    private static boolean hasRejoined(WorkerSession worker, List<WorkerSession> laterSessions) {
+        Peer process = worker.getConnection().getPeer();
+        return worker.hasEndedAbruptly()
+                && !laterSessions.contains(worker)
+                && laterSessions.stream()
+                        .anyMatch(session -> session.getConnection().getPeer().equals(process));
     }
 
     synchronized boolean isSuspect() {

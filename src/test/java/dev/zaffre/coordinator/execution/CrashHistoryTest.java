@@ -46,6 +46,19 @@ class CrashHistoryTest {
     }
 
     @Test
+    void connectionResetsFailNoStageWhileTheRejoinedWorkersAreDisconnectedAgain() {
+        endWorker("worker-0", RUN_TIME);
+        assertThat(endWorker("worker-1", RUN_TIME)).isPositive();
+        List<WorkerSession> rejoinedWorkers =
+                transports.stream().map(RetryPolicyTest::createSession).toList();
+
+        rejoinedWorkers.forEach(worker -> worker.getConnection().close("reset"));
+        history.recordLoss(rejoinedWorkers, RUN_TIME);
+
+        assertThat(history.checkNextAttempt(() -> members)).isZero();
+    }
+
+    @Test
     void aStageFailsIfAWorkerAlsoEndsDuringItsIsolatedAttempt() {
         assertThat(endWorker("worker-0", RUN_TIME)).isZero();
         assertThat(endWorker("worker-1", RUN_TIME)).isGreaterThan(RUN_TIME);
