@@ -7,8 +7,10 @@ import dev.zaffre.broadcast.PlanRunner;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import dev.zaffre.coordinator.admission.QueryOwner;
+import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.storage.TableSnapshot;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -40,8 +42,19 @@ record BuildRunner(
             PlanMonitor monitor,
             Map<Integer, ImageDescriptor> inheritedImages,
             CrashHistory crashes) {
-        RetryPolicy retries = createRetryPolicy(crashes);
+        RetryPolicy retries = createSubqueryRetryPolicy(crashes, services.membership());
         return new BuildRunner(services, owner, monitor, inheritedImages, _ -> retries);
+    }
+
+    /** Only a subquery's own policy knows whose lookups have failed, so it waits for that worker's absent replica. */
+    static RetryPolicy createSubqueryRetryPolicy(CrashHistory crashes, Membership membership) {
+        return new RetryPolicy(
+                System::nanoTime,
+                /* waitsForOutages= */ false,
+                crashes,
+                /* lookupTimeout= */ Duration.ZERO,
+                membership::hasAbsenceWithin,
+                membership::getAbsenceTimes);
     }
 
     private static RetryPolicy createRetryPolicy(CrashHistory crashes) {

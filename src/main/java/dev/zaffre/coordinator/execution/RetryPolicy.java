@@ -365,7 +365,7 @@ final class RetryPolicy {
         if (code == ErrorCode.LOOKUP_FAILED && !RefusedLookupException.isRefusal(failure)) {
             return handleLookupTimeout(failure, workerId, runTime);
         }
-        if (code == ErrorCode.DISK_FULL) {
+        if (waitsForOutages && code == ErrorCode.DISK_FULL) {
             return handleAbsentReplica(failure, runTime, DISK_REPLICA_TIMEOUT);
         }
         if (waitsForOutages && code == ErrorCode.DATA_CORRUPT) {
