@@ -40,8 +40,12 @@ public record SubqueryBounds(
     /** A range that skips fewer splits may cost more than it saves. */
     private static final double MAX_RETAINED_FRACTION = 0.9;
 
+    public static boolean mayNarrowScans(QueryPlan plan) {
+        return plan.images().stream().anyMatch(ImageSpec.QueryImage.class::isInstance);
+    }
+
     public QueryPlan narrowScans(QueryPlan plan) {
-        if (plan.images().stream().noneMatch(ImageSpec.QueryImage.class::isInstance)) {
+        if (!mayNarrowScans(plan)) {
             return plan;
         }
         List<Fragment> fragments =

@@ -36,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loses workers at known points of a query's life. A small spool keeps the query running until the client reads on. */
 class RecoveryTest {
@@ -238,10 +239,7 @@ class RecoveryTest {
     @Test
     @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void aQueuedQueryFailsInAnOutageWithoutWaitingForItsPermit() throws IOException {
-        Path groups = Files.writeString(stateDirectory.resolve("groups"), "all * max_running_queries=1");
-        Map<String, String> settings = new HashMap<>(SMALL_SPOOL);
-        settings.put("access.resource_groups_file", groups.toString());
-        startCluster(settings);
+        startClusterWithOnePermit();
         try (Query running = client.submit(QueryRequest.of("SELECT random() FROM generate_series(1, 10000000)"));
                 Query queued = client.submit(QueryRequest.of("SELECT * FROM sales"))) {
             cluster.stopNode("worker-0");
@@ -251,6 +249,47 @@ class RecoveryTest {
                     .isInstanceOfSatisfying(
                             ZaffreException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DATA_UNAVAILABLE));
             assertThat(running.fetchStatus().state()).hasToString("RUNNING");
+        }
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aQueuedQueryOutlastsAnOutageOfFilesThatItsSubqueryExcludes() throws Exception {
+        try (Query query = queueDuringOutage(
+                "SELECT count(*) FROM sales WHERE sale_id IN (SELECT max(-i) FROM generate_series(1, 9) g(i))")) {
+            List<String> rows = new ArrayList<>();
+            QueryRows.appendRemainingPages(query, rows);
+            assertThat(rows).hasSize(1);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("The files that a plan needs are unknown until its subqueries have run")
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aQueuedQueryWithASubqueryFailsInAnOutageWithoutWaitingForItsPermit() throws Exception {
+        try (Query query = queueDuringOutage(
+                "SELECT count(*) FROM sales WHERE sale_id > (SELECT max(-i) FROM generate_series(1, 9) g(i))")) {
+            assertThatThrownBy(() -> QueryRows.appendRemainingPages(query, new ArrayList<>()))
+                    .isInstanceOf(ZaffreException.class);
+            assertThat(query.fetchStatus().statistics().path("retry_count").asInt())
+                    .isZero();
+        }
+    }
+
+    /** Returns the query of {@code sql}, which has been queued until an outage failed a later query. */
+    private Query queueDuringOutage(String sql) throws IOException, InterruptedException {
+        startClusterWithOnePermit();
+        try (Query _ = client.submit(QueryRequest.of("SELECT random() FROM generate_series(1, 10000000)"))) {
+            Query query = client.submit(QueryRequest.of(sql));
+            cluster.stopNode("worker-0");
+            cluster.stopNode("worker-1");
+            // Outage checks are 2 s apart, so this delay orders the outage timers of the two queries.
+            Thread.sleep(5_000);
+            try (Query laterQuery = client.submit(QueryRequest.of("SELECT sum(amount) FROM sales"))) {
+                assertThatThrownBy(() -> QueryRows.appendRemainingPages(laterQuery, new ArrayList<>()))
+                        .isInstanceOf(ZaffreException.class);
+            }
+            return query;
         }
     }
 
@@ -332,6 +371,13 @@ class RecoveryTest {
         assertThatThrownBy(() -> QueryRows.fetchAll(client, "SELECT missing_column"))
                 .isInstanceOfSatisfying(
                         ZaffreException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.INVALID_SQL));
+    }
+
+    private void startClusterWithOnePermit() throws IOException {
+        Path groups = Files.writeString(stateDirectory.resolve("groups"), "all * max_running_queries=1");
+        Map<String, String> settings = new HashMap<>(SMALL_SPOOL);
+        settings.put("access.resource_groups_file", groups.toString());
+        startCluster(settings);
     }
 
     private void startCluster(Map<String, String> settings) {

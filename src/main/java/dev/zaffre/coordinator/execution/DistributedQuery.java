@@ -17,6 +17,7 @@ import dev.zaffre.plan.PlanOutline;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.ResultWriter;
 import dev.zaffre.sql.MetadataStatements;
+import dev.zaffre.sql.SubqueryBounds;
 import dev.zaffre.storage.TableSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -105,13 +106,16 @@ final class DistributedQuery implements PreparedQuery {
 
     @Override
     public void checkOutage() {
+        // The files that a plan needs are unknown until its subqueries have run.
         if (claimed.get()
+                || SubqueryBounds.mayNarrowScans(plan)
                 || System.nanoTime() - lastOutageCheckNanos < OUTAGE_CHECK_INTERVAL.toNanos()
                 || !executionPermit.tryAcquire()) {
             return;
         }
         try {
-            if (lastOutageCheckNanos == submittedNanos) {
+            if (lastOutageCheckNanos == submittedNanos
+                    || services.membership().hasAbsenceWithin(OUTAGE_CHECK_INTERVAL)) {
                 execution.checkPlacement();
             }
             lastOutageCheckNanos = System.nanoTime();
