@@ -51,6 +51,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A readmitted worker without a store link failed a query](readmitted-worker-failed-lookup.md)
 - [A short absence of a replica made another worker's fault final](absent-replica-made-fault-final.md)
 - [A slow query failed late beside an absent worker](slow-query-failed-late-beside-absent-worker.md)
+- [A short absence of a replica failed a subquery with lookups](absent-replica-failed-lookup-subquery.md)
+- [Connection resets counted as crashes](connection-resets-counted-as-crashes.md)
 - [With one full disk, a long interactive query was retried forever](expired-backup-was-repeated-forever.md)
 - [A former Redis Cluster primary returned superseded rows](redis-cluster-superseded-rows.md)
 - [A full disk on the coordinator prevented a resumption](full-disk-lost-fingerprints.md)
