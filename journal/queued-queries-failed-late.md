@@ -23,4 +23,4 @@ would exceed the group's limit, and was not tried. `aQueuedQueryWithASubqueryFai
 
 The same test saw failures after 16, 32, 48 and 65 s, because only a crash repeated the placement. Any absence of a worker now does, at one placement every 2 s
 for each queued query. On real processes, the four queries failed within 19 s. No unit test covers this case:
-one that awaited `beginShutdown` beside an idle query timed out with and without the fix, and was dropped without a diagnosis.
+one with an idle query timed out in its own wait for `beginShutdown`, with and without the fix, and was dropped.
