@@ -241,7 +241,7 @@ class RecoveryTest {
     void aQueuedQueryFailsInAnOutageWithoutWaitingForItsPermit() throws IOException {
         startClusterWithOnePermit();
         try (Query running = client.submit(QueryRequest.of("SELECT random() FROM generate_series(1, 10000000)"));
-                Query queued = client.submit(QueryRequest.of("SELECT * FROM sales"))) {
+                Query queued = client.submit(QueryRequest.of("SELECT sum(amount) FROM sales"))) {
             cluster.stopNode("worker-0");
             cluster.stopNode("worker-1");
 
