@@ -38,6 +38,9 @@ final class RetryPolicy {
     /** A broken link is reported after up to 6 s, and an attempt that starts just before this time takes as long. */
     private static final Duration MAX_PARTITION_TIME = Duration.ofSeconds(15);
 
+    /** After that, a stage tries its faulty workers again for this long, because it may not need the link with them. */
+    private static final Duration PARTITION_READMISSION_TIME = Duration.ofSeconds(8);
+
     /** Failures that are further apart belong to different bursts. A burst that lasts longer readmits no worker, to end within 30 s. */
     private static final Duration BURST_INTERVAL = Duration.ofSeconds(10);
 
@@ -288,6 +291,12 @@ final class RetryPolicy {
         if (limitNanos - startNanos > 0
                 && isPartitioned(listMembers.get(), limitNanos)
                 && isPartitioned(listExchangingWorkers.get(), limitNanos)) {
+            long finalLimitNanos = limitNanos - PARTITION_READMISSION_TIME.toNanos();
+            if (!faultyWorkerIds.isEmpty()
+                    && (finalLimitNanos - startNanos < 0 || !isPartitioned(listMembers.get(), finalLimitNanos))) {
+                faultyWorkerIds.clear();
+                return;
+            }
             throw new FinalFailure(
                     ErrorCode.WORKER_LOST,
                     "The workers that this query needs have not reached each other for %d s"

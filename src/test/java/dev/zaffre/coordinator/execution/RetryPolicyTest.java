@@ -537,6 +537,26 @@ class RetryPolicyTest {
         }
     }
 
+    @Test
+    void aBrokenLinkReadmitsFaultyWorkersBeforeItFailsAStage() {
+        try (Transport first = TestNodes.startTransport("worker-0");
+                Transport second = TestNodes.startTransport("worker-1")) {
+            List<WorkerSession> workers = List.of(createSession(first), createSession(second));
+            workers.getFirst().recordBrokenLink(workers.getLast());
+            ZaffreException failure = new ZaffreException(ErrorCode.DISK_FULL, "full");
+            policy.getBackoff(failure, "worker-2", SHORT_RUN_TIME);
+            waitedNanos = TimeUnit.SECONDS.toNanos(16);
+
+            policy.checkPartition(() -> workers, () -> workers);
+
+            assertThat(policy.getFaultyWorkerIds()).isEmpty();
+            policy.getBackoff(failure, "worker-2", SHORT_RUN_TIME);
+            waitedNanos = TimeUnit.SECONDS.toNanos(30);
+            assertThatThrownBy(() -> policy.checkPartition(() -> workers, () -> workers))
+                    .isInstanceOf(FinalFailure.class);
+        }
+    }
+
     static WorkerSession createSession(Transport transport) {
         Join join = new Join(transport.getAddress(), 1, 1 << 30, false);
         return new WorkerSession(transport.connect(transport.getAddress()), join, _ -> false, _ -> false);
