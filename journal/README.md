@@ -347,3 +347,5 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [A recovery ended a valid lease](recovery-ended-a-valid-lease.md)
 - [An append kept the layout of a replaced table](append-kept-the-layout-of-a-replaced-table.md)
 - [Queued queries failed one group after another](queued-queries-failed-late.md)
+- [An avoided worker forced a query onto a broken link](avoided-worker-forced-a-broken-link.md)
+- [An upgraded request id skipped another partition's files](upgraded-request-id-skipped-a-partition.md)

@@ -1,6 +1,24 @@
 # Cost of the fixes
 
-I compared `72eaf68`, before the bug fixes, with `09f56d2` and later with `23d431a`, by the same [method](#method), and tuned nothing.
+I compared `72eaf68`, before the bug fixes, with `09f56d2`, `23d431a` and `e9e878d`, by the same [method](#method), and tuned nothing.
+
+## At `e9e878d`
+
+**The window export takes 2.0 times as long, and E1 1.2 times.** The medians of `steady` are 1.2 to 1.6 times as high, but its ranges overlap, as do those of the append.
+No query failed or was refused, and none of 388 checked answers was wrong. The hypervisor withheld 8, 1 and 5 CPU-seconds from the runs of `72eaf68`, and 2, 102 and 25 from the others.
+
+| ms | `72eaf68`, runs 1 / 2 / 3 | `e9e878d`, runs 1 / 2 / 3 | ratio of medians |
+| --- | --- | --- | --- |
+| Window export, last row | 437 / 373 / 510 | 885 / 726 / 936 | 2.03 |
+| Window export, first page | 113 / 101 / 129 | 143 / 128 / 155 | 1.27 |
+| E1, last row | 1,401 / 1,438 / 1,421 | 1,701 / 1,595 / 1,955 | 1.20 |
+| E1, `SPOOLED` | 781 / 770 / 806 | 784 / 827 / 949 | 1.06 |
+| Dashboard p50 | 29.3 / 19.5 / 20.4 | 22.7 / 25.3 / 27.8 | 1.24 |
+| Dashboard p99, with the cold start | 6,500 / 1,493 / 1,289 | 2,408 / 4,355 / 1,894 | 1.61 |
+| Analyst first page p50 | 78.9 / 47.7 / 49.2 | 54.0 / 61.3 / 65.5 | 1.25 |
+| Analyst first page p99 | 21,634 / 7,091 / 8,973 | 10,313 / 16,941 / 10,831 | 1.21 |
+| Fast export last row p50 | 2,233 / 1,725 / 1,071 | 2,274 / 2,191 / 2,278 | 1.32 |
+| `table append` of 100,000 rows | 1,023 / 1,178 / 1,314 | 1,049 / 1,114 / 1,279 | 0.95 |
 
 ## At `23d431a`
 
