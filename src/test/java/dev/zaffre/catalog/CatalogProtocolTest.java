@@ -341,6 +341,19 @@ class CatalogProtocolTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "Each commit waits for a lease that its holder renews through the workers",
+            withExceptions = AssertionError.class)
+    void changesWaitOnlyOnceWhileOnlyTheLinkBetweenCoordinatorsIsCut() {
+        startCluster(2, 3, 0);
+        cluster.blockLink(getCoordinator(0), getCoordinator(1));
+        cluster.blockLink(getCoordinator(1), getCoordinator(0));
+        history.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.listCoordinators()).allMatch(writer -> history.tryAppend(writer, Duration.ofSeconds(3)));
+    }
+
+    @Test
     void aReleasedLeaseIsReplacedInsteadOfRenewed() {
         startCluster(2, 3, 0);
         Machine holder = getCoordinator(0);
