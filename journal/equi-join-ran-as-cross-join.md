@@ -12,5 +12,6 @@ table or is no equality, and inner joins of stored tables skipped the check.
 
 **A regression.** An independent test of this fix found that a selectively filtered fact table counted as such a small table, so a range join broadcast all of it.
 Another start must now give the largest table a key. `PlanShapeTest.aFilteredTableProbesASmallerOneWithoutAKey` shows it.
+A second test found that the key of a dimension that is filtered to one row sufficed. It no longer does.
 
 **Test.** `PlanShapeTest.everyJoinHasAKey`; its three new cases fail without the fix.

@@ -481,6 +481,14 @@ class PlanShapeTest {
     }
 
     @Test
+    void aSingleRowDimensionDoesNotMakeTheLargestTableTheBuildSideOfARangeJoin() {
+        assertThat(describeShape("SELECT sale_id, region FROM sales s JOIN product p USING (product_id)"
+                                + " JOIN store t ON s.amount > t.store_id WHERE sku = 'a'")
+                        .getFirst())
+                .startsWith("SOURCE: sales");
+    }
+
+    @Test
     void totalsAndPercentilesOfLargeGroupsSortNoRows() {
         assertThat(describeShape("SELECT amount / sum(amount) OVER () FROM sales"))
                 .startsWith("SOURCE: sales, LEFT, Project -> Gather");

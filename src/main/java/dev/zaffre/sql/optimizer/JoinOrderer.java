@@ -203,11 +203,11 @@ final class JoinOrderer {
         // Another start gains nothing unless it gives the preferred leaf a key, however few rows that one's filter
         // keeps.
         Predicate<Relation> isOtherLeaf = Predicate.not(leaves.get(preferredIndex)::equals);
-        IntPredicate hasKeys = index ->
-                graph
-                        .listUnreachedLeaves(leaves, index, isOtherLeaf.and(isSingleRow), /* requiresKeys= */ true)
-                        .stream()
-                        .allMatch(isOtherLeaf.and(leaf -> hasAtMostRows(leaf, MAX_KEYLESS_ROW_COUNT)));
+        IntPredicate hasKeys = index -> graph
+                .listUnreachedLeaves(
+                        leaves, index, isSingleRow.and(_ -> index == preferredIndex), /* requiresKeys= */ true)
+                .stream()
+                .allMatch(isOtherLeaf.and(leaf -> hasAtMostRows(leaf, MAX_KEYLESS_ROW_COUNT)));
         for (IntPredicate isSuitable : List.of(reachesAllLeaves.and(hasKeys), reachesAllLeaves)) {
             if (isSuitable.test(preferredIndex)) {
                 return preferredIndex;
