@@ -8,7 +8,7 @@
 
 **Fix.** A tag also has three hashes: of the source path with the plain names and contents, of the columns for which each file has a directory,
 and of the directories that no stored column hides. If the first is equal and the second differs, the request is a repeat where the third is
-equal or the request has an id. Otherwise it is refused, because it may be a retry or a correction.
+equal. Otherwise it is refused, because it may be a retry or a correction. At first an id sufficed, so an independent test had another day's files skipped under a reused one.
 
 A link that leads to another value of the same columns, such as a daily `latest`, remains a new request. So does a copy that gives the files
 another value of the same columns, as when `day=3/previous -> day=2` becomes a directory.

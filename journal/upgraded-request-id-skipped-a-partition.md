@@ -4,8 +4,9 @@
 
 **Cause.** That fix changed the separator before a tag's directory hashes, and ignored the hashes behind the earlier one.
 
-**Fix.** Both count. **Cost:** a true repeat of such an append is refused if a link now gives it a partition value.
+**Attempt.** Trusting the earlier hashes restored the refusal. But they lack the directories behind links, so an independent test then got unchanged repeats stored twice, in 13 of 120 layouts,
+and true repeats with an id refused. It was undone.
 
-**Still open.** The tags of `4458f3c` have no hashes, so the reuse cannot be told from a repeat whose directory gave no value then.
+**Still open.** In an earlier release's tag, the reuse cannot be told from a repeat whose directory gave no value then.
 
 **Test.** `AppendIdentityTest`.

@@ -41,9 +41,6 @@ import org.jspecify.annotations.Nullable;
 final class AppendIdentity {
     private static final String SEPARATOR = Manifest.REQUEST_ID_SEPARATOR;
     private static final String DIRECTORY_SEPARATOR = "#";
-    /** In the tags of fa81c96, which lack only the directories behind links. */
-    private static final String EARLIER_DIRECTORY_SEPARATOR = "@";
-
     private static final int CONTENT_FIELD = 1;
     private static final int FILE_FIELD = 2;
 
@@ -149,7 +146,8 @@ final class AppendIdentity {
                         .anyMatch(naming ->
                                 content.startsWith(computeContentId(naming)) && mayBeSameSource(naming, content))
                 || EnumSet.of(Overlap.ALL, Overlap.DELETED).contains(computeOverlap(table))
-                || !selectRelinkedTags(Stream.of(content)).isEmpty();
+                || (!selectRelinkedTags(Stream.of(content)).isEmpty()
+                        && content.endsWith(sumFingerprints(FileFingerprint::valuesHash)));
     }
 
     /** Returns a hash of the files and the predicate. */
@@ -164,8 +162,7 @@ final class AppendIdentity {
     }
 
     static boolean mayBeSameSource(FileNaming naming, String tag) {
-        return !(tag.contains(DIRECTORY_SEPARATOR) || tag.contains(EARLIER_DIRECTORY_SEPARATOR))
-                || isSameSource(naming, tag);
+        return !tag.contains(DIRECTORY_SEPARATOR) || isSameSource(naming, tag);
     }
 
     /** Compares a checksum of all rows, with their partition values. */

@@ -3,7 +3,6 @@ package dev.zaffre.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.storage.FileImport.FileNaming;
-import dev.zaffre.storage.manifest.ContentHash;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -12,16 +11,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class AppendIdentityTest {
     private static final FileNaming NAMING = new FileNaming(Set.of(1L), Set.of("day=3"));
 
+    /** Otherwise a repeat without an id, whose directory is behind a link, would be stored twice. */
     @Test
-    void aTagWithDirectoryHashesMatchesOnlyItsOwnPartition() {
-        assertThat(AppendIdentity.mayBeSameSource(NAMING, "content@" + ContentHash.compute("day=3")))
-                .isTrue();
-        assertThat(AppendIdentity.mayBeSameSource(NAMING, "content@")).isFalse();
+    void anEarlierTagMayLackTheDirectoriesOfItsSource() {
+        assertThat(AppendIdentity.mayBeSameSource(NAMING, "content@")).isTrue();
+        assertThat(AppendIdentity.mayBeSameSource(NAMING, "content#")).isFalse();
     }
 
     @Test
-    @ExpectedToFail("The tags of 4458f3c do not record the directories of their source")
-    void aTagWithoutDirectoryHashesDoesNotMatchAnotherPartition() {
+    @ExpectedToFail("The tags of earlier releases do not record all directories of their source")
+    void anEarlierTagDoesNotMatchAnotherPartition() {
         assertThat(AppendIdentity.mayBeSameSource(NAMING, "content")).isFalse();
     }
 }

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Appends through symbolic links to a table that is partitioned by day and region. */
 class LinkedAppendTest {
@@ -134,6 +135,35 @@ class LinkedAppendTest {
 
             assertThat(appendPath("incoming", false).appendedRowCount()).isEqualTo(1);
         }
+    }
+
+    @Test
+    void aReusedIdIsRefusedAfterALinkMovesToAnotherDayWithOtherDirectories() throws IOException {
+        Append request = appendAndMoveLink("load");
+
+        assertThatThrownBy(() -> cluster.call(WRITER, TableAdministration.APPEND_ROWS, request))
+                .hasMessageContaining("it had other files");
+    }
+
+    @Test
+    @ExpectedToFail("A target with other directory columns looks like a link that became a copy")
+    void anotherDayWithOtherDirectoriesIsANewRequest() throws IOException {
+        Append request = appendAndMoveLink(null);
+
+        assertThat(cluster.call(WRITER, TableAdministration.APPEND_ROWS, request)
+                        .appendedRowCount())
+                .isEqualTo(1);
+    }
+
+    private Append appendAndMoveLink(String requestId) throws IOException {
+        Files.copy(
+                root.resolve("day=2/batch/new.parquet"),
+                Files.createDirectories(root.resolve("attempt=2/export/day=4")).resolve("new.parquet"));
+        Append request = new Append("t", new Source(root.resolve("incoming").toString(), false, 0), null, requestId);
+        replaceIncomingFile("day=2/batch/new.parquet", true);
+        var _ = cluster.call(WRITER, TableAdministration.APPEND_ROWS, request);
+        replaceIncomingFile("attempt=2/export/day=4/new.parquet", true);
+        return request;
     }
 
     private void replaceIncomingFile(String target, boolean isLink) throws IOException {
