@@ -139,7 +139,7 @@ class ExpectedValueTest {
                 "SELECT UUID '00000000-0000-0000-0000-000000000017'::text::bytea = '00000000-0000-0000-0000-000000000017'",
                 "SELECT DATE '2024-01-01' + floor(n / 2) + ceil(n) * INTERVAL '1 day' = '2024-01-08' FROM numbers WHERE n = 5",
                 "SELECT regexp_replace('éaac', 'a*', '<\\&>', 'g') = '<>é<aa><>c<>'",
-                "SELECT bool_and(to_char(to_timestamp(n * 9973), 'YYYY-MM-DD HH24:MI:SS') = to_timestamp(n * 9973)::text)"
+                "SELECT bool_and(to_char(to_timestamp(n * 9973), 'YYYY-MM-DD HH24:MI:SS') = to_timestamp(n * 9973)::timestamp::text)"
                         + " FROM numbers",
                 "SELECT public.numbers.n = 0 FROM numbers ORDER BY n FETCH FIRST ROW ONLY",
                 "WITH t AS NOT MATERIALIZED (SELECT n FROM numbers LIMIT NULL) SELECT count(*) = 40000 FROM t"
@@ -303,6 +303,12 @@ class ExpectedValueTest {
         statementReturnsTrue(
                 "WITH u AS MATERIALIZED (SELECT 10 / n AS r FROM numbers WHERE n IN (SELECT j FROM generate_series(-1, 3, 2) j))"
                         + " SELECT count(*) = 2 FROM u WHERE r > 1");
+    }
+
+    @Test
+    @ExpectedToFail("Calcite has no scope for the copy of a correlated VALUES in a group key")
+    void groupByAllGroupsByCorrelatedValues() throws IOException {
+        groupByAllGroupsOnlyByACorrelatedSubquery("VALUES (n)", 0);
     }
 
     @Test

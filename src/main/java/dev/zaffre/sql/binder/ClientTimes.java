@@ -69,7 +69,6 @@ final class ClientTimes {
         return arguments.stream()
                 .map(argument -> isClientInstant(argument)
                                 || (context.usesLocalFields
-                                        && isClientTime(argument)
                                         && argument.origins().contains(TrackedValue.Origin.ZONED_DATE))
                         ? convertToUtc(argument.value())
                         : argument.value())
@@ -181,7 +180,7 @@ final class ClientTimes {
     }
 
     /** Returns the literal that defines {@code value} if that is such a column, and otherwise {@code value}. */
-    private Expression resolveLiteral(Expression value) {
+    Expression resolveLiteral(Expression value) {
         return value instanceof ColumnReference column
                         && context.columns.findDefinition(column) instanceof Literal literal
                 ? literal
@@ -200,9 +199,7 @@ final class ClientTimes {
             constantsByTime.put(values.getFirst(), values.getFirst());
         }
         TrackedValue first = bounds.getFirst();
-        if (context.usesLocalFields
-                && LocalComparison.endsWithOffset(first.value())
-                && isClientInstant(bounds.getLast())) {
+        if (context.usesLocalFields && isInstantText(first.value()) && isClientInstant(bounds.getLast())) {
             return convertToLocalTimes(bounds);
         }
         boolean isLocalStart = isClientTime(first)
@@ -263,8 +260,16 @@ final class ClientTimes {
         return times.stream()
                 .filter(time -> !isInstantInAllRows(time)
                         && isTime(resolveLiteral(time.value()))
-                        && !LocalComparison.endsWithOffset(resolveLiteral(time.value())))
+                        && !isInstantText(resolveLiteral(time.value())))
                 .findFirst();
+    }
+
+    /** Returns whether {@code value} is a string that denotes the same instant in every zone. */
+    boolean isInstantText(Expression value) {
+        return LocalComparison.endsWithOffset(value)
+                || (context.usesLocalFields
+                        && value instanceof Literal literal
+                        && "epoch".equalsIgnoreCase(literal.text()));
     }
 
     /** Beside an instant, a string literal is a time. */
@@ -306,8 +311,7 @@ final class ClientTimes {
     /** Returns the values of {@code times}, with each instant in the client's zone. */
     private List<Expression> convertToLocalTimes(List<TrackedValue> times) {
         return times.stream()
-                .map(time -> isInstantInAllRows(time)
-                                || (context.usesLocalFields && LocalComparison.endsWithOffset(time.value()))
+                .map(time -> isInstantInAllRows(time) || (context.usesLocalFields && isInstantText(time.value()))
                         ? convertFromUtc(time.value())
                         : time.value())
                 .toList();
@@ -322,7 +326,7 @@ final class ClientTimes {
                 && operands.stream()
                         .allMatch(operand -> isClientInstant(operand)
                                 || isInstantInAllRows(operand)
-                                || LocalComparison.endsWithOffset(operand.value()))) {
+                                || isInstantText(operand.value()))) {
             return convertInstants(operands.subList(0, values.size()));
         }
         if (operands.stream().anyMatch(TrackedValue::isColumnAtUtc)) {
@@ -401,6 +405,9 @@ final class ClientTimes {
 
     /** Adds the offset of the client's zone at {@code clientTime} to the rows in which {@code operand} is an instant. */
     private Expression convertToLocalTime(TrackedValue operand, TrackedValue clientTime) {
+        if (context.usesLocalFields && isInstantInAllRows(operand)) {
+            return convertFromUtc(operand.value());
+        }
         if (!(Coercions.coerce(findConstant(clientTime.value()).orElseThrow(), Type.TIMESTAMP)
                         instanceof Literal literal
                 && literal.getValue() instanceof LocalDateTime time)) {

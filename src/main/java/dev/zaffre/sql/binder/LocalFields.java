@@ -55,7 +55,8 @@ record LocalFields(BindContext context, ValueOrigins origins) {
         if (!context.usesLocalFields) {
             context.needsLocalFields |= ExpressionBinder.hasName(node, Operation.SERIES)
                     && context.source.parameters().getOffsets().usesLocalZone()
-                    && containsLocalBound(node);
+                    && containsLocalBound(node)
+                    && !containsLocalText(ExpressionBinder.getOperands(node).getFirst());
             context.needsLocalFields |= context.source.parameters().getOffsets().usesLocalZone()
                     && origins.listValues(ExpressionBinder.getOperands(node)).stream()
                             .anyMatch(context.clientTimes::isParameterSeriesElement)
@@ -120,6 +121,28 @@ record LocalFields(BindContext context, ValueOrigins origins) {
                         && !ClientTimes.readsEpoch(named.name(), origins.listValues(operands));
             case null, default -> false;
         };
+    }
+
+    /** Such text is read in UTC, so a conversion from UTC would shift the fields of a series that starts at {@code node}. */
+    boolean containsLocalText(RexNode node) {
+        return castsLocalTextToInstant(node)
+                || ExpressionBinder.getOperands(node).stream().anyMatch(this::containsLocalText);
+    }
+
+    /** Returns whether {@code call} casts a string constant without an offset to an instant whose fields are in UTC. */
+    private boolean castsLocalTextToInstant(RexNode call) {
+        if (!(ExpressionBinder.findOperation(call) instanceof Operation.Cast cast
+                && cast.target().name().equals("timestamptz")
+                && !cast.target().toleratesErrors())) {
+            return false;
+        }
+        RexNode operand = ExpressionBinder.getOperands(call).getFirst();
+        Expression text =
+                context.clientTimes.resolveLiteral(origins.getValue(operand).value());
+        return !origins.hasLocalFields(operand)
+                && text instanceof Expression.Literal literal
+                && literal.getValue() instanceof String value
+                && value.strip().matches("\\d+-\\d+-\\d+([ T][\\d:.]+)?");
     }
 
     private boolean hasUtcFields(TrackedValue time) {

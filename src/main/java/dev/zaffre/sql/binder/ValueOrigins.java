@@ -101,7 +101,9 @@ final class ValueOrigins {
         };
         valuesByNode.put(node, new TrackedValue(value, origins));
         if (ExpressionBinder.hasName(node, Operation.SERIES)) {
-            context.clientTimes.recordSeries(value, listValues(operands), containsParameter(operands.getFirst()));
+            boolean startsAtParameter = containsParameter(operands.getFirst())
+                    && !new LocalFields(context, this).containsLocalText(operands.getFirst());
+            context.clientTimes.recordSeries(value, listValues(operands), startsAtParameter);
         }
     }
 
@@ -122,13 +124,13 @@ final class ValueOrigins {
     }
 
     /** Returns whether PostgreSQL casts {@code time} to {@code timestamptz} in the zone of the session. */
-    private boolean hasLocalFields(RexNode time) {
+    boolean hasLocalFields(RexNode time) {
         TrackedValue source = getValue(time);
         if (source.hasOrigin()) {
             return source.isLocalTime() || source.value().type().equals(Type.DATE) || source.isConstantTime();
         }
         return !containsParameter(time)
-                && !LocalComparison.endsWithOffset(source.value())
+                && !context.clientTimes.isInstantText(source.value())
                 && !appendsOffset(source.value())
                 && !(source.value() instanceof Expression.ColumnReference column
                         && context.columns.findDefinition(column) instanceof Expression.Literal);

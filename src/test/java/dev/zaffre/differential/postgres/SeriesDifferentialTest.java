@@ -17,11 +17,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGStatement;
+import org.postgresql.util.PGobject;
 
 /** Compares the results that depend on the type of a series, a list or a derived column. */
 @EnabledIf(PostgresServer.IS_REQUIRED_OR_INSTALLED)
 class SeriesDifferentialTest extends ParameterDifferentialFixture {
     private static final Timestamp NOON = Timestamp.from(NOON_IN_NEW_YORK);
+    private static final String INSTANT_TEXT_QUERY =
+            "SELECT concat(t::text, t, ' ' || t, t::timestamp) FROM (SELECT ?::timestamptz AS t) s";
 
     /** At 03:00 UTC, the day has 23 hours in New York, and four in UTC. */
     @ParameterizedTest
@@ -247,9 +250,89 @@ class SeriesDifferentialTest extends ParameterDifferentialFixture {
     @Test
     @ExpectedToFail(value = "An instant is cast to text like a timestamp", withExceptions = AssertionError.class)
     void theTextOfAnInstantHasItsOffset() throws SQLException {
-        assertOracleRows(
-                "SELECT concat(t::text, t, ' ' || t, t::timestamp) FROM (SELECT ?::timestamptz AS t) s",
-                "2026-01-02 01:00:00.5+02");
+        assertOracleRows(INSTANT_TEXT_QUERY, "2026-01-02 01:00:00.5+02");
+    }
+
+    @Test
+    @ExpectedToFail(value = "An instant is cast to text like a timestamp", withExceptions = AssertionError.class)
+    void theTextOfAnInstantHasItsOffsetBeforeItsEra() throws SQLException {
+        assertOracleRows(INSTANT_TEXT_QUERY, "0044-03-15 00:00+00 BC");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"infinity", "-infinity"})
+    void theTextOfAnInfiniteInstantHasNoOffset(String value) throws SQLException {
+        assertOracleRows(INSTANT_TEXT_QUERY, value);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"?::timestamptz", "date_trunc('month', ?::timestamptz)", "?::timestamptz - INTERVAL '1 day'"})
+    void aSeriesKeepsTheFieldsOfAStringBound(String start) throws SQLException {
+        assertNewYorkOracleRows(
+                "SELECT to_char(x, 'MM-DD HH24') FROM generate_series(" + start
+                        + ", ?::timestamptz, INTERVAL '1 day') x ORDER BY 1",
+                "2026-02-01");
+    }
+
+    @Test
+    void betweenConvertsASeriesElementBesideAString() throws SQLException {
+        assertNewYorkOracleRows(
+                "SELECT count(x::date) FROM generate_series(?::timestamptz, ?::timestamptz + INTERVAL '5 hours', INTERVAL '1 hour') x,"
+                        + " (VALUES (1769929200)) v(seconds) WHERE coalesce(to_timestamp(seconds), 'infinity') BETWEEN x AND '2030-01-01'",
+                "2026-02-01 00:00-05");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"extract(epoch FROM %s)", "%s AT TIME ZONE 'UTC'"})
+    void aTruncatedDateColumnStartsInTheClientZone(String conversion) throws SQLException {
+        aSeriesUpToTheClockHasLocalFieldsAndKeepsItsInstants(
+                "SELECT id FROM generate_series(date_trunc('day', CLOCK), CLOCK, INTERVAL '1 day') x JOIN sample ON "
+                        + conversion.formatted("date_trunc('day', sale_date)") + " = " + conversion.formatted("x"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "least(x, 'epoch')",
+                "least(x, 'epoch'::timestamptz)",
+                "least(now(), 'epoch')",
+                "least(x::timestamp, 'epoch')"
+            })
+    void epochIsAnInstantBesideAnInstant(String time) throws SQLException {
+        aSeriesOfTruncatedInstantsMatchesTheLocalFieldsOfOtherInstants(
+                "SELECT to_char(%s, 'YYYY HH24 ') || extract(epoch FROM %1$s)::bigint FROM SERIES".formatted(time));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The string is read in UTC, and its date in the client's zone",
+            withExceptions = AssertionError.class)
+    void aStringParameterKeepsItsDateBesideASeries() throws SQLException {
+        assertNewYorkOracleRows(
+                "SELECT ?::timestamptz::date FROM generate_series(date_trunc('day', to_timestamp(0)), to_timestamp(0), INTERVAL '1 day') x",
+                "2026-02-01");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The string is read in UTC, and its date in the client's zone",
+            withExceptions = AssertionError.class)
+    void aConstantTextColumnKeepsItsDateBesideASeries() throws SQLException {
+        aSeriesOfTruncatedInstantsMatchesTheLocalFieldsOfOtherInstants(
+                "SELECT first_day::timestamptz::date FROM (SELECT '2026-02-01' AS first_day) p, SERIES");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The series has local fields, and the Parquet column those of UTC",
+            withExceptions = AssertionError.class)
+    void aParameterSeriesMatchesTheFieldsOfAZonedColumn() throws SQLException {
+        server.executeSql("CREATE TABLE zoned AS " + ZONED_SAMPLE);
+        assertNewYorkOracleRows(
+                "SELECT count(*) FROM generate_series(?::timestamptz, ?::timestamptz, INTERVAL '1 hour') x"
+                        + " JOIN zoned ON to_char(happened_at, 'DD HH24') = to_char(x, 'DD HH24')",
+                "2026-01-01 07:00-05");
     }
 
     @ParameterizedTest
@@ -308,6 +391,7 @@ class SeriesDifferentialTest extends ParameterDifferentialFixture {
     void aSeriesDoesNotMakeALocalParameterAnInstant(String column) throws SQLException {
         String sql = "WITH s AS (SELECT id FROM sample WHERE " + column
                 + " >= ?) SELECT count(*) FROM generate_series($1, $1, INTERVAL '1 day') x, s";
+        // PostgreSQL infers date beside sale_date. Both types ignore the offset of the value.
         assertThat(describeParameter(connection, sql)).isEqualTo("timestamp");
         assertDescribedOracleValue(sql, "2026-01-02 00:00+09");
     }
@@ -378,6 +462,14 @@ class SeriesDifferentialTest extends ParameterDifferentialFixture {
                 return rows.getString(1);
             }
         }
+    }
+
+    private static void assertNewYorkOracleRows(String sql, String text) throws SQLException {
+        // This is the type that setString sends.
+        PGobject value = new PGobject();
+        value.setType("varchar");
+        value.setValue(text);
+        assertThat(readRows(newYorkConnection, sql, value)).isEqualTo(readRows(newYorkOracle, sql, value));
     }
 
     private static void assertOracleRows(String sql, String value) throws SQLException {
