@@ -350,3 +350,4 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An avoided worker forced a query onto a broken link](avoided-worker-forced-a-broken-link.md)
 - [An upgraded request id skipped another partition's files](upgraded-request-id-skipped-a-partition.md)
 - [A cut link between coordinators delays every change](cut-link-between-coordinators.md)
+- [String bounds shifted a series](string-bounds-shifted-a-series.md)
