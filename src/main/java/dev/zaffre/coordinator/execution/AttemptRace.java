@@ -243,6 +243,9 @@ final class AttemptRace {
             streamLiveAttempts()
                     .filter(index -> !replacedByAttempt.get(index).contains(event.workerIndex()))
                     .forEach(failedAttempts::set);
+            if (streamLiveAttempts().findAny().isPresent()) {
+                retries.recordReplacedWorker(cluster.getWorkerId(event.workerIndex()), failure.getCode());
+            }
         }
         if (streamLiveAttempts().findAny().isEmpty() && !(isWorkerFault && tryRecover(failure, event.workerIndex()))) {
             outcome = lastFailure;

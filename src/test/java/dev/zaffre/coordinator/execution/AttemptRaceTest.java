@@ -94,6 +94,23 @@ class AttemptRaceTest {
     }
 
     @Example
+    void theFailureOfARunningBackupDoesNotHideThePrimarysFaultyWorker() {
+        SimulatedCluster cluster = new SimulatedCluster(new Random(5), 8);
+        // A backup replays the outputs of this run.
+        assertThat(cluster.runRace(new HedgePolicy(5))).isInstanceOf(AttemptOutcome.Completed.class);
+        AttemptRace race = new AttemptRace(cluster, cluster.retries, new HedgePolicy(5).recordAttempt(0), () -> 0);
+        race.forceBackup(0);
+        ZaffreException brokenLink = new ZaffreException(ErrorCode.WORKER_LOST, "no response");
+
+        race.handleEvent(new AttemptEvent.Failed(
+                AttemptRace.PRIMARY, 0, new ZaffreException(ErrorCode.LOOKUP_FAILED, "timeout")));
+        race.handleEvent(new AttemptEvent.Failed(1, 2, brokenLink));
+        cluster.retries.getBackoff(brokenLink, "worker-2", Duration.ZERO);
+
+        assertThat(cluster.retries.getFaultyWorkerIds()).containsExactly("worker-0");
+    }
+
+    @Example
     void hedgesStayWithinTheBudgetAndNeedALateWorker() {
         Random random = new Random(4);
         HedgePolicy policy = new HedgePolicy(5);
