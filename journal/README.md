@@ -351,3 +351,4 @@ One entry for each: who found it, how it showed, its cause, the fix, its cost an
 - [An upgraded request id skipped another partition's files](upgraded-request-id-skipped-a-partition.md)
 - [A cut link between coordinators delays every change](cut-link-between-coordinators.md)
 - [String bounds shifted a series](string-bounds-shifted-a-series.md)
+- [A backup hid a lookup failure](backup-hid-a-lookup-failure.md)

@@ -77,3 +77,6 @@ Seed 1 ran unchanged on `baeade3`, on eight cores of a busy machine: 122,081 que
 Resident memory was sampled every two minutes. The coordinator's reached about 1.5 GB after 14 minutes, and then moved between 1.3 and 1.8 GB; it was
 966 MB after the last full collection, with a live heap of 51 MB, as after the first minute. A worker's grew with its cache, ever more slowly, and stayed between 1.3 and 1.4 GB
 for the last 14 minutes. `node.memory` was 3 GB.
+
+On `e9e878d`, the same run had 122,891 queries, 172 faults and no violation. The coordinator's resident memory stayed at 1.9 GB for the last ten minutes, and was 1.0 GB after
+the last full collection, with a live heap of 57 MB. The workers' was still growing slowly, to 1.0 and 1.2 GB, so this run shows no plateau for them.
