@@ -17,6 +17,8 @@ public interface LookupSource extends AutoCloseable {
     /** The version of a table whose changes the store cannot report. Queries then share no cached rows by default. */
     String UNKNOWN_VERSION = "";
 
+    int RETAINED_CHANGE_COUNT = 1 << 18;
+
     int getShardCount();
 
     /** Returns the most keys that one {@link #fetchRows} accepts. */
@@ -50,6 +52,21 @@ public interface LookupSource extends AutoCloseable {
      */
     CompletableFuture<LookupResult> fetchRows(
             LookupRequest request, Batch keys, MemoryContext memory, Duration timeout);
+
+    /**
+     * Requests a barrier on the change stream of one shard, and returns the keys that changed before it. The first call opens
+     * the stream. Calls may overlap, and consume nothing. A stream retains at least its last {@link #RETAINED_CHANGE_COUNT} keys.
+     *
+     * @param memory for the keys; the caller closes it once it has read them, or the future has failed
+     */
+    default CompletableFuture<Changes> fetchChanges(ChangeRequest request, MemoryContext memory, Duration timeout) {
+        return CompletableFuture.completedFuture(Changes.UNAVAILABLE);
+    }
+
+    /** Returns whether all clients of the store see the same epochs and positions. Otherwise each source has its own. */
+    default boolean hasSharedPositions() {
+        return false;
+    }
 
     @Override
     default void close() {}
