@@ -72,3 +72,6 @@ separates the two: an older file is tested for overlap, and a newer one only for
 - A repeat first ended with an empty revision that committed nothing, so an abandoned `drop` could still commit after it. An empty revision must fence.
 - Partition values through symbolic links took 520 lines, mostly to keep file ids stable. With resolved paths as the identity, one rule remains. It changes
   four of the 41 layouts in `link-layouts.csv`: three with links from one partition into another, and two links to one file, which now count once.
+- The modification time alone was not enough for earlier releases: a copied or touched file of a compacted append was stored twice. A newer file that
+  overlaps now has up to 64 rows searched in the overlapping data files. Refusing every file within their bounds was rejected, as it would refuse all
+  later appends to a table without a time column. The search misses only a file whose sampled rows were all deleted.

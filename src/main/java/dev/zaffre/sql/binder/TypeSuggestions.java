@@ -47,9 +47,10 @@ record TypeSuggestions(ColumnRegistry columns) {
         LARGE
     }
 
-    /** Returns the type for a parameter that is cast to {@code target}. The cast, not the driver, must round it. */
+    /** Returns the type for a parameter that is cast to {@code target}. The cast, not the driver, must round it, and
+     * only text carries every NUMERIC through the JDBC driver. */
     static SuggestedType deriveCastType(Type target) {
-        if (target.equals(Type.UUID)) {
+        if (target.equals(Type.UUID) || target.equals(Type.NUMERIC)) {
             return new SuggestedType(Type.VARCHAR);
         }
         return target.isExactNumeric() && fitsDouble(target) ? EXACT_NUMBER : new SuggestedType(target);
@@ -166,7 +167,12 @@ record TypeSuggestions(ColumnRegistry columns) {
                 }
                 yield isComparison(name) ? new SuggestedType(Type.DOUBLE, Conversion.RANGE_BOUND) : EXACT_NUMBER;
             }
-            case LARGE -> SCALING_NAMES.contains(name) && largest.type().isInteger() ? EXACT_NUMBER : ownType;
+            case LARGE -> {
+                if (largest.type().equals(Type.NUMERIC) && EQUALITY_NAMES.contains(name)) {
+                    yield deriveCastType(Type.NUMERIC);
+                }
+                yield SCALING_NAMES.contains(name) && largest.type().isInteger() ? EXACT_NUMBER : ownType;
+            }
         };
     }
 

@@ -14,6 +14,7 @@ import dev.zaffre.table.metadata.LoadHistory;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestCodec.BlobReader;
 import dev.zaffre.table.migration.EarlierLoads;
+import dev.zaffre.table.migration.RowSearch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -55,12 +56,12 @@ final class AppendPlanner {
     private @Nullable Manifest plannedTable;
     private Plan plan = REPEATED_REQUEST;
 
-    AppendPlanner(Append request, LoadSource source, BlobReader blobs, long nowMillis) {
+    AppendPlanner(Append request, LoadSource source, BlobReader blobs, RowSearch rowSearch, long nowMillis) {
         this.request = request;
         this.source = source;
         this.blobs = blobs;
         this.nowMillis = nowMillis;
-        earlierLoads = new EarlierLoads(request, source, blobs);
+        earlierLoads = new EarlierLoads(request, source, blobs, rowSearch);
     }
 
     /** Throws INVALID_REQUEST if a file is ambiguous, or if the request id was used for another append. */

@@ -82,7 +82,12 @@ public final class FileAppender {
                 name,
                 request.source(),
                 Lists.transform(layout.partitionColumns(), Column::name));
-        AppendPlanner planner = new AppendPlanner(request, source, blobs, clock.millis());
+        AppendPlanner planner = new AppendPlanner(
+                request,
+                source,
+                blobs,
+                (files, scan) -> fileRewrites.hasMatchingRow(tables, table, files, scan),
+                clock.millis());
         Plan plan = planOnLatestVersion(planner, change, name);
         Manifest written = plan.isRepeat() ? null : writeFiles(request, source, plan.files(), tables, table);
         if (written != null) {

@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.Numeric;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -193,6 +194,10 @@ public final class SchemaMerger {
 
         if (left.isInteger() && right.isInteger()) {
             return countIntegerDigits(left) > countIntegerDigits(right) ? left : right;
+        }
+        if (left.equals(Type.NUMERIC) || right.equals(Type.NUMERIC)) {
+            Type other = left.equals(Type.NUMERIC) ? right : left;
+            return other.isExactNumeric() && other.precision() <= Numeric.PRECISION ? Type.NUMERIC : null;
         }
         if (!left.isExactNumeric() || !right.isExactNumeric()) {
             return null;

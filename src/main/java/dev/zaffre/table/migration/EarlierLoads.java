@@ -47,11 +47,17 @@ public final class EarlierLoads {
 
     private final Map<ListedFile, Inspected> fileIds = new HashMap<>();
     private final Map<ListedFile, Inspected> fileBounds = new HashMap<>();
+
+    /** The rows of an earlier release can only become fewer, so one search is enough. */
+    private final Map<ListedFile, Boolean> hasStoredRows = new HashMap<>();
+
+    private final RowSearch rowSearch;
     private final Append request;
     private final LoadSource source;
     private final BlobReader blobs;
 
-    public EarlierLoads(Append request, LoadSource source, BlobReader blobs) {
+    public EarlierLoads(Append request, LoadSource source, BlobReader blobs, RowSearch rowSearch) {
+        this.rowSearch = rowSearch;
         this.request = request;
         this.source = source;
         this.blobs = blobs;
@@ -127,8 +133,8 @@ public final class EarlierLoads {
     }
 
     /**
-     * Returns the files that have the row count and the bounds of a data file. A file that is older than the upgrade
-     * is also returned if its bounds overlap those of an appended file, or of one with its name.
+     * Returns the files that have the row count and the bounds of a data file. Others are returned if their bounds overlap those of
+     * an appended file, or of one with their name, and they are older than the upgrade or that file has one of their sampled rows.
      */
     private List<DescribedFile> findSimilarFiles(Manifest table, Upgrade upgrade, List<DescribedFile> files)
             throws IOException {
@@ -139,14 +145,10 @@ public final class EarlierLoads {
                 trie, Lists.transform(files, EarlierLoads::formatRowCount), blobs);
         Function<DescribedFile, Lineage> getEqualCandidates =
                 file -> Lineage.union(lineagesByRowCount.get(formatRowCount(file)));
-        Function<DescribedFile, Lineage> getOverlapCandidates =
-                file -> file.file().modifiedMillis() > upgrade.epochMillis()
-                        ? Lineage.NONE
-                        : Lineage.union(Stream.concat(
-                                        Stream.of(upgrade.appendedSources()),
-                                        numbersByName.get(getFileName(file)).stream()
-                                                .map(Lineage::of))
-                                .toList());
+        Function<DescribedFile, Lineage> getOverlapCandidates = file -> Lineage.union(Stream.concat(
+                        Stream.of(upgrade.appendedSources()),
+                        numbersByName.get(getFileName(file)).stream().map(Lineage::of))
+                .toList());
         List<DescribedFile> similarFiles = new ArrayList<>();
         List<DescribedFile> candidates = files.stream()
                 .filter(file -> !getEqualCandidates.apply(file).isEmpty()
@@ -156,11 +158,18 @@ public final class EarlierLoads {
         inspectFiles(table, candidates, columns, fileBounds);
         for (DescribedFile file : candidates) {
             Inspected inspected = requireNonNull(fileBounds.get(file.file()));
-            if (streamOverlappingFiles(table, getOverlapCandidates.apply(file), inspected)
-                            .findAny()
-                            .isPresent()
-                    || streamOverlappingFiles(table, getEqualCandidates.apply(file), inspected)
-                            .anyMatch(inspected::hasBoundsOf)) {
+            List<Manifest.Entry> overlapping = streamOverlappingFiles(
+                            table, getOverlapCandidates.apply(file), inspected)
+                    .toList();
+            if (streamOverlappingFiles(table, getEqualCandidates.apply(file), inspected)
+                            .anyMatch(inspected::hasBoundsOf)
+                    || (!overlapping.isEmpty()
+                            && (file.file().modifiedMillis() <= upgrade.epochMillis()
+                                    || hasStoredRows.computeIfAbsent(
+                                            file.file(),
+                                            _ -> rowSearch.hasMatchingRow(
+                                                    overlapping,
+                                                    inspected.sample().createScan(table.schema())))))) {
                 similarFiles.add(file);
             }
         }

@@ -1,6 +1,7 @@
 package dev.zaffre.table.migration;
 
 import dev.zaffre.columnar.Column;
+import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.storage.file.DataFile;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.storage.parquet.ParquetFile;
@@ -20,7 +21,7 @@ final class SourceInspection {
     static final RequestType<Request, Response> INSPECT_FILES =
             new RequestType<>("load.inspect_files", Request.class, Response.class);
 
-    /** Asks for the ids of {@code files}, and for their bounds of the table's {@code columns}. */
+    /** Asks for the ids of {@code files}, and for their bounds and a sample of the table's {@code columns}. */
     record Request(String tableName, List<DescribedFile> files, List<Column> columns) {}
 
     record Response(List<Inspected> files) {}
@@ -31,8 +32,10 @@ final class SourceInspection {
      * @param fileId the hash of its name and its content in stored format 4
      * @param relativeId the same without the partition directories that are not below the source
      * @param bounds see {@link SourceTable#computeBounds}
+     * @param sample has those of the columns that are not partition columns
      */
-    record Inspected(long fileId, long relativeId, long rowCount, Map<String, ChunkStatistics> bounds) {
+    record Inspected(
+            long fileId, long relativeId, long rowCount, Map<String, ChunkStatistics> bounds, SampledRows sample) {
         boolean hasBoundsOf(Manifest.Entry entry) {
             return entry.countRows() == rowCount
                     && entry.statistics().entrySet().containsAll(bounds.entrySet());
@@ -51,14 +54,20 @@ final class SourceInspection {
         ListedFile file = described.file();
         String relativeName = request.tableName() + "/" + file.relativePath();
         long fileId = computeFileId(file, file.name());
-        return new Inspected(
-                fileId,
-                relativeName.equals(file.name()) ? fileId : computeFileId(file, relativeName),
-                described.content().rowCount(),
-                request.columns().isEmpty()
-                        ? Map.of()
-                        : SourceTable.open(request.tableName(), List.of(described.toLocation()), request.columns())
-                                .computeBounds(request.columns()));
+        long relativeId = relativeName.equals(file.name()) ? fileId : computeFileId(file, relativeName);
+        long rowCount = described.content().rowCount();
+        if (request.columns().isEmpty()) {
+            return new Inspected(fileId, relativeId, rowCount, Map.of(), new SampledRows(List.of(), List.of()));
+        }
+        SourceTable source = SourceTable.open(request.tableName(), List.of(described.toLocation()), request.columns());
+        Map<String, ChunkStatistics> bounds = source.computeBounds(request.columns());
+        // Release 72eaf68 stored no partition value of a directory outside the source.
+        List<String> storedNames = source.getFiles().getFirst().columnNames();
+        List<Column> sampledColumns = request.columns().stream()
+                .filter(column -> bounds.containsKey(column.name())
+                        && ColumnNames.findName(storedNames, column.name()).isPresent())
+                .toList();
+        return new Inspected(fileId, relativeId, rowCount, bounds, SampledRows.readSample(source, sampledColumns));
     }
 
     private static long computeFileId(ListedFile file, String name) {

@@ -45,6 +45,17 @@ public final class FileRewrites {
         });
     }
 
+    /** Returns whether the filter of {@code scan} is true for any row of {@code files}. */
+    public boolean hasMatchingRow(TableSet tables, TableVersion table, List<Manifest.Entry> files, PlanNode.Scan scan) {
+        DistributedWrite write = createWrite(tables, table, keepAllRows(table));
+        return job.runUnits(
+                        files,
+                        file -> file.workerIds().getFirst(),
+                        file -> write.hasMatchingRow(
+                                InputSlice.ofEntries(List.of(file)).getFirst(), scan))
+                .contains(true);
+    }
+
     /** Merges each of {@code inputGroups} into one file. */
     List<Rewrite> mergeFiles(TableSet tables, TableVersion table, List<List<Manifest.Entry>> inputGroups) {
         DistributedWrite write = createWrite(tables, table, keepAllRows(table));

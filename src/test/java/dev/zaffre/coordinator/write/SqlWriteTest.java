@@ -1,16 +1,20 @@
 package dev.zaffre.coordinator.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.client.ClientSecurity;
 import dev.zaffre.client.Query;
 import dev.zaffre.client.QueryRequest;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Futures;
+import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.QueryRows;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -206,6 +210,42 @@ final class SqlWriteTest {
             }
         }
         assertThat(fetchRows("SELECT * FROM flights ORDER BY id")).containsExactly("[0]", "[1]", "[2]", "[10]", "[20]");
+    }
+
+    @Test
+    void flightJdbcNeverRoundsANumericParameter() throws IOException, SQLException {
+        String url = cluster.nodes.getFlightUrl().replace("grpc:", "jdbc:arrow-flight-sql:") + "?useEncryption=false";
+        String digits = "0.10000000000000000001";
+        runWrite("CREATE TABLE ratios (ratio numeric)");
+        try (Connection connection = DriverManager.getConnection(url, "owner", ADMIN_TOKEN);
+                PreparedStatement insert = connection.prepareStatement("INSERT INTO ratios VALUES (?)")) {
+            insert.setBigDecimal(1, new BigDecimal(digits));
+            assertThatThrownBy(insert::executeUpdate).hasMessageContaining("expected Arrow type Utf8");
+            insert.setString(1, digits);
+            assertThat(insert.executeUpdate()).isEqualTo(1);
+            try (PreparedStatement select = connection.prepareStatement("SELECT 1 FROM ratios WHERE ratio = ?")) {
+                select.setString(1, digits);
+                assertThat(select.executeQuery().next()).isTrue();
+            }
+        }
+        assertThat(fetchRows("SELECT ratio::text FROM ratios")).containsExactly("[\"" + digits + "\"]");
+    }
+
+    @Test
+    void aNumericColumnAcceptsTheIntegersAndDecimalsOfAppendedFiles(@TempDir Path directory) throws IOException {
+        runWrite("CREATE TABLE shares AS SELECT 1 / 8::numeric AS share");
+        for (String value : List.of("7::INT", "(-2.50)::DECIMAL(5,2)", "12345678901234567890.25::DECIMAL(30,2)")) {
+            Path file = directory.resolve(value.length() + ".parquet");
+            DuckDb.writeParquet(file, "SELECT " + value + " AS share");
+            Futures.getResult(cluster.startCommand(
+                    TableAdministration.APPEND_ROWS,
+                    new TableAdministration.Append("shares", WriteCluster.createSource(file, Map.of()), null, null)));
+        }
+
+        assertThat(fetchRows("SELECT share::text FROM shares s WHERE share <> 7 ORDER BY s.share"))
+                .containsExactly("[\"-2.5\"]", "[\"0.125\"]", "[\"12345678901234567890.25\"]");
+        assertThat(fetchRows("SELECT count(*) FROM shares WHERE share IN (7, -2.5)"))
+                .containsExactly("[2]");
     }
 
     private static ZaffreClient createClient(String token) {

@@ -108,7 +108,8 @@ class SourceScannerTest {
     private AppendPlanner createPlanner(int day) {
         Append request = new Append("t", new Source(directory.toString(), false, 0), null, "id");
         LoadSource source = new LoadSource(null, CatalogState.EMPTY, "t", request.source(), List.of());
-        return new AppendPlanner(request, source, NO_BLOBS, Duration.ofDays(day).toMillis());
+        return new AppendPlanner(
+                request, source, NO_BLOBS, (_, _) -> false, Duration.ofDays(day).toMillis());
     }
 
     private static Manifest createTable(LoadHistory history) {

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Each release in {@code loads-of-releases} imported the source {@code base} (ids from 0) as table t. Those with appends then
@@ -54,6 +53,8 @@ class EarlierLoadsTest {
         assertAmbiguous(original, "base");
         assertThat(original.appendNewFiles("base", null)).isEqualTo(new RowCounts(0, 0, true, 1, 0));
         temporary.writeIds("day=1/batch/a.parquet", 1, 3);
+        assertAmbiguous(temporary, "day=1/batch");
+        Files.move(root.resolve("day=1/batch/a.parquet"), root.resolve("day=1/batch/b.parquet"));
         assertThat(temporary.appendFiles("day=1/batch").appendedRowCount()).isEqualTo(2);
         assertThat(original.deleteRows("\"day\" = 1")).isEqualTo(6);
         assertThat(original.appendFiles("base").appendedRowCount()).isEqualTo(4);
@@ -123,7 +124,6 @@ class EarlierLoadsTest {
         for (int firstId : List.of(150, 200, 900)) {
             table.writeIds(firstId + "/a.parquet", firstId, firstId + 4);
         }
-        Files.setLastModifiedTime(root.resolve("200/a.parquet"), FileTime.fromMillis(0));
         Files.setLastModifiedTime(root.resolve("900/a.parquet"), FileTime.fromMillis(0));
         table.deleteRows("id BETWEEN 200 AND 202");
         assertAmbiguous(table, "200");
@@ -132,11 +132,12 @@ class EarlierLoadsTest {
     }
 
     @Test
-    @ExpectedToFail("Only its rows could tell a newer copy of a merged append from new rows within the same bounds")
     void aFileOfACompactedAppendIsAmbiguousIfItIsWrittenAgainAfterTheUpgrade() throws IOException {
         startCluster("compacted-appends-format-4", 2);
         temporary.writeIds("export/a.parquet", 200, 204);
         assertAmbiguous(temporary, "export");
+        temporary.writeIds("new/a.parquet", 204, 208);
+        assertThat(temporary.appendFiles("new").appendedRowCount()).isEqualTo(4);
     }
 
     private void startCluster(String fixture, int workerCount) throws IOException {
