@@ -2,6 +2,7 @@ package dev.zaffre.table.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
@@ -13,6 +14,7 @@ import dev.zaffre.table.load.DurationUnits.ColumnUnit;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One immutable version of a table. The block checksums and the statistics of every split are not here, but in the
@@ -209,6 +211,20 @@ public record Manifest(
 
     public Manifest withReplicaCount(int newReplicaCount) {
         return new Manifest(schema, newReplicaCount, properties, isModified, parts, durationUnits, loadHistory);
+    }
+
+    /** Returns the hash distribution, unless an append has changed the type, and so the hashes, of one of its columns. */
+    public TableProperties.@Nullable Distribution findHashDistribution() {
+        TableProperties.Distribution distribution = properties.distribution();
+        return distribution != null
+                        && distribution.usesHash()
+                        && Streams.zip(
+                                        distribution.columns().stream(),
+                                        distribution.hashedTypes().stream(),
+                                        Column::new)
+                                .allMatch(listStoredColumns(schema.columns())::contains)
+                ? distribution
+                : null;
     }
 
     public List<String> clusteringKey() {

@@ -1,5 +1,8 @@
 package dev.zaffre.table.metadata;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Type;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -7,9 +10,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The declared layout, constraints and owner of a table. The layout never changes the result of a query.
  *
- * @param clusteringKey the columns by which the rows of each file are sorted
+ * @param clusteringKey the columns by which the rows of each file are sorted; empty with a {@code clusterJoin}
  * @param fileRowCount the rows that a file should have
  * @param owner the user who created the table in SQL; absent for a table of the table command
+ * @param layoutId increases with each change of the layout; a file with another one is not rewritten yet
  */
 public record TableProperties(
         @Nullable Partitioning partitioning,
@@ -17,15 +21,17 @@ public record TableProperties(
         List<String> clusteringKey,
         int fileRowCount,
         List<ColumnConstraint> constraints,
-        @Nullable String owner) {
+        @Nullable String owner,
+        @Nullable ClusterJoin clusterJoin,
+        int layoutId) {
     public static final int DEFAULT_FILE_ROW_COUNT = 1 << 20;
     public static final TableProperties NONE =
-            new TableProperties(null, null, List.of(), DEFAULT_FILE_ROW_COUNT, List.of(), null);
+            new TableProperties(null, null, List.of(), DEFAULT_FILE_ROW_COUNT, List.of(), null, null, 0);
 
     /** What every write enforces for {@code column}. {@code maxLength} is in characters, and 0 for no limit. */
     public record ColumnConstraint(String column, boolean isNotNull, int maxLength) {}
 
-    /** The rows of a file have one value of {@code column}, or of its {@code date_trunc} to {@code truncationUnit}. */
+    /** A partition has one value of {@code column}, or of its {@code date_trunc} to {@code truncationUnit}. */
     public record Partitioning(String column, @Nullable String truncationUnit) {}
 
     /**
@@ -33,27 +39,86 @@ public record TableProperties(
      *
      * @param bucketCount 0 for ranges
      * @param hashedTypes the types of {@code columns} that the buckets were computed from; an append may widen the table's
+     * @param workerIdsByBucket the workers of each bucket's files, the preferred reader first; empty until they are chosen
      */
-    public record Distribution(List<String> columns, int bucketCount, List<Type> hashedTypes) {
+    public record Distribution(
+            List<String> columns, int bucketCount, List<Type> hashedTypes, List<List<String>> workerIdsByBucket) {
+        public Distribution {
+            workerIdsByBucket = requireNonNullElse(workerIdsByBucket, List.of());
+        }
+
         public boolean usesHash() {
             return bucketCount > 0;
         }
     }
+
+    /**
+     * Sorts the rows of each file by {@code order}, which may have columns of the dimension {@code tableName}. It is only a hint,
+     * because the dimension may have changed since a file was written.
+     *
+     * @param keys the join's columns, which both tables have
+     */
+    public record ClusterJoin(String tableName, List<String> keys, List<OrderColumn> order) {}
+
+    /** A column of the dimension if {@code isJoined}, and otherwise of the table itself. */
+    public record OrderColumn(String name, boolean isJoined) {}
 
     /** Returns whether rows must move between workers to reach their files. */
     public boolean requiresShuffle() {
         return partitioning != null || distribution != null;
     }
 
+    /** Returns whether {@code file} has this layout: it is not in the tail, and was not written for an earlier one. */
+    public boolean isLayoutOf(FileDistribution file) {
+        return file.layoutId() == layoutId && !file.isTail();
+    }
+
+    /** Returns the bucket of every row of {@code file} in this layout, or {@link FileDistribution#NO_BUCKET}. */
+    public int getBucket(FileDistribution file) {
+        return isLayoutOf(file) ? file.bucket() : FileDistribution.NO_BUCKET;
+    }
+
+    /** Returns the order within a file. */
+    public List<OrderColumn> listOrderColumns() {
+        return clusterJoin != null
+                ? clusterJoin.order()
+                : Lists.transform(clusteringKey, name -> new OrderColumn(name, /* isJoined= */ false));
+    }
+
+    /** Returns the workers of each bucket; empty without buckets, or until they are chosen. */
+    public List<List<String>> listBucketWorkers() {
+        return distribution == null ? List.of() : distribution.workerIdsByBucket();
+    }
+
+    public TableProperties withBucketWorkers(List<List<String>> workerIdsByBucket) {
+        Distribution placed = distribution == null
+                ? null
+                : new Distribution(
+                        distribution.columns(),
+                        distribution.bucketCount(),
+                        distribution.hashedTypes(),
+                        workerIdsByBucket);
+        return new TableProperties(
+                partitioning, placed, clusteringKey, fileRowCount, constraints, owner, clusterJoin, layoutId);
+    }
+
+    public TableProperties withLayoutId(int newLayoutId) {
+        return new TableProperties(
+                partitioning, distribution, clusteringKey, fileRowCount, constraints, owner, clusterJoin, newLayoutId);
+    }
+
     public TableProperties withClusteringKey(List<String> newKey) {
-        return new TableProperties(partitioning, distribution, newKey, fileRowCount, constraints, owner);
+        return new TableProperties(
+                partitioning, distribution, newKey, fileRowCount, constraints, owner, null, layoutId);
     }
 
     public TableProperties withConstraints(List<ColumnConstraint> newConstraints) {
-        return new TableProperties(partitioning, distribution, clusteringKey, fileRowCount, newConstraints, owner);
+        return new TableProperties(
+                partitioning, distribution, clusteringKey, fileRowCount, newConstraints, owner, clusterJoin, layoutId);
     }
 
     public TableProperties withOwner(String newOwner) {
-        return new TableProperties(partitioning, distribution, clusteringKey, fileRowCount, constraints, newOwner);
+        return new TableProperties(
+                partitioning, distribution, clusteringKey, fileRowCount, constraints, newOwner, clusterJoin, layoutId);
     }
 }

@@ -63,7 +63,9 @@ public record LayoutProperties(String tableName, List<Column> columns) {
                 inherited.constraints().stream()
                         .filter(constraint -> findColumn(constraint.column()).isPresent())
                         .toList(),
-                inherited.owner());
+                inherited.owner(),
+                null,
+                inherited.layoutId());
     }
 
     /** Throws unless {@code values} only repeats what {@code current} has. */
@@ -132,7 +134,7 @@ public record LayoutProperties(String tableName, List<Column> columns) {
             if (bucketCount.isPresent()) {
                 throw createError("bucket_count requires distribute_by = 'hash(column, ...)'");
             }
-            return names.isEmpty() ? null : new Distribution(names, 0, List.of());
+            return names.isEmpty() ? null : new Distribution(names, 0, List.of(), List.of());
         }
         int defaultCount = inheritedBucketCount > 0 && !values.containsKey(BUCKET_COUNT)
                 ? inheritedBucketCount
@@ -140,7 +142,8 @@ public record LayoutProperties(String tableName, List<Column> columns) {
         return new Distribution(
                 names,
                 bucketCount.orElse(defaultCount),
-                names.stream().map(this::getType).toList());
+                names.stream().map(this::getType).toList(),
+                List.of());
     }
 
     /** Returns the comma-separated names of {@code text}, which may be quoted, in the spelling of the columns. */
