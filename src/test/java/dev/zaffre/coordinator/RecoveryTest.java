@@ -183,9 +183,7 @@ class RecoveryTest {
     @ParameterizedTest
     @MethodSource("listDeferredStatements")
     void aDeferredResultBeyondTheSpoolIsExactOrFailsExplicitly(String sql, String supersetSql) throws IOException {
-        Map<String, String> settings = new HashMap<>(SMALL_SPOOL);
-        settings.put("planner.partitioned_join_rows", sql.contains("USING") ? "0" : "200000");
-        startCluster(settings);
+        startDeferringCluster(sql);
         List<String> rows = new ArrayList<>();
         boolean isComplete = true;
 
@@ -198,6 +196,38 @@ class RecoveryTest {
         }
 
         assertValidRows(sql, supersetSql, rows, isComplete);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listDeferredStatements")
+    void aDeferredResultIsExactAfterLossesBeforeItsFirstFetch(String sql, String supersetSql) throws IOException {
+        startDeferringCluster(sql);
+        List<String> rows = new ArrayList<>();
+
+        try (Query query = client.submit(QueryRequest.of(sql))) {
+            Polling.waitUntil("the result has filled the spool's memory", this::hasSpooledToDisk);
+            assertThat(query.fetchStatus().statistics().get("retry_count").asInt())
+                    .isZero();
+            for (int workerIndex = 0; workerIndex < 3; workerIndex++) {
+                cluster.stopNode("worker-" + workerIndex);
+                cluster.startWorker("worker-" + workerIndex);
+            }
+            QueryRows.appendRemainingPages(query, rows);
+            assertThat(query.fetchStatus().statistics().get("retry_count").asInt())
+                    .isPositive();
+        }
+
+        assertValidRows(sql, supersetSql, rows, /* isComplete= */ true);
+    }
+
+    private boolean hasSpooledToDisk() {
+        return cluster.readMetric(TestCluster.COORDINATOR, "zaffre_spool_disk_bytes") > 0;
+    }
+
+    private void startDeferringCluster(String sql) {
+        Map<String, String> settings = new HashMap<>(SMALL_SPOOL);
+        settings.put("planner.partitioned_join_rows", sql.contains("USING") ? "0" : "200000");
+        startCluster(settings);
     }
 
     private void fetchAcrossWorkerLosses(String sql, List<String> rows) throws IOException {

@@ -99,7 +99,7 @@ class SpoolTargetTest {
         Files.delete(directory);
     }
 
-    @Property(tries = 100, seed = "5")
+    @Property(tries = 200, seed = "5")
     void interruptedAttemptsSpoolEachRowOnce(@ForAll long seed) {
         createTarget(UNION);
 
@@ -108,7 +108,7 @@ class SpoolTargetTest {
         assertThat(readAllRows()).containsExactlyInAnyOrderElementsOf(listRows(0, SPLIT_COUNT * ROWS_PER_SPLIT));
     }
 
-    @Property(tries = 150, seed = "6")
+    @Property(tries = 300, seed = "6")
     void interruptedAttemptsSatisfyAnUnorderedLimitWithDistinctRows(@ForAll long seed) {
         Random random = new Random(seed);
         int offset = random.nextInt(2) * random.nextInt(350);
