@@ -1,15 +1,24 @@
 package dev.zaffre.simulator;
 
+import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchDecoder;
+import dev.zaffre.columnar.BatchEncoder;
+import dev.zaffre.columnar.JavaValues;
+import dev.zaffre.columnar.VectorBuilder;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.lookup.source.ChangeLog;
+import dev.zaffre.lookup.source.ChangeRequest;
 import dev.zaffre.lookup.source.SimulatorProtocol;
+import dev.zaffre.lookup.source.SimulatorProtocol.Barrier;
+import dev.zaffre.lookup.source.SimulatorProtocol.GetChanges;
 import dev.zaffre.lookup.source.SimulatorProtocol.GetRows;
 import dev.zaffre.lookup.source.SimulatorProtocol.GetVersion;
 import dev.zaffre.lookup.source.SimulatorProtocol.Shard;
 import dev.zaffre.lookup.source.SimulatorProtocol.Tables;
 import dev.zaffre.lookup.source.SimulatorProtocol.Version;
+import dev.zaffre.lookup.source.StreamPosition;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.transport.Response;
@@ -17,15 +26,18 @@ import io.netty.buffer.ByteBuf;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Validates and answers the requests of {@link SimulatorProtocol}, without their latency. Thread-safe. */
 final class LookupHandler {
-    private record TableEntry(ServedTable table, ThreadLocal<RowReader> readers) {}
+    private record TableEntry(ServedTable table, TableUpdates updates, ThreadLocal<RowReader> readers) {}
 
     private final Shard shard;
     private final Map<String, TableEntry> entriesByName = new LinkedHashMap<>();
     private final FaultInjector faults;
+    private final MemoryContext memory;
+    private final LongAdder updateCount;
     private final LongAdder requestCount;
     private final LongAdder keyCount;
     private final LongAdder versionCheckCount;
@@ -33,17 +45,22 @@ final class LookupHandler {
     LookupHandler(List<ServedTable> tables, Shard shard, FaultInjector faults, MemoryContext memory, Metrics metrics) {
         this.shard = shard;
         this.faults = faults;
+        this.memory = memory;
         for (ServedTable table : tables) {
-            TableEntry entry = new TableEntry(table, ThreadLocal.withInitial(() -> new RowReader(table, memory)));
+            TableUpdates updates = new TableUpdates(table, memory);
+            TableEntry entry = new TableEntry(
+                    table, updates, ThreadLocal.withInitial(() -> new RowReader(table, updates, memory)));
             if (entriesByName.put(table.schema().name(), entry) != null) {
                 throw new ZaffreException(
                         ErrorCode.INVALID_CONFIGURATION,
                         "Lookup table " + table.schema().name() + " is listed twice");
             }
         }
+        updateCount = metrics.registerCounter("zaffre_lookup_updates_total", "Rows changed.");
         requestCount = metrics.registerCounter("zaffre_lookup_requests_total", "Lookup requests served.");
         keyCount = metrics.registerCounter("zaffre_lookup_keys_total", "Keys served, found or absent.");
-        versionCheckCount = metrics.registerCounter("zaffre_lookup_version_checks_total", "Version checks served.");
+        versionCheckCount =
+                metrics.registerCounter("zaffre_lookup_version_checks_total", "Barriers and version checks served.");
     }
 
     Tables describeTables(Shard expectedShard) {
@@ -54,13 +71,53 @@ final class LookupHandler {
     }
 
     Response<Version> getVersion(GetVersion request) {
-        ServedTable table = findTable(request.shard(), request.tableName()).table();
+        TableEntry entry = findTable(request.shard(), request.tableName());
         faults.injectError();
         versionCheckCount.increment();
-        return Response.of(new Version(table.schema().version()));
+        return Response.of(
+                new Version(SimulatorProtocol.formatVersion(entry.updates().getPosition())));
     }
 
-    Response<Version> getRows(GetRows request, ByteBuf payload) {
+    Response<Barrier> getChanges(GetChanges header) {
+        ChangeRequest request = header.request();
+        TableEntry entry = findTable(header.shard(), request.tableName());
+        entry.table().checkKeyType(request.keyType());
+        faults.injectError();
+        versionCheckCount.increment();
+        ChangeLog.Suffix<Object> changes = entry.updates().readChanges(request.start());
+        List<Object> changedKeys = changes.keys();
+        Barrier barrier = new Barrier(changes.end(), changedKeys == null);
+        if (changedKeys == null || changedKeys.isEmpty()) {
+            return Response.of(barrier);
+        }
+        try (MemoryContext frameMemory = memory.createChild()) {
+            VectorBuilder keys = new VectorBuilder(entry.table().keyType(), frameMemory);
+            changedKeys.forEach(key -> JavaValues.append(keys, key));
+            Batch batch = new Batch(changedKeys.size(), List.of(keys.build()));
+            return new Response<>(barrier, SimulatorProtocol.encodeFrame(new BatchEncoder(frameMemory), batch));
+        }
+    }
+
+    boolean updateRow(String tableName, Object key) {
+        boolean isUpdated = findTable(shard, tableName).updates().updateRow(key);
+        updateCount.add(isUpdated ? 1 : 0);
+        return isUpdated;
+    }
+
+    /** Draws {@code drawCount} keys of each table, and updates those of this shard. */
+    void updateRandomRows(long drawCount) {
+        entriesByName.forEach((tableName, entry) -> {
+            KeyDistribution keys = entry.table().updatedKeys();
+            for (long index = 0; keys != null && index < drawCount; index++) {
+                Object key = keys.drawKey(ThreadLocalRandom.current());
+                if (key != null) {
+                    updateRow(tableName, key);
+                }
+            }
+        });
+    }
+
+    Response<StreamPosition> getRows(GetRows request, ByteBuf payload) {
         TableEntry entry = findTable(request.shard(), request.projection().tableName());
         int[] columnIndexes = entry.table().resolveProjection(request.projection());
         Buffer keyFrame = Buffer.wrap(payload.nioBuffer());
@@ -73,9 +130,10 @@ final class LookupHandler {
         }
         faults.injectError();
         RowReader reader = entry.readers().get();
+        StreamPosition position = entry.updates().getPosition();
         keyCount.add(reader.readRows(keyFrame, faults.admitKeys(requestedCount)));
         requestCount.increment();
-        return new Response<>(new Version(entry.table().schema().version()), reader.encodeResponse(columnIndexes));
+        return new Response<>(position, reader.encodeResponse(columnIndexes));
     }
 
     private TableEntry findTable(Shard expectedShard, String tableName) {

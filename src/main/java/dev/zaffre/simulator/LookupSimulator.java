@@ -22,10 +22,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** A node that simulates a remote key-value store. It serves one shard of Parquet tables, by key alone. */
 public final class LookupSimulator implements Node {
+    private static final long UPDATE_INTERVAL_MILLIS = 5;
+
+    private final LookupHandler handler;
     private final FaultInjector faults;
     private final MemoryContext memory;
     private final ExecutorService executor;
@@ -58,18 +62,29 @@ public final class LookupSimulator implements Node {
         timer = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("zaffre-simulator-timer").daemon().factory());
         transport = new Transport(options, metrics);
+        int updateRate = options.configuration().get(SimulatorSettings.UPDATE_RATE);
         try {
             List<ServedTable> tables = tableSpecs.stream()
-                    .map(spec -> new TableLoader(dataDirectory, spec, shard, memory).loadTable(executor))
+                    .map(spec ->
+                            new TableLoader(dataDirectory, spec, shard, memory).loadTable(executor, updateRate > 0))
                     .toList();
             memory.getPool().trim();
-            registerHandlers(new LookupHandler(tables, shard, faults, memory, metrics));
+            handler = new LookupHandler(tables, shard, faults, memory, metrics);
+            registerHandlers();
             httpServer = new HttpServer(options, metrics, () -> true);
         } catch (RuntimeException e) {
             stopServing();
             throw e;
         }
         transport.start();
+        if (updateRate > 0) {
+            startUpdates(updateRate);
+        }
+    }
+
+    /** Changes a row as {@link SimulatorSettings#UPDATE_RATE} does. Returns false if this shard has none to change for {@code key}. */
+    public boolean updateRow(String tableName, Object key) {
+        return handler.updateRow(tableName, key);
     }
 
     @Override
@@ -88,7 +103,20 @@ public final class LookupSimulator implements Node {
         stopServing();
     }
 
-    private void registerHandlers(LookupHandler handler) {
+    private void startUpdates(int updateRate) {
+        AtomicLong elapsedMillis = new AtomicLong();
+        Runnable update = () -> {
+            long endMillis = elapsedMillis.addAndGet(UPDATE_INTERVAL_MILLIS);
+            long startMillis = endMillis - UPDATE_INTERVAL_MILLIS;
+            handler.updateRandomRows(updateRate * endMillis / 1000 - updateRate * startMillis / 1000);
+        };
+        var _ = timer.scheduleAtFixedRate(
+                () -> executor.execute(update), 0, UPDATE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void registerHandlers() {
+        transport.registerHandler(
+                SimulatorProtocol.GET_CHANGES, (_, request, _) -> serveRequest(() -> handler.getChanges(request)));
         transport.registerSyncHandler(SimulatorProtocol.DESCRIBE, (_, shard) -> handler.describeTables(shard));
         transport.registerHandler(
                 SimulatorProtocol.GET_VERSION, (_, request, _) -> serveRequest(() -> handler.getVersion(request)));

@@ -27,14 +27,17 @@ final class RowReader {
     private static final int MAX_STRING_BYTES = 4 << 20;
 
     private final ServedTable table;
+    private final TableUpdates updates;
     private final BatchDecoder keyDecoder;
     private final BatchEncoder encoder;
     private final PartitionedKeys partitionedKeys = new PartitionedKeys();
     private final RowBlock rows;
     private final List<ScratchVector> columns;
     private final Buffer statuses;
+    private final long[] slotsByRow = new long[SimulatorProtocol.MAX_KEY_COUNT];
 
-    RowReader(ServedTable table, MemoryContext memory) {
+    RowReader(ServedTable table, TableUpdates updates, MemoryContext memory) {
+        this.updates = updates;
         this.table = table;
         keyDecoder = new BatchDecoder(List.of(table.keyType()), memory);
         encoder = new BatchEncoder(memory);
@@ -66,9 +69,20 @@ final class RowReader {
         List<Vector> vectors = new ArrayList<>();
         for (int columnIndex : columnIndexes) {
             vectors.add(rows.decodeColumn(columnIndex, columns.get(columnIndex)));
+            if (columnIndex == updates.getColumnIndex()) {
+                applyUpdates(vectors.getLast());
+            }
         }
         vectors.add(new Vector(Type.INTEGER, statuses, null, null));
         return SimulatorProtocol.encodeFrame(encoder, new Batch(rows.getRowCount(), vectors));
+    }
+
+    private void applyUpdates(Vector column) {
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            if (!column.isNull(row)) {
+                column.values().setLong(row, updates.getCurrentValue(slotsByRow[row], column.getLong(row)));
+            }
+        }
     }
 
     private int readPartition(RowTable partition, Vector keys, int start, int end) {
@@ -80,6 +94,7 @@ final class RowReader {
             boolean isFound = RowTable.getHeader(slot) != RowHeader.EMPTY;
             if (isFound) {
                 partition.readRow(slot, rows, row);
+                slotsByRow[row] = slot;
             }
             statuses.setLong(row, isFound ? LookupResult.FOUND : LookupResult.ABSENT);
         }

@@ -24,8 +24,14 @@ public final class SimulatorSettings {
             0,
             Integer.MAX_VALUE,
             _ -> 0);
-    public static final List<Setting<?>> ALL =
-            List.of(LATENCY, JITTER, OUTLIER_RATE, OUTLIER_LATENCY, ERROR_RATE, PARTIAL_RATE, MAX_KEYS_PER_SECOND);
+    public static final Setting<Integer> UPDATE_RATE = Setting.ofInteger(
+            "lookup_simulator.update_rate",
+            "Rows of each table that change per second, over all shards. Each change adds one unit to the last numeric column.",
+            0,
+            1_000_000,
+            _ -> 0);
+    public static final List<Setting<?>> ALL = List.of(
+            LATENCY, JITTER, OUTLIER_RATE, OUTLIER_LATENCY, ERROR_RATE, PARTIAL_RATE, MAX_KEYS_PER_SECOND, UPDATE_RATE);
 
     private SimulatorSettings() {}
 

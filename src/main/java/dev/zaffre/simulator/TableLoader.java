@@ -6,6 +6,7 @@ import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.columnar.VectorBuilder;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
@@ -21,12 +22,15 @@ import dev.zaffre.table.load.SourceTable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Loads one shard of a Parquet table, its row groups in parallel. Rows with a NULL key match nothing and are left out. */
 final class TableLoader {
@@ -63,7 +67,8 @@ final class TableLoader {
         format = new RowFormat(columns.stream().map(Column::type).toList(), memory);
     }
 
-    ServedTable loadTable(Executor executor) {
+    /** With {@code keepsKeys}, it also copies the keys of all shards, from which updates are drawn. */
+    ServedTable loadTable(Executor executor, boolean keepsKeys) {
         Type keyType = columns.get(keyIndex).type();
         double partitionRowCount = (double) source.getRowCount() / shard.count() / PartitionedKeys.PARTITION_COUNT;
         int capacity = (int) (partitionRowCount * CAPACITY_MARGIN / RowTable.MAX_LOAD_FACTOR);
@@ -83,7 +88,26 @@ final class TableLoader {
                 source.computeSchema().columns(),
                 rowCount,
                 columns.get(keyIndex).name());
-        return new ServedTable(schema, keyType, columns, format, partitions);
+        return new ServedTable(schema, keyType, columns, format, partitions, keepsKeys ? loadKeys(executor) : null);
+    }
+
+    private @Nullable KeyDistribution loadKeys(Executor executor) {
+        Map<Integer, Vector> keysByFirstRow = new HashMap<>();
+        int rowCount = 0;
+        for (VectorBuilder keys : runInParallel(source.getSplitCount(), this::copyKeys, executor)) {
+            keysByFirstRow.put(rowCount, keys.build());
+            rowCount = Math.addExact(rowCount, keys.getRowCount());
+        }
+        return rowCount == 0 ? null : new KeyDistribution(keysByFirstRow, rowCount);
+    }
+
+    private VectorBuilder copyKeys(int splitIndex) {
+        try (MemoryContext splitMemory = memory.createChild()) {
+            Batch split = source.readSplit(splitIndex, List.of(columns.get(keyIndex)), splitMemory);
+            VectorBuilder keys = new VectorBuilder(columns.get(keyIndex).type(), memory);
+            keys.appendRange(split.getColumn(0), 0, split.rowCount());
+            return keys;
+        }
     }
 
     /** Returns the number of rows that belong to the shard. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Metrics;
@@ -13,9 +14,14 @@ import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.lookup.LookupCatalog;
 import dev.zaffre.lookup.LookupService;
 import dev.zaffre.lookup.LookupVersions;
+import dev.zaffre.lookup.source.ChangeRequest;
+import dev.zaffre.lookup.source.Changes;
 import dev.zaffre.lookup.source.LookupRequest;
+import dev.zaffre.lookup.source.LookupSource;
 import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.lookup.source.SimulatorSource;
+import dev.zaffre.lookup.source.StreamPosition;
+import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
@@ -54,6 +60,7 @@ class LookupSimulatorTest {
 
     private final Transport transport = TestNodes.startTransport("worker");
     private final List<LookupSimulator> shards = new ArrayList<>();
+    private final MemoryContext memory = new MemoryPool("test", 256 << 20).createContext();
     private LookupService service;
 
     @BeforeAll
@@ -87,6 +94,7 @@ class LookupSimulatorTest {
         }
         transport.close();
         shards.forEach(LookupSimulator::close);
+        memory.close();
     }
 
     @ParameterizedTest
@@ -201,8 +209,7 @@ class LookupSimulatorTest {
     @CsvSource({"1001, 1, expected 1 to 1000", "3, , NULL key"})
     void refusesTooManyKeysAndNullKeys(int keyCount, Long key, String expectedMessage) {
         startShards("profiles:id", 1, Map.of());
-        SimulatorSource source =
-                new SimulatorSource(transport, List.of(shards.getFirst().getRpcAddress()));
+        SimulatorSource source = createSource();
         LookupRequest request = new LookupRequest(new Projection("profiles", Type.BIGINT, List.of()), 0, true);
         try (OperatorHarness harness = new OperatorHarness(4096)) {
             Batch keys = harness.createBatch(
@@ -243,6 +250,83 @@ class LookupSimulatorTest {
                     .extracting(column -> new Column(column.name(), column.type()))
                     .containsExactly(ID, NAME, SEGMENT);
         }
+    }
+
+    @Test
+    void streamsTheUpdatedKeysAfterThePositionOfARead() {
+        startShards("profiles:name", 1, Map.of());
+        startService(Map.of());
+        Changes first = fetchChanges(0, null);
+        assertThat(first.isGap()).isTrue();
+        assertThat(fetchChanges(0, first.barrier()).keys().rowCount()).isZero();
+        assertThat(runJoin("profiles", Type.VARCHAR, List.of("name_8"), ID)).containsExactly(List.of(8L));
+
+        for (String key : List.of("name_8", "name_2", "name_8")) {
+            assertThat(shards.getFirst().updateRow("profiles", key)).isTrue();
+        }
+        assertThat(shards.getFirst().updateRow("profiles", "name_7")).isFalse();
+
+        Changes changes = fetchChanges(0, first.barrier());
+        assertThat(listKeys(changes)).containsExactly("name_8", "name_2", "name_8");
+        assertThat(changes.barrier())
+                .isEqualTo(new StreamPosition(first.barrier().epoch(), 3));
+        assertThat(runJoin("profiles", Type.VARCHAR, List.of("name_8", "name_2", "name_4"), ID))
+                .containsExactly(List.of(10L), List.of(3L), List.of(4L));
+        LookupRequest request = new LookupRequest(new Projection("profiles", Type.VARCHAR, List.of(ID)), 0, true);
+        assertThat(createSource()
+                        .fetchRows(request, changes.keys(), memory, Duration.ofSeconds(30))
+                        .join()
+                        .position())
+                .isEqualTo(changes.barrier());
+    }
+
+    @Test
+    void reportsAGapForAnotherEpochOrAPositionThatIsNotRetained() {
+        startShards("profiles:name", 1, Map.of());
+        StreamPosition start = fetchChanges(0, null).barrier();
+        assertThat(fetchChanges(0, new StreamPosition("other", 0)).isGap()).isTrue();
+        for (int index = 0; index <= LookupSource.RETAINED_CHANGE_COUNT; index++) {
+            shards.getFirst().updateRow("profiles", index == 1 ? "name_2" : "name_0");
+        }
+        assertThat(fetchChanges(0, start).isGap()).isTrue();
+        assertThat(listKeys(fetchChanges(0, new StreamPosition(start.epoch(), 1))))
+                .hasSize(LookupSource.RETAINED_CHANGE_COUNT)
+                .startsWith("name_2", "name_0");
+    }
+
+    @Test
+    void updateRateChangesRowsOfEveryShard() {
+        startShards("profiles:name", 2, Map.of("lookup_simulator.update_rate", "2000"));
+        startService(Map.of());
+        for (int shardIndex : List.of(0, 1)) {
+            StreamPosition start = fetchChanges(shardIndex, null).barrier();
+            waitUntil(
+                    "a row has changed",
+                    () -> !listKeys(fetchChanges(shardIndex, start)).isEmpty());
+            String key = (String) listKeys(fetchChanges(shardIndex, start)).getFirst();
+            assertThat((Long) runJoin("profiles", Type.VARCHAR, List.of(key), ID)
+                            .getFirst()
+                            .getFirst())
+                    .isGreaterThan(Long.parseLong(key.substring("name_".length())));
+        }
+    }
+
+    private SimulatorSource createSource() {
+        return new SimulatorSource(
+                transport, shards.stream().map(LookupSimulator::getRpcAddress).toList());
+    }
+
+    private Changes fetchChanges(int shardIndex, StreamPosition start) {
+        return createSource()
+                .fetchChanges(
+                        new ChangeRequest("profiles", Type.VARCHAR, shardIndex, start), memory, Duration.ofSeconds(30))
+                .join();
+    }
+
+    private static List<Object> listKeys(Changes changes) {
+        return IntStream.range(0, changes.keys().rowCount())
+                .mapToObj(row -> JavaValues.get(changes.keys().getColumn(0), row))
+                .toList();
     }
 
     private void startShards(String tableSpec, int shardCount, Map<String, String> settings) {

@@ -25,6 +25,11 @@ public final class Customers {
         lifetimeValue = new RandomField(seed, "lifetime_value");
     }
 
+    /** Returns how often each of {@code customerCount} rows buys. */
+    public static SkewedDistribution createActivity(int customerCount) {
+        return new SkewedDistribution(customerCount, 1000);
+    }
+
     public long getId(long row) {
         return keys.getKey(row);
     }

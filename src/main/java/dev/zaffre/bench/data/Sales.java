@@ -56,7 +56,7 @@ public final class Sales {
         rowsPerDay = spec.saleCount() / DAY_COUNT;
         longDayCount = spec.saleCount() % DAY_COUNT;
         productPopularity = new SkewedDistribution(spec.productCount(), 100);
-        customerActivity = new SkewedDistribution(spec.customerCount(), 1000);
+        customerActivity = Customers.createActivity(spec.customerCount());
         time = new RandomField(spec.seed(), "time");
         store = new RandomField(spec.seed(), "store");
         product = new RandomField(spec.seed(), "product");

@@ -4,7 +4,7 @@ package dev.zaffre.bench.data;
  * A Zipf-like distribution over [0, size): rank r has a weight near 1 / (r + rankOffset), and the ranks are scattered
  * over the range. It uses StrictMath, so that every machine generates the same rows.
  */
-final class SkewedDistribution {
+public final class SkewedDistribution {
     /** A prime above every size, so that multiplying by it permutes the range. */
     private static final long SCATTER_MULTIPLIER = 2_654_435_761L;
 
@@ -19,7 +19,7 @@ final class SkewedDistribution {
     }
 
     /** Maps a uniform {@code fraction} in [0, 1) to an index. */
-    int selectIndex(double fraction) {
+    public int selectIndex(double fraction) {
         return getIndex(selectRank(fraction));
     }
 

@@ -17,7 +17,8 @@ public interface LookupSource extends AutoCloseable {
     /** The version of a table whose changes the store cannot report. Queries then share no cached rows by default. */
     String UNKNOWN_VERSION = "";
 
-    int RETAINED_CHANGE_COUNT = 1 << 18;
+    /** The most rows of a batch. */
+    int RETAINED_CHANGE_COUNT = 1 << 16;
 
     int getShardCount();
 

@@ -18,8 +18,11 @@ public final class SimulatorProtocol {
     public static final RequestType<GetVersion, Version> GET_VERSION =
             new RequestType<>("lookup.get_version", GetVersion.class, Version.class);
     /** The payloads are frames: the keys, and the rows of a {@link LookupResult}. */
-    public static final RequestType<GetRows, Version> GET_ROWS =
-            new RequestType<>("lookup.get_rows", GetRows.class, Version.class);
+    public static final RequestType<GetRows, StreamPosition> GET_ROWS =
+            new RequestType<>("lookup.get_rows", GetRows.class, StreamPosition.class);
+    /** The payload of the response is a frame of the changed keys, unless it has none. */
+    public static final RequestType<GetChanges, Barrier> GET_CHANGES =
+            new RequestType<>("lookup.get_changes", GetChanges.class, Barrier.class);
 
     /** The shard that the client expects. Any other shard refuses the request, as it would report keys absent. */
     public record Shard(int index, int count) {}
@@ -32,7 +35,16 @@ public final class SimulatorProtocol {
 
     public record GetRows(Shard shard, Projection projection) {}
 
+    public record GetChanges(Shard shard, ChangeRequest request) {}
+
+    public record Barrier(StreamPosition position, boolean isGap) {}
+
     private SimulatorProtocol() {}
+
+    /** Returns the data version of a table at {@code position}. */
+    public static String formatVersion(StreamPosition position) {
+        return position.epoch() + ":" + position.changeCount();
+    }
 
     public static ByteBuf encodeFrame(BatchEncoder encoder, Batch batch) {
         int maxSize = Math.toIntExact(BatchEncoder.getMaxEncodedSize(batch));

@@ -4,8 +4,11 @@ import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchDecoder;
 import dev.zaffre.columnar.BatchEncoder;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.VectorBuilder;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.lookup.source.SimulatorProtocol.Barrier;
+import dev.zaffre.lookup.source.SimulatorProtocol.GetChanges;
 import dev.zaffre.lookup.source.SimulatorProtocol.GetRows;
 import dev.zaffre.lookup.source.SimulatorProtocol.GetVersion;
 import dev.zaffre.lookup.source.SimulatorProtocol.Shard;
@@ -20,6 +23,7 @@ import dev.zaffre.transport.Response;
 import dev.zaffre.transport.Transport;
 import dev.zaffre.transport.TransportException;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +76,25 @@ public final class SimulatorSource implements LookupSource {
                 .thenApply(response -> decodeResult(response, request.projection(), memory));
     }
 
+    @Override
+    public CompletableFuture<Changes> fetchChanges(ChangeRequest request, MemoryContext memory, Duration timeout) {
+        GetChanges header = new GetChanges(new Shard(request.shardIndex(), endpoints.size()), request);
+        return callShard(
+                        request.shardIndex(),
+                        connection -> connection.call(
+                                SimulatorProtocol.GET_CHANGES,
+                                header,
+                                Unpooled.EMPTY_BUFFER,
+                                Priority.INTERACTIVE,
+                                timeout))
+                .thenApply(response -> decodeChanges(response, request.keyType(), memory));
+    }
+
+    @Override
+    public boolean hasSharedPositions() {
+        return true;
+    }
+
     /** Replaces the connection after a timeout, because a connection to a host that lost power never closes. */
     private <T> CompletableFuture<T> callShard(int shardIndex, Function<Connection, CompletableFuture<T>> call) {
         Connection connection = transport.connect(endpoints.get(shardIndex));
@@ -82,8 +105,28 @@ public final class SimulatorSource implements LookupSource {
         });
     }
 
-    private static LookupResult decodeResult(Response<Version> response, Projection projection, MemoryContext memory) {
-        ByteBuf payload = response.payload();
+    private static LookupResult decodeResult(
+            Response<StreamPosition> response, Projection projection, MemoryContext memory) {
+        List<Type> types = new ArrayList<>(projection.getColumnTypes());
+        types.add(Type.INTEGER);
+        StreamPosition position = response.header();
+        return new LookupResult(
+                SimulatorProtocol.formatVersion(position), position, decodeFrame(response.payload(), types, memory));
+    }
+
+    private static Changes decodeChanges(Response<Barrier> response, Type keyType, MemoryContext memory) {
+        Barrier barrier = response.header();
+        if (response.payload().isReadable()) {
+            return new Changes(barrier.position(), decodeFrame(response.payload(), List.of(keyType), memory));
+        }
+        response.payload().release();
+        return new Changes(
+                barrier.position(),
+                barrier.isGap() ? null : new Batch(0, List.of(new VectorBuilder(keyType, memory).build())));
+    }
+
+    /** Releases {@code payload}. */
+    private static Batch decodeFrame(ByteBuf payload, List<Type> types, MemoryContext memory) {
         Buffer frame;
         try {
             frame = memory.allocate(payload.readableBytes());
@@ -92,8 +135,6 @@ public final class SimulatorSource implements LookupSource {
             payload.release();
         }
         BatchDecoder.verifyChecksum(frame);
-        List<Type> types = new ArrayList<>(projection.getColumnTypes());
-        types.add(Type.INTEGER);
-        return new LookupResult(response.header().version(), new BatchDecoder(types, memory).decode(frame));
+        return new BatchDecoder(types, memory).decode(frame);
     }
 }
