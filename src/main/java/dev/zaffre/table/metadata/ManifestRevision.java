@@ -15,7 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the next version of a table, and rebuilds only the parts of its manifest that change. Not thread-safe. */
 public final class ManifestRevision {
+    /** {@code outputs} have the same rows as {@code inputs}. */
+    public record Rewrite(List<Manifest.Entry> inputs, List<Manifest.Entry> outputs) {}
+
     private final ManifestIndex base;
+    private final List<Rewrite> rewrites = new ArrayList<>();
     private final Map<Long, List<Manifest.Entry>> replacementsByFileId = new HashMap<>();
     private final List<Manifest> sources = new ArrayList<>();
 
@@ -41,7 +45,14 @@ public final class ManifestRevision {
         removedRowCount += rowCount;
         if (rowCount > 0) {
             inputs.forEach(input -> deletedLineages.add(input.lineage()));
+        } else {
+            rewrites.add(new Rewrite(inputs, outputs));
         }
+    }
+
+    /** Returns the calls of {@link #replaceFiles} that have removed no row. */
+    public List<Rewrite> listRewrites() {
+        return rewrites;
     }
 
     /** Makes this revision the result of {@link ManifestIndex#moveFiles}. It must have no other change. */
