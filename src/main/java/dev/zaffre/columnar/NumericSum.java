@@ -39,9 +39,13 @@ public final class NumericSum {
         int lastBin = lastPosition / BIN_DIGIT_COUNT;
         long factor = Int128.getPowerOfTen(lastPosition % BIN_DIGIT_COUNT);
         long divisor = Int128.getPowerOfTen(BIN_DIGIT_COUNT - lastPosition % BIN_DIGIT_COUNT);
-        addToBin(address, lastBin, low % divisor * factor);
-        addToBin(address, lastBin + 1, low / divisor + leadingDigits % divisor * factor);
-        addToBin(address, lastBin + 2, leadingDigits / divisor);
+        long lowerDigits = low % divisor * factor;
+        long middleDigits = low / divisor + leadingDigits % divisor * factor;
+        long upperDigits = leadingDigits / divisor;
+        int lastIndex = getHighestBin(address) - lastBin;
+        addToTotal(address, lastIndex, lowerDigits, lowerDigits >> 63);
+        addToTotal(address, lastIndex - 1, middleDigits, middleDigits >> 63);
+        addToTotal(address, lastIndex - 2, upperDigits, upperDigits >> 63);
     }
 
     public static void merge(long address, long sourceAddress) {
@@ -49,7 +53,11 @@ public final class NumericSum {
         raiseHighestBin(address, sourceBin);
         for (int index = 0; index < BIN_COUNT; index++) {
             long total = locateTotal(sourceAddress, index);
-            addToBin(address, sourceBin - index, NativeMemory.getLong(total), NativeMemory.getLong(total + Long.BYTES));
+            addToTotal(
+                    address,
+                    getHighestBin(address) - sourceBin + index,
+                    NativeMemory.getLong(total),
+                    NativeMemory.getLong(total + Long.BYTES));
         }
     }
 
@@ -91,12 +99,7 @@ public final class NumericSum {
         }
     }
 
-    private static void addToBin(long address, int bin, long value) {
-        addToBin(address, bin, value, value >> 63);
-    }
-
-    private static void addToBin(long address, int bin, long low, long high) {
-        int index = getHighestBin(address) - bin;
+    private static void addToTotal(long address, int index, long low, long high) {
         if (index >= 0 && index < BIN_COUNT) {
             long total = locateTotal(address, index);
             long previousLow = NativeMemory.getLong(total);

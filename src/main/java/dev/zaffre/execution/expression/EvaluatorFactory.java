@@ -136,9 +136,27 @@ record EvaluatorFactory(MemoryContext memory, boolean memoizes) {
         if (range != null) {
             return createRangeTest(range, scratch);
         }
+        if (call.function().isComparison()) {
+            Expression left = call.arguments().getFirst();
+            Expression right = call.arguments().getLast();
+            if (left instanceof Call cast && NumericComparisonKernel.isExactCast(cast)) {
+                return createNumericComparison(call.function(), cast, right, scratch);
+            }
+            if (right instanceof Call cast && NumericComparisonKernel.isExactCast(cast)) {
+                return createNumericComparison(call.function().swapOperands(), cast, left, scratch);
+            }
+        }
         List<Evaluator> arguments =
                 call.arguments().stream().map(this::createKernelArgument).toList();
         return new KernelEvaluator(Kernels.createKernel(call, memory), arguments, scratch);
+    }
+
+    private Evaluator createNumericComparison(
+            ScalarFunction function, Call cast, Expression bound, ScratchVector scratch) {
+        return new KernelEvaluator(
+                new NumericComparisonKernel(function, cast, memory),
+                List.of(createKernelArgument(cast.arguments().getFirst()), createEvaluator(bound)),
+                scratch);
     }
 
     private Evaluator createExtraction(Call call, ScratchVector scratch) {

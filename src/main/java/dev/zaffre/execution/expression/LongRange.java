@@ -48,7 +48,7 @@ public record LongRange(Expression operand, long minimum, long maximum, boolean 
                 number.movePointRight(operand.type().scale()));
     }
 
-    private static LongRange create(Expression operand, ScalarFunction function, boolean isReversed, BigDecimal bound) {
+    static LongRange create(Expression operand, ScalarFunction function, boolean isReversed, BigDecimal bound) {
         BigDecimal floor = bound.setScale(0, RoundingMode.FLOOR);
         BigDecimal ceiling = bound.setScale(0, RoundingMode.CEILING);
         if (function == ScalarFunction.EQUAL || function == ScalarFunction.NOT_EQUAL) {

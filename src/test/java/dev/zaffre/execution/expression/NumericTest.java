@@ -2,8 +2,11 @@ package dev.zaffre.execution.expression;
 
 import static dev.zaffre.execution.expression.ExpressionTester.assertFails;
 import static dev.zaffre.execution.expression.ExpressionTester.createCall;
+import static dev.zaffre.execution.expression.ExpressionTester.createColumn;
 import static dev.zaffre.execution.expression.ExpressionTester.evaluateConstant;
 import static dev.zaffre.execution.expression.ExpressionTester.generateRows;
+import static dev.zaffre.execution.expression.ExpressionTester.propagateNulls;
+import static dev.zaffre.execution.expression.ExpressionTester.verifyExpression;
 import static dev.zaffre.execution.expression.ExpressionTester.verifyFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +18,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import java.math.BigDecimal;
@@ -22,11 +26,13 @@ import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.BinaryOperator;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -146,6 +152,55 @@ class NumericTest {
         assertThat(sumInRandomOrder(random, values)).isEqualTo(sumInRandomOrder(random, values));
     }
 
+    @Property(seed = "5", tries = 200)
+    void shortQuotientsMatchBigDecimal(@ForAll long seed) {
+        Random random = new Random(seed);
+        List<Type> types = List.of(Type.decimal(18, random.nextInt(12)), Type.decimal(18, random.nextInt(12)));
+        List<List<Object>> rows = generateRows(
+                random,
+                ROW_COUNT,
+                () -> generateShortDecimal(random, types.getFirst().scale()),
+                () -> generateShortDecimal(random, types.getLast().scale()));
+
+        verifyFunction(
+                ScalarFunction.DIVIDE,
+                Type.NUMERIC,
+                types,
+                rows,
+                row -> Numeric.normalize(divideDecimals(getNumber(row), (BigDecimal) row.getLast())));
+    }
+
+    @Property(seed = "6")
+    void decimalComparesWithConstantAndVaryingNumeric(@ForAll long seed) {
+        Map<ScalarFunction, IntPredicate> models = Map.of(
+                ScalarFunction.EQUAL, order -> order == 0,
+                ScalarFunction.NOT_EQUAL, order -> order != 0,
+                ScalarFunction.LESS_THAN, order -> order < 0,
+                ScalarFunction.LESS_THAN_OR_EQUAL, order -> order <= 0,
+                ScalarFunction.GREATER_THAN, order -> order > 0,
+                ScalarFunction.GREATER_THAN_OR_EQUAL, order -> order >= 0);
+        Random random = new Random(seed);
+        Type type = Type.decimal(random.nextBoolean() ? 18 : 30, 2);
+        List<List<Object>> rows = new ArrayList<>();
+        for (int runIndex = 0; runIndex < 6; runIndex++) {
+            BigDecimal center = generateNumber(random, type);
+            BigDecimal bound = runIndex == 0
+                    ? generateNumber(random, Type.NUMERIC)
+                    : Numeric.normalize(center.add(BigDecimal.valueOf(random.nextInt(-1, 2), 4)));
+            generateRows(random, 16, () -> center.subtract(BigDecimal.valueOf(center.signum() * random.nextLong(2), 2)))
+                    .forEach(row -> rows.add(Arrays.asList(row.getFirst(), random.nextInt(40) == 0 ? null : bound)));
+        }
+        Expression cast = createCall(ScalarFunction.CAST, Type.NUMERIC, createColumn(0, type));
+        Expression bounds = createColumn(1, Type.NUMERIC);
+        int sign = random.nextBoolean() ? 1 : -1;
+
+        models.forEach((function, model) -> verifyExpression(
+                createCall(function, Type.BOOLEAN, sign > 0 ? cast : bounds, sign > 0 ? bounds : cast),
+                List.of(type, Type.NUMERIC),
+                rows,
+                propagateNulls(row -> model.test(sign * getNumber(row).compareTo((BigDecimal) row.getLast())))));
+    }
+
     @ParameterizedTest
     @CsvSource({
         "1.0, 3, 0.33333333333333333333",
@@ -211,6 +266,17 @@ class NumericTest {
         return type.equals(Type.NUMERIC)
                 ? Numeric.normalize(new BigDecimal(digits, random.nextInt(-10, 45)))
                 : new BigDecimal(digits.remainder(BigInteger.TEN.pow(type.precision())), type.scale());
+    }
+
+    /** Returns up to 49 random bits, or a value next to a power of 2, 5 or 10. */
+    private static BigDecimal generateShortDecimal(Random random, int scale) {
+        long magnitude = switch (random.nextInt(6)) {
+            case 0 -> 1L << random.nextInt(49);
+            case 1 -> Math.powExact(5L, random.nextInt(22));
+            case 2 -> Math.powExact(10L, random.nextInt(16));
+            default -> random.nextLong(4L << random.nextInt(48));
+        };
+        return BigDecimal.valueOf((random.nextBoolean() ? magnitude : -magnitude) + random.nextInt(-1, 2), scale);
     }
 
     private static BigDecimal getNumber(List<Object> row) {

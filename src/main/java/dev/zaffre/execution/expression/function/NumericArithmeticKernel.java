@@ -1,6 +1,7 @@
 package dev.zaffre.execution.expression.function;
 
 import dev.zaffre.columnar.Int128;
+import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Numeric;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
@@ -17,13 +18,7 @@ final class NumericArithmeticKernel implements Kernel {
 
     private static final int DIGIT_GROUP_SIZE = 4;
 
-    /** A remainder of this many digits can be extended by a digit group within a long. */
-    private static final int SHORT_DIGIT_COUNT = Type.MAX_LONG_PRECISION - DIGIT_GROUP_SIZE;
-
     private static final MathContext FIRST_DIGIT = new MathContext(1, RoundingMode.DOWN);
-
-    /** It bounds the error of 16 digits after two roundings to a double. */
-    private static final long MAX_ESTIMATE_ERROR = 4;
 
     private final ScalarFunction function;
     private final Type leftType;
@@ -42,19 +37,43 @@ final class NumericArithmeticKernel implements Kernel {
     public void apply(Invocation invocation) {
         Vector leftValues = invocation.getArgument(0);
         Vector rightValues = invocation.getArgument(1);
+        if (function == ScalarFunction.DIVIDE
+                && leftValues.getLayout() == Layout.LONG
+                && rightValues.getLayout() == Layout.LONG) {
+            divideLongs(invocation, leftValues, rightValues);
+            return;
+        }
         for (int row = 0; row < invocation.rowCount(); row++) {
-            if (invocation.isNull(row)) {
-                continue;
+            if (!invocation.isNull(row)) {
+                computeRow(leftValues, rightValues, row);
+                invocation.setInt128(row, words.getLow(), words.getHigh());
             }
+        }
+    }
+
+    private void divideLongs(Invocation invocation, Vector dividends, Vector divisors) {
+        int dividendScale = leftType.scale();
+        int divisorScale = rightType.scale();
+        for (int row = 0; row < invocation.rowCount(); row++) {
+            if (!invocation.isNull(row)) {
+                if (!ShortDivision.tryDivide(
+                        dividends.getLong(row), dividendScale, divisors.getLong(row), divisorScale, words)) {
+                    computeRow(dividends, divisors, row);
+                }
+                invocation.setInt128(row, words.getLow(), words.getHigh());
+            }
+        }
+    }
+
+    /** Leaves the stored form of the result in {@link #words}. */
+    private void computeRow(Vector leftValues, Vector rightValues, int row) {
+        left.load(leftValues, row, leftType);
+        right.load(rightValues, row, rightType);
+        boolean isEncoded =
+                (function == ScalarFunction.DIVIDE && tryDivideShort()) || (tryCompute() && left.tryEncode(words));
+        if (!isEncoded) {
             left.load(leftValues, row, leftType);
-            right.load(rightValues, row, rightType);
-            boolean isEncoded =
-                    (function == ScalarFunction.DIVIDE && tryDivideShort()) || (tryCompute() && left.tryEncode(words));
-            if (!isEncoded) {
-                left.load(leftValues, row, leftType);
-                Numeric.encode(computeDecimal(left.toBigDecimal(), right.toBigDecimal()), words);
-            }
-            invocation.setInt128(row, words.getLow(), words.getHigh());
+            Numeric.encode(computeDecimal(left.toBigDecimal(), right.toBigDecimal()), words);
         }
     }
 
@@ -87,43 +106,13 @@ final class NumericArithmeticKernel implements Kernel {
 
     /** Divides operands of ordinary length in 64 bits, and leaves the stored form in {@link #words}. */
     private boolean tryDivideShort() {
-        int dividendLength = left.getMagnitude().countDigits();
-        int divisorLength = right.getMagnitude().countDigits();
-        if (Math.min(dividendLength, divisorLength) == 0
-                || Math.max(dividendLength, divisorLength) > SHORT_DIGIT_COUNT) {
-            return false;
-        }
-        long divisor = right.getMagnitude().getLow() * Int128.getPowerOfTen(SHORT_DIGIT_COUNT - divisorLength);
-        long dividend = left.getMagnitude().getLow() * Int128.getPowerOfTen(SHORT_DIGIT_COUNT - dividendLength);
-        int shift = (int) Int128.getBorrow(dividend, divisor);
-        int exponent = dividendLength - divisorLength - shift + right.getScale() - left.getScale();
-        int trailingCount = chooseQuotientScale(exponent) + exponent + 1 - Numeric.HIGH_DIGIT_COUNT;
-        if (trailingCount > DIGIT_GROUP_SIZE || Math.abs(exponent) > Numeric.MAX_EXPONENT) {
-            return false;
-        }
-        // The estimate is off by a few units, so its remainder is small although both products overflow.
-        long factor = Int128.getPowerOfTen(Numeric.HIGH_DIGIT_COUNT - 1 + shift);
-        long estimate = (long) ((double) dividend / (double) divisor * (double) factor) - MAX_ESTIMATE_ERROR;
-        long excess = dividend * factor - estimate * divisor;
-        long unit = Int128.getPowerOfTen(trailingCount);
-        long extended = excess % divisor * unit;
-        long remainder = extended % divisor;
-        // Each factor 2 or 5 of the divisor adds less than one digit to a quotient that terminates.
-        int maxExactLength = dividendLength
-                + Math.max(Long.numberOfTrailingZeros(right.getMagnitude().getLow()), divisorLength);
-        if (maxExactLength > Numeric.HIGH_DIGIT_COUNT && remainder != 0 && hasFiniteExpansion(remainder, divisor)) {
-            return false;
-        }
-        long rounded = extended / divisor + 1 - Int128.getBorrow(2 * remainder, divisor);
-        long carry = 1 - Int128.getBorrow(rounded, unit);
-        long trailingDigits = (rounded - carry * unit) * Int128.getPowerOfTen(Type.MAX_LONG_PRECISION - trailingCount);
-        Numeric.encodeDigits(
-                left.isNegative() != right.isNegative(),
-                exponent,
-                estimate + excess / divisor + carry,
-                trailingDigits,
-                words);
-        return true;
+        Int128 dividend = left.getMagnitude();
+        Int128 divisor = right.getMagnitude();
+        long sign = left.isNegative() == right.isNegative() ? 1 : -1;
+        return dividend.fitsLong()
+                && divisor.fitsLong()
+                && ShortDivision.tryDivide(
+                        sign * dividend.getLow(), left.getScale(), divisor.getLow(), right.getScale(), words);
     }
 
     private boolean tryDivide() {
@@ -166,9 +155,13 @@ final class NumericArithmeticKernel implements Kernel {
 
     /** Returns the decimal places of an inexact quotient whose first digit has {@code exponent}. */
     private int chooseQuotientScale(int exponent) {
-        int scale = QUOTIENT_DIGIT_COUNT - DIGIT_GROUP_SIZE * Math.floorDiv(exponent, DIGIT_GROUP_SIZE);
-        int operandScale = Math.max(0, Math.max(left.getScale(), right.getScale()));
-        return Math.min(Math.max(scale, operandScale), Numeric.PRECISION - 1 - exponent);
+        return countQuotientDigits(exponent, Math.max(left.getScale(), right.getScale())) - 1 - exponent;
+    }
+
+    /** Returns the significant digits of an inexact quotient whose first digit has {@code exponent}. */
+    static int countQuotientDigits(int exponent, int maxOperandScale) {
+        int digitCount = QUOTIENT_DIGIT_COUNT + 1 + (exponent & (DIGIT_GROUP_SIZE - 1));
+        return Math.min(Math.max(digitCount, Math.max(0, maxOperandScale) + 1 + exponent), Numeric.PRECISION);
     }
 
     private BigDecimal computeDecimal(BigDecimal first, BigDecimal second) {
