@@ -63,3 +63,23 @@ page that has left the CPU's cache at a third of the speed. **The target of 30M 
 
 One Flight SQL stream was left as it is, at 14.5 to 16.6M rows/s here against a target of 25M. pyarrow took 67 ns of CPU a row, more than
 the encoder (48) or the event loop (49).
+
+## Validating text once, and prefetching Arrow after all
+
+Validating UTF-8 for each row took 12 of the encoder's 42 ns a row. A frame's string bytes and prefix are now tested for ASCII in one pass, and a
+dictionary with other text is validated by entry. Only other flat text is still read by row. The earlier verdict on prefetching Arrow came from a Python client
+that was itself the limit; with the Java client it doubles the rate, so Arrow is no longer an exception.
+
+E1 had 29.7M rows, on a shared host (load average 4 to 15). Each figure is the mean of three runs, from submission to the last row, in M rows/s.
+
+| variant | one page at a time | four pages | Flight SQL |
+| --- | --- | --- | --- |
+| Before | 13.5 | 38.1 | 11.6 |
+| Validation once for each frame | 17.9 | 57.0 | 17.5 |
+| Also prefetching Arrow | 35.1 | 55.0 | 17.1 |
+
+The socket takes 10 ns a row on the server and 9 in the client, so one connection's roofline is about 100M rows/s.
+
+Flight SQL misses its target of 25M. No server thread is saturated: the encoder takes 20 ns a row and the event loop 17, of the 60 that elapse. Arrow's Java
+client copies each batch through a new heap array and takes 46 ns a row in all threads; pyarrow takes 80, and reads 17.6M rows/s. Batches of 16,384 or 65,536 rows
+gave 16.7M and 16.6M, and those of 1,024 gave 13.1M. A client with a small young generation instead of ZGC read 19.8M. Encoding in parallel was therefore not built.

@@ -7,6 +7,7 @@ import dev.zaffre.memory.MemoryContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +91,14 @@ public final class BatchDecoder {
             vectors.add(column.decode(firstRow, rowCount));
         }
         return new Batch(rowCount, vectors);
+    }
+
+    /** Returns the indexes of the open frame's columns whose rows may have text that is not valid UTF-8. */
+    public List<Integer> listUnverifiedTextColumns() {
+        return IntStream.range(0, columns.size())
+                .filter(index -> !columns.get(index).isTextKnownValid())
+                .boxed()
+                .toList();
     }
 
     private static int getCheckedSize(Buffer frame) {

@@ -5,6 +5,7 @@ import static dev.zaffre.columnar.FrameFormat.createCorruptionError;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.NativeMemory;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes row ranges of one column of a frame. */
@@ -81,6 +82,18 @@ final class ColumnDecoder {
         Buffer nulls = output.prepareNulls(rowCount);
         Packing.unpackFlags(bitmapAddress, firstRow, rowCount, nulls.address());
         return new Vector(type, values, nulls, dictionary);
+    }
+
+    /** Returns true only if all text of the open frame is valid UTF-8. It reads each dictionary entry once, and no row by itself. */
+    boolean isTextKnownValid() {
+        if (type.kind() != Type.Kind.VARCHAR || (Strings.isAscii(prefix) && Strings.isAscii(stringBytes))) {
+            return true;
+        }
+        return hasFlag(FrameFormat.HAS_DICTIONARY)
+                && IntStream.range(0, entryCount)
+                        .allMatch(entry -> Strings.findInvalidUtf8(
+                                        entries.getLong(2L * entry), (int) entries.getLong(2L * entry + 1))
+                                < 0);
     }
 
     private boolean hasFlag(int flag) {

@@ -35,9 +35,10 @@ public final class Strings {
 
     /** Returns the bytes of the first {@code count} values of a flat string vector. */
     public static long sumLengths(Buffer strings, int count) {
+        long address = strings.slice(0, 16L * count).address();
         long byteCount = 0;
         for (int index = 0; index < count; index++) {
-            byteCount += strings.getLong(2L * index + 1);
+            byteCount += NativeMemory.getLong(address + 16L * index + 8);
         }
         return byteCount;
     }
@@ -118,18 +119,36 @@ public final class Strings {
     }
 
     public static void requireUtf8(long address, int length) {
+        int offset = findInvalidUtf8(address, length);
+        if (offset >= 0) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_VALUE,
+                    "A VARCHAR value is not valid UTF-8: byte 0x%02x at offset %d. Cast its column to bytea to read the bytes"
+                            .formatted(NativeMemory.getByte(address + offset), offset));
+        }
+    }
+
+    /** Returns the offset of the first byte that belongs to no valid UTF-8 sequence, or -1. */
+    static int findInvalidUtf8(long address, int length) {
         int offset = 0;
         while (offset < length) {
             int asciiCount = Long.numberOfTrailingZeros(NativeMemory.getLong(address + offset) & NON_ASCII_BITS) / 8;
             int byteCount = asciiCount > 0 ? asciiCount : getSequenceLength(address + offset, length - offset);
             if (asciiCount == 0 && byteCount == 1) {
-                throw new ZaffreException(
-                        ErrorCode.INVALID_VALUE,
-                        "A VARCHAR value is not valid UTF-8: byte 0x%02x at offset %d. Cast its column to bytea to read the bytes"
-                                .formatted(NativeMemory.getByte(address + offset), offset));
+                return offset;
             }
             offset += byteCount;
         }
+        return -1;
+    }
+
+    static boolean isAscii(Buffer bytes) {
+        int wordCount = (int) (bytes.size() / Long.BYTES);
+        long bits = getPartialWord(bytes.address() + 8L * wordCount, (int) (bytes.size() % Long.BYTES));
+        for (int index = 0; index < wordCount; index++) {
+            bits |= NativeMemory.getLong(bytes.address() + 8L * index);
+        }
+        return (bits & NON_ASCII_BITS) == 0;
     }
 
     /** Returns the length of the valid multi-byte UTF-8 sequence at {@code source}, or else 1. */

@@ -33,6 +33,7 @@ public final class PageCursor implements AutoCloseable {
     /** The frames of the current block that follow the open one. */
     private Buffer unreadFrames = Buffer.EMPTY;
 
+    private List<Integer> unverifiedTextColumns = List.of();
     private long frameFirstRow;
     private long frameEndRow;
     private long truncationRow;
@@ -108,7 +109,8 @@ public final class PageCursor implements AutoCloseable {
 
     private void requireValidText(Batch batch) {
         try {
-            batch.columns().forEach(column -> Strings.requireUtf8(column, batch.rowCount()));
+            unverifiedTextColumns.forEach(
+                    index -> Strings.requireUtf8(batch.columns().get(index), batch.rowCount()));
         } catch (ZaffreException e) {
             // If the response has begun, only the next request can report the error.
             result.abortResult(e);
@@ -126,6 +128,7 @@ public final class PageCursor implements AutoCloseable {
         frameEndRow = Math.min(truncationRow, frameFirstRow + BatchDecoder.getRowCount(unreadFrames));
         if (frameEndRow > nextRow) {
             decoder.open(unreadFrames);
+            unverifiedTextColumns = decoder.listUnverifiedTextColumns();
         }
         int frameSize = BatchDecoder.getFrameSize(unreadFrames);
         unreadFrames = unreadFrames.slice(frameSize, unreadFrames.size() - frameSize);

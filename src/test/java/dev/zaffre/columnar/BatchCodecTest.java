@@ -3,6 +3,7 @@ package dev.zaffre.columnar;
 import static dev.zaffre.testing.RandomRows.ALL_TYPES;
 import static dev.zaffre.testing.RandomRows.generateRows;
 import static dev.zaffre.testing.RandomRows.toComparable;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.common.ErrorCode;
@@ -15,6 +16,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntToLongFunction;
@@ -22,6 +24,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BatchCodecTest {
     private final OperatorHarness harness = new OperatorHarness(4096);
@@ -50,6 +54,30 @@ class BatchCodecTest {
                         .isEqualTo(toComparable(rows.subList(firstRow, endRow)));
             }
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, 616263, 78, false",
+        "100, 616263, c3a4, false",
+        "1, 616263, c3a4, true",
+        "100, 616263, ff, true",
+        "1, 616263, ff, true",
+        "1, 6162ff6162, 78, true",
+        "100, 6162ff6162, 78, true"
+    })
+    void onlyAsciiAndValidDictionariesAreKnownToBeUtf8(
+            int copyCount, String prefix, String lastSuffix, boolean isUnverified) {
+        List<List<Object>> rows = IntStream.range(0, 1000)
+                .mapToObj(row -> prefix
+                        + (row == 999 ? lastSuffix : HexFormat.of().formatHex(("n" + row / copyCount).getBytes(UTF_8))))
+                .map(hex -> List.<Object>of(HexFormat.of().parseHex(hex)))
+                .toList();
+        BatchDecoder decoder = new BatchDecoder(List.of(Type.VARCHAR), memory);
+
+        decoder.open(encode(harness.createBatch(List.of(Type.VARBINARY), rows)));
+
+        assertThat(decoder.listUnverifiedTextColumns()).hasSize(isUnverified ? 1 : 0);
     }
 
     @Test

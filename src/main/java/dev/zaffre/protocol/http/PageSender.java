@@ -60,9 +60,6 @@ final class PageSender implements AutoCloseable {
             };
             if (needsLength) {
                 var _ = sender.apply(new MeasuredBody(bodies));
-            } else if (format.contains(ArrowPageEncoder.CONTENT_TYPE)) {
-                // Arrow is encoded about as fast as a socket copies it, and a prefetched page has left the CPU's cache.
-                var _ = sender.apply(bodies.get());
             } else {
                 prefetcher.sendPage(new PagePrefetcher.Request(query, page, format, encoders, sender));
             }

@@ -2,8 +2,15 @@ package dev.zaffre.protocol.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.bench.check.Digest;
+import dev.zaffre.bench.check.DigestMode;
+import dev.zaffre.client.PageFormat;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +39,26 @@ class PagePrefetchTest {
 
             assertThat(streamed).hasSizeGreaterThan(PAGE_ROW_COUNT);
             assertThat(Arrays.mismatch(prefetched, streamed)).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void aPrefetchedArrowPageHasTheRowsOfAStreamedOne() throws IOException {
+        try (ApiHarness api = new ApiHarness(directory, "node.cpu_count=4")) {
+            String queryId = spoolPages(api, 3);
+            List<Digest> digests = new ArrayList<>();
+            for (long pageIndex : new long[] {0, 1, 2, 2}) {
+                byte[] body = api.fetchAs(
+                                ArrowPageEncoder.CONTENT_TYPE, queryId, pageIndex * PAGE_ROW_COUNT, PAGE_ROW_COUNT)
+                        .response()
+                        .body();
+                digests.add(DigestMode.ORDERED
+                        .createDecoder(PageFormat.ARROW, List.of(), 0)
+                        .decode(new ByteArrayInputStream(body)));
+            }
+
+            assertThat(digests.get(2)).isEqualTo(digests.get(3)).isNotEqualTo(digests.get(1));
+            assertThat(digests.get(2).rowCount()).isEqualTo(PAGE_ROW_COUNT);
         }
     }
 
