@@ -1,5 +1,7 @@
 package dev.zaffre.lookup;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.lookup.StoreRequest.Part;
@@ -26,7 +28,8 @@ final class RequestPacker {
         List<Part> parts = new ArrayList<>();
         int keyCount;
         long firstKeyNanos;
-        int smallInFlightCount;
+        /** The small requests in flight, by whether they are interactive. Bulk ones may wait long for a permit. */
+        final Multiset<Boolean> smallRequests = HashMultiset.create();
 
         OpenRequest(int shardIndex) {
             this.shardIndex = shardIndex;
@@ -73,25 +76,27 @@ final class RequestPacker {
         boolean isSmall;
         synchronized (this) {
             isSmall = open.keyCount < maxKeyCount / SMALL_REQUEST_DIVISOR;
+            boolean isInteractive =
+                    open.parts.stream().anyMatch(part -> part.group().isInteractive());
             if (open.keyCount == 0
                     || (isSmall
-                            && open.smallInFlightCount >= client.maxSmallRequestCount()
+                            && open.smallRequests.count(isInteractive) >= client.maxSmallRequestCount()
                             && System.nanoTime() - open.firstKeyNanos < MAX_HOLD_NANOS)) {
                 return;
             }
-            open.smallInFlightCount += isSmall ? 1 : 0;
+            open.smallRequests.add(isInteractive, isSmall ? 1 : 0);
             request = closeRequest(open);
         }
         if (isSmall) {
-            var _ = request.getCompletion().thenRun(() -> finishSmallRequest(open));
+            var _ = request.getCompletion().thenRun(() -> finishSmallRequest(open, request.isInteractive()));
         }
         request.submit();
     }
 
-    private void finishSmallRequest(OpenRequest open) {
+    private void finishSmallRequest(OpenRequest open, boolean isInteractive) {
         boolean wasAtLimit;
         synchronized (this) {
-            wasAtLimit = open.smallInFlightCount-- == client.maxSmallRequestCount();
+            wasAtLimit = open.smallRequests.remove(isInteractive, 1) == client.maxSmallRequestCount();
         }
         if (wasAtLimit) {
             flushRequest(open);

@@ -6,23 +6,36 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the requests and bytes in flight from a worker to one shard. A request keeps its permit during retries, so a
- * retry never waits for the queue, and returns it on its response, whatever the pace of its queries.
+ * retry never waits for the queue, and returns it on its response, whatever the pace of its queries. Bulk
+ * requests also stay within an {@link AdaptiveLimit}, so that they wait here, where interactive ones can pass them.
  */
 final class ShardQueue {
     /** The share of the limits that bulk requests may use; the rest is always free for interactive ones. */
     private static final double BULK_SHARE = 0.75;
 
     private record Entry(StoreRequest request, long submitNanos, Set<String> serverIds) {}
+
+    private record Call<T>(
+            boolean isInteractive,
+            LongSupplier startNanos,
+            AtomicBoolean isThrottled,
+            Function<Duration, CompletableFuture<T>> attempt) {}
 
     private record Permit(Entry entry, long byteCount) {}
 
@@ -51,15 +64,26 @@ final class ShardQueue {
     @GuardedBy("this")
     private final Multiset<Set<String>> inFlightServerIds = HashMultiset.create();
 
+    @GuardedBy("this")
+    private long bulkByteCount;
+
+    @GuardedBy("this")
+    private final AdaptiveLimit bulkLimit;
+
+    private final RetryingCall.Policy retryPolicy;
+    private final ThrottledAttempts throttledAttempts;
     private final AtomicReference<CompletableFuture<Long>> nextResponse =
             new AtomicReference<>(new CompletableFuture<>());
     private volatile long lastResponseNanos = System.nanoTime();
 
-    ShardQueue(int totalRequestCount, long maxByteCount, boolean isClustered) {
+    ShardQueue(int totalRequestCount, long maxByteCount, boolean isClustered, RetryingCall.Policy retryPolicy) {
         reservedRequestCount = isClustered ? Math.ceilDiv(totalRequestCount, 4) : 0;
         // A limit of 1 cannot be divided, so its reserved permit is additional.
         maxRequestCount = Math.max(1, totalRequestCount - reservedRequestCount);
         this.maxByteCount = maxByteCount;
+        this.retryPolicy = retryPolicy;
+        bulkLimit = new AdaptiveLimit(maxRequestCount, System.nanoTime());
+        throttledAttempts = new ThrottledAttempts(retryPolicy.scheduler());
     }
 
     void submitRequest(StoreRequest request) {
@@ -71,18 +95,84 @@ final class ShardQueue {
     }
 
     /** Restarts the timeout of the queued requests, which counts only while the shard answers nothing. */
-    void recordResponse() {
+    void recordResponse(long sendNanos) {
+        synchronized (this) {
+            bulkLimit.recordResponse(sendNanos, System.nanoTime(), bulkRequestCount);
+        }
         lastResponseNanos = System.nanoTime();
         nextResponse.getAndSet(new CompletableFuture<>()).complete(lastResponseNanos);
+        throttledAttempts.grantTurn();
     }
 
-    /** Returns a future for the {@link System#nanoTime} of the shard's next response. */
-    CompletableFuture<Long> getNextResponse() {
-        return requireNonNull(nextResponse.get());
+    /**
+     * Runs a {@link RetryingCall} under the permit of a request. Its timeout restarts once, at the shard's next response, so
+     * that it outlasts the backlog of an outage. Once it has been throttled, the timeout restarts at every response.
+     */
+    <T> CompletableFuture<T> startCall(
+            boolean isInteractive,
+            OutageTimer outageTimer,
+            long startNanos,
+            Function<Duration, CompletableFuture<T>> attempt) {
+        CompletableFuture<Long> response = requireNonNull(nextResponse.get());
+        Call<T> call = new Call<>(isInteractive, () -> response.getNow(startNanos), new AtomicBoolean(), attempt);
+        return RetryingCall.start(
+                retryPolicy, outageTimer, () -> getStartNanos(call), timeout -> runAttempt(call, timeout));
     }
 
     synchronized int getInFlightRequestCount() {
         return requestCount;
+    }
+
+    synchronized int getBulkLimit() {
+        return bulkLimit.getLimit();
+    }
+
+    private <T> CompletableFuture<T> runAttempt(Call<T> call, Duration timeout) {
+        long sendNanos = System.nanoTime();
+        CompletableFuture<T> result = new CompletableFuture<>();
+        sendAttempt(call, timeout, sendNanos, result);
+        return result;
+    }
+
+    /** Completes {@code result} with the first outcome other than throttling, or with that once the shard makes no progress. */
+    private <T> void sendAttempt(Call<T> call, Duration timeout, long sendNanos, CompletableFuture<T> result) {
+        var _ = CompletableFuture.completedFuture(timeout)
+                .thenCompose(call.attempt())
+                .whenComplete((value, failure) -> {
+                    if (failure == null) {
+                        result.complete(value);
+                    } else if (ZaffreException.from(failure).getCode() == ErrorCode.BUSY) {
+                        synchronized (this) {
+                            bulkLimit.recordThrottling(sendNanos, System.nanoTime());
+                        }
+                        repeatAttempt(call, failure, result);
+                    } else {
+                        result.completeExceptionally(failure);
+                    }
+                });
+    }
+
+    private <T> void repeatAttempt(Call<T> call, Throwable throttling, CompletableFuture<T> result) {
+        call.isThrottled().set(true);
+        LongSupplier deadlineNanos =
+                () -> getStartNanos(call) + retryPolicy.timeout().toNanos();
+        var _ = CompletableFuture.completedFuture(call.isInteractive())
+                .thenCompose(isInteractive -> throttledAttempts.awaitTurn(isInteractive, deadlineNanos))
+                .whenComplete((hasTurn, _) -> {
+                    long nowNanos = System.nanoTime();
+                    long remainingNanos = deadlineNanos.getAsLong() - nowNanos;
+                    if (Boolean.TRUE.equals(hasTurn) && remainingNanos > 0) {
+                        retryPolicy.retries().increment();
+                        sendAttempt(call, Duration.ofNanos(remainingNanos), nowNanos, result);
+                    } else {
+                        result.completeExceptionally(throttling);
+                    }
+                });
+    }
+
+    private long getStartNanos(Call<?> call) {
+        long startNanos = call.startNanos().getAsLong();
+        return call.isThrottled().get() ? startNanos + Math.max(0, lastResponseNanos - startNanos) : startNanos;
     }
 
     private void startRequests() {
@@ -105,7 +195,8 @@ final class ShardQueue {
 
     /** Prefers interactive requests, but keeps a quarter of the permits in use for bulk requests that wait. */
     private synchronized @Nullable Permit acquirePermit() {
-        boolean isBulkStarved = !bulkEntries.isEmpty() && bulkRequestCount < maxRequestCount / 4;
+        boolean isBulkLimited = isBulkLimited();
+        boolean isBulkStarved = !bulkEntries.isEmpty() && !isBulkLimited && bulkRequestCount < maxRequestCount / 4;
         boolean isBulk = interactiveEntries.isEmpty() || isBulkStarved;
         Queue<Entry> entries = isBulk ? bulkEntries : interactiveEntries;
         if (entries.isEmpty()) {
@@ -115,10 +206,18 @@ final class ShardQueue {
         double share = isBulk && !isBulkStarved ? BULK_SHARE : 1;
         boolean exceedsLimit =
                 requestCount >= maxRequestCount * share || byteCount + requestBytes > maxByteCount * share;
-        if (requestCount > 0 && exceedsLimit) {
+        if (requestCount > 0 && (exceedsLimit || (isBulk && isBulkLimited))) {
             return entries.element().serverIds().isEmpty() ? null : acquireExtraPermit();
         }
         return createPermit(entries.remove());
+    }
+
+    @GuardedBy("this")
+    private boolean isBulkLimited() {
+        return bulkRequestCount > 0
+                && (bulkRequestCount >= bulkLimit.getLimit()
+                        || bulkByteCount >= maxByteCount * bulkLimit.getFraction()
+                        || !throttledAttempts.isEmpty());
     }
 
     /**
@@ -145,6 +244,7 @@ final class ShardQueue {
         requestCount++;
         bulkRequestCount += entry.request().isInteractive() ? 0 : 1;
         byteCount += requestBytes;
+        bulkByteCount += entry.request().isInteractive() ? 0 : requestBytes;
         inFlightServerIds.add(entry.serverIds());
         return new Permit(entry, requestBytes);
     }
@@ -154,5 +254,6 @@ final class ShardQueue {
         inFlightServerIds.remove(permit.entry().serverIds());
         bulkRequestCount -= permit.entry().request().isInteractive() ? 0 : 1;
         byteCount -= permit.byteCount();
+        bulkByteCount -= permit.entry().request().isInteractive() ? 0 : permit.byteCount();
     }
 }

@@ -31,11 +31,11 @@ record StoreClient(
         int shardCount = source.getShardCount();
         int maxRequestCount = configuration.get(LookupSettings.MAX_IN_FLIGHT_REQUESTS);
         long maxByteCount = configuration.get(LookupSettings.MAX_IN_FLIGHT_BYTES);
-        List<ShardQueue> shardQueues = Stream.generate(
-                        () -> new ShardQueue(maxRequestCount, maxByteCount / shardCount, source.isClustered()))
+        RetryingCall.Policy retryPolicy = RetryingCall.Policy.create(scheduler, configuration, metrics.retries());
+        List<ShardQueue> shardQueues = Stream.generate(() ->
+                        new ShardQueue(maxRequestCount, maxByteCount / shardCount, source.isClustered(), retryPolicy))
                 .limit(shardCount)
                 .toList();
-        RetryingCall.Policy retryPolicy = RetryingCall.Policy.create(scheduler, configuration, metrics.retries());
         return new StoreClient(
                 source,
                 shardQueues,

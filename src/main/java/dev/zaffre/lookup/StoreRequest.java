@@ -58,20 +58,15 @@ final class StoreRequest {
         client.shardQueues().get(shardIndex).submitRequest(this);
     }
 
-    /** The timeout restarts once, at the shard's next response, so that a request outlasts the backlog of an outage. */
     void execute(long startNanos) {
         if (parts.stream().noneMatch(part -> part.group().isAwaited())) {
             completion.complete(false);
             return;
         }
-        CompletableFuture<Long> nextResponse =
-                client.shardQueues().get(shardIndex).getNextResponse();
         OutageTimer outageTimer = client.retryPolicy().getOutageTimer(shardIndex, findServerIds());
-        var _ = RetryingCall.start(
-                        client.retryPolicy(),
-                        outageTimer,
-                        () -> nextResponse.getNow(startNanos),
-                        timeout -> sendAttempt(outageTimer, timeout))
+        var _ = client.shardQueues()
+                .get(shardIndex)
+                .startCall(isInteractive, outageTimer, startNanos, timeout -> sendAttempt(outageTimer, timeout))
                 .whenComplete((unprocessedParts, failure) -> {
                     if (failure instanceof RefusedLookupException && parts.size() > 1) {
                         // The cause may be a key of one group, which must not fail the others.
@@ -114,6 +109,9 @@ final class StoreRequest {
 
     /** Returns the keys that the store left unprocessed. */
     private CompletableFuture<List<Part>> sendAttempt(OutageTimer outageTimer, Duration timeout) {
+        if (isAnswered.get()) {
+            throw createDuplicateError();
+        }
         MemoryContext memory = client.bufferMemory().createChild();
         try {
             VectorBuilder keys = new VectorBuilder(cache.getProjection().keyType(), memory);
@@ -134,11 +132,13 @@ final class StoreRequest {
                     cache.getProjection(),
                     shardIndex,
                     isInteractive,
-                    cache.getFreshness().getCreationNanos());
+                    cache.getFreshness().getCreationNanos(),
+                    /* epoch= */ null);
+            long sendNanos = System.nanoTime();
             return outageTimer
                     .trackAttempt(client.source()
                             .fetchRows(request, new Batch(sentKeyCount, List.of(keys.build())), memory, timeout))
-                    .thenApply(result -> deliverResult(result, sentParts, sentKeyCount))
+                    .thenApply(result -> deliverResult(result, sentParts, sentKeyCount, sendNanos))
                     .whenComplete((_, failure) -> {
                         memory.close();
                         if (failure != null
@@ -153,12 +153,12 @@ final class StoreRequest {
         }
     }
 
-    private List<Part> deliverResult(LookupResult result, List<Part> sentParts, int sentKeyCount) {
+    private List<Part> deliverResult(LookupResult result, List<Part> sentParts, int sentKeyCount, long sendNanos) {
         validateResult(result, sentKeyCount);
         if (!isAnswered.compareAndSet(false, true)) {
-            throw new ZaffreException(ErrorCode.BUSY, "Another attempt has answered the request");
+            throw createDuplicateError();
         }
-        client.shardQueues().get(shardIndex).recordResponse();
+        client.shardQueues().get(shardIndex).recordResponse(sendNanos);
         cache.getFreshness().observeVersion(shardIndex, result.version());
         List<Part> unprocessedParts = new ArrayList<>();
         int firstRow = 0;
@@ -170,6 +170,10 @@ final class StoreRequest {
             firstRow += part.keyIndexes().length;
         }
         return unprocessedParts;
+    }
+
+    private static ZaffreException createDuplicateError() {
+        return new ZaffreException(ErrorCode.LOOKUP_FAILED, "Another attempt has answered the request");
     }
 
     private static void validateResult(LookupResult result, int sentKeyCount) {

@@ -81,20 +81,29 @@ final class LookupHandler {
     Response<Barrier> getChanges(GetChanges header) {
         ChangeRequest request = header.request();
         TableEntry entry = findTable(header.shard(), request.tableName());
-        entry.table().checkKeyType(request.keyType());
+        int[] columnIndexes = entry.table().resolveProjection(request.getProjection());
         faults.injectError();
         versionCheckCount.increment();
         ChangeLog.Suffix<Object> changes = entry.updates().readChanges(request.start());
         List<Object> changedKeys = changes.keys();
-        Barrier barrier = new Barrier(changes.end(), changedKeys == null);
         if (changedKeys == null || changedKeys.isEmpty()) {
-            return Response.of(barrier);
+            return Response.of(new Barrier(changes.end(), changedKeys == null, false));
         }
         try (MemoryContext frameMemory = memory.createChild()) {
             VectorBuilder keys = new VectorBuilder(entry.table().keyType(), frameMemory);
             changedKeys.forEach(key -> JavaValues.append(keys, key));
             Batch batch = new Batch(changedKeys.size(), List.of(keys.build()));
-            return new Response<>(barrier, SimulatorProtocol.encodeFrame(new BatchEncoder(frameMemory), batch));
+            boolean hasRows = columnIndexes.length > 0 && batch.rowCount() <= SimulatorProtocol.MAX_KEY_COUNT;
+            Barrier barrier = new Barrier(changes.end(), false, hasRows);
+            if (!hasRows) {
+                return new Response<>(barrier, SimulatorProtocol.encodeFrame(new BatchEncoder(frameMemory), batch));
+            }
+            long end = changes.end().changeCount();
+            int unsentCount = Math.clamp(
+                    end - entry.updates().advanceSubscriber(request.subscriberId(), end), 0, batch.rowCount());
+            RowReader reader = entry.readers().get();
+            keyCount.add(reader.readRows(batch, batch.rowCount() - unsentCount, unsentCount));
+            return new Response<>(barrier, reader.encodeResponse(batch.columns(), columnIndexes));
         }
     }
 
@@ -117,7 +126,7 @@ final class LookupHandler {
         });
     }
 
-    Response<StreamPosition> getRows(GetRows request, ByteBuf payload) {
+    Response<Version> getRows(GetRows request, ByteBuf payload) {
         TableEntry entry = findTable(request.shard(), request.projection().tableName());
         int[] columnIndexes = entry.table().resolveProjection(request.projection());
         Buffer keyFrame = Buffer.wrap(payload.nioBuffer());
@@ -133,7 +142,9 @@ final class LookupHandler {
         StreamPosition position = entry.updates().getPosition();
         keyCount.add(reader.readRows(keyFrame, faults.admitKeys(requestedCount)));
         requestCount.increment();
-        return new Response<>(position, reader.encodeResponse(columnIndexes));
+        return new Response<>(
+                new Version(SimulatorProtocol.formatVersion(position)),
+                reader.encodeResponse(List.of(), columnIndexes));
     }
 
     private TableEntry findTable(Shard expectedShard, String tableName) {

@@ -49,7 +49,11 @@ final class RowReader {
 
     /** Reads the rows of at most {@code maxKeyCount} of the keys in {@code keyFrame}, and returns how many it read. */
     int readRows(Buffer keyFrame, int maxKeyCount) {
-        Batch batch = keyDecoder.decode(keyFrame);
+        return readRows(keyDecoder.decode(keyFrame), 0, maxKeyCount);
+    }
+
+    /** Reads the rows of at most {@code maxKeyCount} keys from {@code firstRow} on, and returns how many it read. */
+    int readRows(Batch batch, int firstRow, int maxKeyCount) {
         Vector keys = batch.getColumn(0);
         if (keys.nulls() != null) {
             throw new ZaffreException(
@@ -59,14 +63,15 @@ final class RowReader {
         for (int row = 0; row < batch.rowCount(); row++) {
             statuses.setLong(row, LookupResult.UNPROCESSED);
         }
-        partitionedKeys.loadKeys(keys, maxKeyCount);
+        Vector readKeys = keys.slice(firstRow, maxKeyCount);
+        partitionedKeys.loadKeys(readKeys, maxKeyCount);
         return partitionedKeys.visitPartitions((partitionIndex, start, end) ->
-                readPartition(table.partitions().get(partitionIndex), keys, start, end));
+                readPartition(table.partitions().get(partitionIndex), readKeys, firstRow, start, end));
     }
 
-    /** Returns the frame of the last {@link #readRows}. */
-    ByteBuf encodeResponse(int[] columnIndexes) {
-        List<Vector> vectors = new ArrayList<>();
+    /** Returns the frame of the last {@link #readRows}, after {@code leadingColumns}. */
+    ByteBuf encodeResponse(List<Vector> leadingColumns, int[] columnIndexes) {
+        List<Vector> vectors = new ArrayList<>(leadingColumns);
         for (int columnIndex : columnIndexes) {
             vectors.add(rows.decodeColumn(columnIndex, columns.get(columnIndex)));
             if (columnIndex == updates.getColumnIndex()) {
@@ -85,11 +90,11 @@ final class RowReader {
         }
     }
 
-    private int readPartition(RowTable partition, Vector keys, int start, int end) {
+    private int readPartition(RowTable partition, Vector keys, int firstRow, int start, int end) {
         partition.locateKeys(partitionedKeys, start, end);
         int position = start;
         for (; position < end && rows.getHeap().getByteCount() < MAX_STRING_BYTES; position++) {
-            int row = partitionedKeys.getRow(position);
+            int row = firstRow + partitionedKeys.getRow(position);
             long slot = partition.getLocatedSlot(partitionedKeys, position, keys);
             boolean isFound = RowTable.getHeader(slot) != RowHeader.EMPTY;
             if (isFound) {

@@ -28,17 +28,13 @@ record ServedTable(
 
     /** Returns the index of each projected column. Throws INVALID_REQUEST if the projection does not fit the table. */
     int[] resolveProjection(Projection projection) {
-        checkKeyType(projection.keyType());
-        return projection.columns().stream().mapToInt(this::findColumn).toArray();
-    }
-
-    /** Throws INVALID_REQUEST unless {@code requestType} has the representation of the table's key. */
-    void checkKeyType(Type requestType) {
+        Type requestType = projection.keyType();
         if (requestType.getLayout() != keyType.getLayout() || requestType.scale() != keyType.scale()) {
             throw new ZaffreException(
                     ErrorCode.INVALID_REQUEST,
                     "Lookup table " + schema.name() + " has keys of type " + keyType + ", not " + requestType);
         }
+        return projection.columns().stream().mapToInt(this::findColumn).toArray();
     }
 
     private int findColumn(Column column) {

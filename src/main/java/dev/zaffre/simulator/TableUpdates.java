@@ -1,5 +1,6 @@
 package dev.zaffre.simulator;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.common.math.LongMath;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.JavaValues;
@@ -24,10 +25,16 @@ import org.jspecify.annotations.Nullable;
 final class TableUpdates {
     static final int NO_COLUMN = -1;
 
+    private static final int MAX_SUBSCRIBER_COUNT = 10_000;
+
     private final ServedTable table;
     private final int columnIndex;
     private final ChangeLog<Object> log = new ChangeLog<>();
     private final Map<Long, Long> incrementsBySlot = new ConcurrentHashMap<>();
+    private final Map<Long, Long> sentCountsBySubscriber = CacheBuilder.newBuilder()
+            .maximumSize(MAX_SUBSCRIBER_COUNT)
+            .<Long, Long>build()
+            .asMap();
     private final VectorBuilder keyBuilder;
     private final PartitionedKeys partitionedKeys = new PartitionedKeys();
 
@@ -68,6 +75,13 @@ final class TableUpdates {
     /** The lock puts every update that a reader has seen before the end of the result. */
     synchronized ChangeLog.Suffix<Object> readChanges(@Nullable StreamPosition start) {
         return log.readSuffix(start);
+    }
+
+    /** Records that a subscriber gets the rows of the changes before {@code end}, and returns the previous such position. */
+    synchronized long advanceSubscriber(long subscriberId, long end) {
+        long previousEnd = sentCountsBySubscriber.getOrDefault(subscriberId, 0L);
+        sentCountsBySubscriber.put(subscriberId, Math.max(previousEnd, end));
+        return previousEnd;
     }
 
     /** Returns the value of the updated column in the row at {@code slot}. It stops at the maximum of its type. */

@@ -17,6 +17,7 @@ import dev.zaffre.lookup.LookupVersions;
 import dev.zaffre.lookup.source.ChangeRequest;
 import dev.zaffre.lookup.source.Changes;
 import dev.zaffre.lookup.source.LookupRequest;
+import dev.zaffre.lookup.source.LookupResult;
 import dev.zaffre.lookup.source.LookupSource;
 import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.lookup.source.SimulatorSource;
@@ -253,7 +254,7 @@ class LookupSimulatorTest {
     }
 
     @Test
-    void streamsTheUpdatedKeysAfterThePositionOfARead() {
+    void streamsTheUpdatedKeysInOrder() {
         startShards("profiles:name", 1, Map.of());
         startService(Map.of());
         Changes first = fetchChanges(0, null);
@@ -272,12 +273,27 @@ class LookupSimulatorTest {
                 .isEqualTo(new StreamPosition(first.barrier().epoch(), 3));
         assertThat(runJoin("profiles", Type.VARCHAR, List.of("name_8", "name_2", "name_4"), ID))
                 .containsExactly(List.of(10L), List.of(3L), List.of(4L));
-        LookupRequest request = new LookupRequest(new Projection("profiles", Type.VARCHAR, List.of(ID)), 0, true);
-        assertThat(createSource()
-                        .fetchRows(request, changes.keys(), memory, Duration.ofSeconds(30))
-                        .join()
-                        .position())
-                .isEqualTo(changes.barrier());
+    }
+
+    @Test
+    void aSubscriberGetsTheRowOfEachChangeOnce() {
+        startShards("profiles:name", 1, Map.of());
+        ChangeRequest request = new ChangeRequest(
+                "profiles", Type.VARCHAR, 0, fetchChanges(0, null).barrier(), List.of(ID), 7);
+        List<List<Object>> rows = new ArrayList<>();
+        for (String key : List.of("name_8", "name_2")) {
+            shards.getFirst().updateRow("profiles", key);
+            Batch batch = createSource()
+                    .fetchChanges(request, memory, Duration.ofSeconds(30))
+                    .join()
+                    .rows();
+            IntStream.range(0, batch.rowCount()).forEach(row -> rows.add(JavaValues.getRow(batch, row)));
+        }
+        assertThat(rows)
+                .containsExactly(
+                        List.of(9L, (long) LookupResult.FOUND),
+                        Arrays.asList(null, (long) LookupResult.UNPROCESSED),
+                        List.of(3L, (long) LookupResult.FOUND));
     }
 
     @Test

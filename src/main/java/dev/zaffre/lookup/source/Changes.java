@@ -11,10 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param keys one column with the keys that were inserted, updated, deleted or have expired, possibly with duplicates. Row
  *     {@code i} is the change after position {@code start.changeCount() + i}. It is null for a gap: the request has no
  *     start, or one of another epoch, or one that is no longer retained, so any key may have changed before the barrier.
+ * @param rows if the store sends them, one for each key as in {@link LookupResult#rows}, read at the barrier or later. A row
+ *     that an earlier response to the same subscriber had is UNPROCESSED.
  */
 public record Changes(
-        @Nullable StreamPosition barrier, @Nullable Batch keys) {
+        @Nullable StreamPosition barrier,
+        @Nullable Batch keys,
+        @Nullable Batch rows) {
     public static final Changes UNAVAILABLE = new Changes(null, null);
+
+    public Changes(@Nullable StreamPosition barrier, @Nullable Batch keys) {
+        this(barrier, keys, null);
+    }
 
     public boolean isGap() {
         return keys == null;

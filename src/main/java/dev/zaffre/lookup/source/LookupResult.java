@@ -1,26 +1,31 @@
 package dev.zaffre.lookup.source;
 
 import dev.zaffre.columnar.Batch;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The answer to one request.
  *
  * @param version the data version that the rows were read from
- * @param position the rows, absent ones included, reflect every change before this position, and each change that they do
- *     not reflect follows it in the stream. It is null for a read outside any stream, which no later query may use.
  * @param rows one row for each key, in the order of the keys: the projected columns, which are NULL unless the key was
  *     found, and then an INTEGER status
+ * @param expiryNanos for each row, the System.nanoTime until which the stream of {@link LookupRequest#epoch} reports its
+ *     changes. It is null if no row has such a limit, or the request has no epoch.
  */
-public record LookupResult(String version, @Nullable StreamPosition position, Batch rows) {
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+public record LookupResult(String version, Batch rows, long @Nullable [] expiryNanos) {
     /** The store did not process the key, which must be requested again. */
     public static final int UNPROCESSED = 0;
 
     public static final int ABSENT = 1;
     public static final int FOUND = 2;
 
+    /** Added to the time of a read, it gives the expiry of a row without a time to live. */
+    public static final long UNLIMITED_NANOS = TimeUnit.DAYS.toNanos(36_500);
+
     public LookupResult(String version, Batch rows) {
-        this(version, null, rows);
+        this(version, rows, null);
     }
 
     public long getStatus(int row) {

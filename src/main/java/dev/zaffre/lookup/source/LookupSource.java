@@ -64,11 +64,6 @@ public interface LookupSource extends AutoCloseable {
         return CompletableFuture.completedFuture(Changes.UNAVAILABLE);
     }
 
-    /** Returns whether all clients of the store see the same epochs and positions. Otherwise each source has its own. */
-    default boolean hasSharedPositions() {
-        return false;
-    }
-
     @Override
     default void close() {}
 }

@@ -18,9 +18,9 @@ public final class SimulatorProtocol {
     public static final RequestType<GetVersion, Version> GET_VERSION =
             new RequestType<>("lookup.get_version", GetVersion.class, Version.class);
     /** The payloads are frames: the keys, and the rows of a {@link LookupResult}. */
-    public static final RequestType<GetRows, StreamPosition> GET_ROWS =
-            new RequestType<>("lookup.get_rows", GetRows.class, StreamPosition.class);
-    /** The payload of the response is a frame of the changed keys, unless it has none. */
+    public static final RequestType<GetRows, Version> GET_ROWS =
+            new RequestType<>("lookup.get_rows", GetRows.class, Version.class);
+    /** The payload of the response is a frame of the changed keys, if any. With {@code hasRows}, the columns of their rows follow. */
     public static final RequestType<GetChanges, Barrier> GET_CHANGES =
             new RequestType<>("lookup.get_changes", GetChanges.class, Barrier.class);
 
@@ -37,7 +37,7 @@ public final class SimulatorProtocol {
 
     public record GetChanges(Shard shard, ChangeRequest request) {}
 
-    public record Barrier(StreamPosition position, boolean isGap) {}
+    public record Barrier(StreamPosition position, boolean isGap, boolean hasRows) {}
 
     private SimulatorProtocol() {}
 

@@ -87,12 +87,7 @@ public final class SimulatorSource implements LookupSource {
                                 Unpooled.EMPTY_BUFFER,
                                 Priority.INTERACTIVE,
                                 timeout))
-                .thenApply(response -> decodeChanges(response, request.keyType(), memory));
-    }
-
-    @Override
-    public boolean hasSharedPositions() {
-        return true;
+                .thenApply(response -> decodeChanges(response, request.getProjection(), memory));
     }
 
     /** Replaces the connection after a timeout, because a connection to a host that lost power never closes. */
@@ -105,24 +100,34 @@ public final class SimulatorSource implements LookupSource {
         });
     }
 
-    private static LookupResult decodeResult(
-            Response<StreamPosition> response, Projection projection, MemoryContext memory) {
-        List<Type> types = new ArrayList<>(projection.getColumnTypes());
-        types.add(Type.INTEGER);
-        StreamPosition position = response.header();
+    private static LookupResult decodeResult(Response<Version> response, Projection projection, MemoryContext memory) {
         return new LookupResult(
-                SimulatorProtocol.formatVersion(position), position, decodeFrame(response.payload(), types, memory));
+                response.header().version(), decodeFrame(response.payload(), listRowTypes(projection), memory));
     }
 
-    private static Changes decodeChanges(Response<Barrier> response, Type keyType, MemoryContext memory) {
+    private static Changes decodeChanges(Response<Barrier> response, Projection projection, MemoryContext memory) {
         Barrier barrier = response.header();
-        if (response.payload().isReadable()) {
-            return new Changes(barrier.position(), decodeFrame(response.payload(), List.of(keyType), memory));
+        if (!response.payload().isReadable()) {
+            response.payload().release();
+            return new Changes(
+                    barrier.position(),
+                    barrier.isGap()
+                            ? null
+                            : new Batch(0, List.of(new VectorBuilder(projection.keyType(), memory).build())));
         }
-        response.payload().release();
+        List<Type> types = new ArrayList<>(List.of(projection.keyType()));
+        types.addAll(barrier.hasRows() ? listRowTypes(projection) : List.of());
+        Batch frame = decodeFrame(response.payload(), types, memory);
         return new Changes(
                 barrier.position(),
-                barrier.isGap() ? null : new Batch(0, List.of(new VectorBuilder(keyType, memory).build())));
+                new Batch(frame.rowCount(), List.of(frame.getColumn(0))),
+                barrier.hasRows() ? new Batch(frame.rowCount(), frame.columns().subList(1, types.size())) : null);
+    }
+
+    private static List<Type> listRowTypes(Projection projection) {
+        List<Type> types = new ArrayList<>(projection.getColumnTypes());
+        types.add(Type.INTEGER);
+        return types;
     }
 
     /** Releases {@code payload}. */
