@@ -1,6 +1,7 @@
 package dev.zaffre.plan;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The tables that a query is planned against. */
 public interface Catalog {
@@ -14,8 +15,23 @@ public interface Catalog {
                 .toList();
     }
 
+    /** Returns the materialized views whose fact table is {@code table}, whether or not the user may read them. */
+    default List<MaterializedView> listViews(TableSchema table) {
+        return List.of();
+    }
+
+    /** Returns the materialized view with exactly {@code name}, if the user may read it. It is also among the tables. */
+    default @Nullable MaterializedView findView(String name) {
+        return null;
+    }
+
     /** Returns the rows in the row groups that the filter of {@code scan} does not exclude by their statistics. */
     long countCandidateRows(PlanNode.Scan scan);
+
+    /** Returns false only if the bounds of this version's files prove that no row passes the filter of {@code scan}. */
+    default boolean hasCandidateRows(PlanNode.Scan scan) {
+        return true;
+    }
 
     /**
      * Returns true only if no two rows of this version of a stored table have equal non-NULL {@code columnNames}. It

@@ -24,7 +24,8 @@ final class PlanCache {
             Map<Integer, List<Literal>> arraysByIndex,
             String user,
             ZoneId zone,
-            ZoneId literalZone) {
+            ZoneId literalZone,
+            boolean usesViews) {
         Key(SqlStatement statement) {
             this(
                     statement.text(),
@@ -32,7 +33,8 @@ final class PlanCache {
                     statement.arraysByIndex(),
                     statement.session().user(),
                     statement.session().zone(),
-                    statement.session().literalZone());
+                    statement.session().literalZone(),
+                    statement.usesViews());
         }
     }
 

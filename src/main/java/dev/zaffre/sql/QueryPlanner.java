@@ -17,6 +17,7 @@ import dev.zaffre.sql.binder.Binder;
 import dev.zaffre.sql.binder.BoundQuery;
 import dev.zaffre.sql.binder.ParameterValues;
 import dev.zaffre.sql.binder.TableResolver;
+import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.logical.Relation;
@@ -28,6 +29,7 @@ import dev.zaffre.sql.physical.Fragmenter;
 import dev.zaffre.sql.system.PostgresCatalog;
 import dev.zaffre.transport.codec.RecordCodec;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -187,27 +189,44 @@ public final class QueryPlanner {
     }
 
     private Planning runPhases(Query syntax, SqlStatement statement, RecordingCatalog recorded, boolean isDescribed) {
-        ColumnRegistry columns = new ColumnRegistry();
-        UniqueKeys uniqueKeys = new UniqueKeys(recorded);
-        Estimator estimator =
-                new Estimator(recorded, columns, sharedImageRowLimit, fragmenterOptions.avoidsBroadcasts());
-        BindInputs inputs = new BindInputs(
+        BindInputs inputs = createInputs(
                 recorded,
-                new PostgresCatalog(recorded, statement.session()),
                 statement.session(),
-                new ParameterValues(statement.parameters(), statement.arraysByIndex(), isDescribed),
-                columns,
-                uniqueKeys,
-                estimator);
+                new ParameterValues(statement.parameters(), statement.arraysByIndex(), isDescribed));
         return refuseDeepNesting(() -> {
             BoundQuery bound = Binder.bindQuery(syntax, inputs, inlinesWithQueries);
-            LogicalQuery query = bound.query();
-            Relation optimized = Optimizer.optimize(query, columns, estimator, uniqueKeys);
-            return new Planning(
-                    new Fragmenter(columns, estimator, uniqueKeys, fragmenterOptions)
-                            .createPlan(optimized, query.outputs(), query.names()),
-                    bound);
+            return new Planning(planLogicalQuery(bound.query(), inputs), bound);
         });
+    }
+
+    Catalog getCatalog() {
+        return catalog;
+    }
+
+    /** Returns the inputs for a query without parameters that no materialized view may answer. */
+    BindInputs createInputsWithoutViews(Session session) {
+        return createInputs(
+                new RecordingCatalog(catalog),
+                session,
+                new ParameterValues(List.of(), Map.of(), /* isDescribed= */ false));
+    }
+
+    private BindInputs createInputs(RecordingCatalog recorded, Session session, ParameterValues parameters) {
+        ColumnRegistry columns = new ColumnRegistry();
+        return new BindInputs(
+                recorded,
+                new PostgresCatalog(recorded, session),
+                session,
+                parameters,
+                columns,
+                new UniqueKeys(recorded),
+                new Estimator(recorded, columns, sharedImageRowLimit, fragmenterOptions.avoidsBroadcasts()));
+    }
+
+    QueryPlan planLogicalQuery(LogicalQuery query, BindInputs inputs) {
+        Relation optimized = Optimizer.optimize(query, inputs.columns(), inputs.estimator(), inputs.uniqueKeys());
+        return new Fragmenter(inputs.columns(), inputs.estimator(), inputs.uniqueKeys(), fragmenterOptions)
+                .createPlan(optimized, query.outputs(), query.names());
     }
 
     static <T> T refuseDeepNesting(Supplier<T> step) {

@@ -1,12 +1,15 @@
 package dev.zaffre.sql;
 
 import dev.zaffre.plan.Catalog;
+import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.TableSchema;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /** The catalog of one planning run. It keeps the first answer to each question that shapes a plan. */
 final class RecordingCatalog implements Catalog {
@@ -14,9 +17,13 @@ final class RecordingCatalog implements Catalog {
 
     private record UniqueKeyResult(TableSchema table, boolean isUnique) {}
 
+    private record ViewList(TableSchema table, List<MaterializedView> views) {}
+
     private final Catalog catalog;
     private final Map<String, List<TableSchema>> tablesByName = new HashMap<>();
     private final Map<UniqueKeyRequest, UniqueKeyResult> answers = new HashMap<>();
+    private final Map<String, Optional<MaterializedView>> viewsByName = new HashMap<>();
+    private final Map<String, ViewList> viewsByFactTable = new HashMap<>();
     private OptionalInt workerCount = OptionalInt.empty();
 
     RecordingCatalog(Catalog catalog) {
@@ -34,8 +41,27 @@ final class RecordingCatalog implements Catalog {
     }
 
     @Override
+    public List<MaterializedView> listViews(TableSchema table) {
+        return viewsByFactTable
+                .computeIfAbsent(table.name(), _ -> new ViewList(table, catalog.listViews(table)))
+                .views();
+    }
+
+    @Override
+    public @Nullable MaterializedView findView(String name) {
+        return viewsByName
+                .computeIfAbsent(name, _ -> Optional.ofNullable(catalog.findView(name)))
+                .orElse(null);
+    }
+
+    @Override
     public long countCandidateRows(PlanNode.Scan scan) {
         return catalog.countCandidateRows(scan);
+    }
+
+    @Override
+    public boolean hasCandidateRows(PlanNode.Scan scan) {
+        return catalog.hasCandidateRows(scan);
     }
 
     @Override
@@ -59,6 +85,11 @@ final class RecordingCatalog implements Catalog {
         }
         return tablesByName.entrySet().stream()
                         .allMatch(entry -> entry.getValue().equals(catalog.findTables(entry.getKey())))
+                && viewsByName.entrySet().stream()
+                        .allMatch(
+                                entry -> entry.getValue().equals(Optional.ofNullable(catalog.findView(entry.getKey()))))
+                && viewsByFactTable.values().stream()
+                        .allMatch(list -> list.views().equals(catalog.listViews(list.table())))
                 && answers.entrySet().stream()
                         .allMatch(entry -> entry.getValue().isUnique()
                                 == catalog.isUniqueKey(

@@ -8,6 +8,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.sql.ast.Statement;
 import dev.zaffre.sql.function.Session;
+import dev.zaffre.sql.system.SessionParameter;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -15,6 +16,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -47,6 +49,26 @@ public record SqlStatement(
 
     public SqlStatement withSession(Session newSession) {
         return new SqlStatement(text, syntax, parameters, arraysByIndex, newSession);
+    }
+
+    /** Returns whether the session lets materialized views answer the statement. */
+    public boolean usesViews() {
+        return SessionParameter.USE_MATERIALIZED_VIEWS
+                .getValue(session.settings())
+                .equals("on");
+    }
+
+    /** Returns this statement with {@code use_materialized_views = off}. */
+    public SqlStatement withoutViews() {
+        Map<String, String> settings = new HashMap<>(session.settings());
+        settings.put(SessionParameter.USE_MATERIALIZED_VIEWS.getKey(), "off");
+        return withSession(new Session(
+                session.user(),
+                session.zone(),
+                session.literalZone(),
+                session.transactionTime(),
+                session.statementTime(),
+                settings));
     }
 
     public SqlStatement withSyntax(Statement newSyntax) {

@@ -6,6 +6,7 @@ import static dev.zaffre.sql.logical.SqlErrors.locateErrors;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.sql.ast.FromItem;
@@ -21,6 +22,7 @@ import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.view.ViewRelations;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -120,6 +122,17 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
                     systemTable.columns().stream().map(Column::name).toList());
         }
         TableSchema table = TableResolver.resolveTable(context.catalog, name);
+        MaterializedView view = context.catalog.findView(table.name());
+        if (view != null) {
+            // The definition's own aggregation is then answered from the view's states, like any other.
+            ViewRelations.Rows rows =
+                    new ViewRelations(view.definition(), context.columns).createOutputRows(view.tables());
+            return new QueryResult(
+                    new BoundRelation(rows.relation(), rows.outputs()),
+                    view.definition().listOutputColumns().stream()
+                            .map(Column::name)
+                            .toList());
+        }
         Map<ColumnReference, TableColumn> scanColumns = new LinkedHashMap<>();
         table.columns().forEach(column -> scanColumns.put(context.columns.create(table, column), column));
         return new QueryResult(

@@ -44,7 +44,8 @@ public enum SessionParameter {
     SERVER_VERSION_NUM("server_version_num", "150000"),
     STATEMENT_TIMEOUT("statement_timeout", "0", "\\d{1,10} ?(ms)?|\\d{1,6} ?(s|min|h)"),
     TRANSACTION_ISOLATION("transaction_isolation", "read committed"),
-    TRANSACTION_READ_ONLY("transaction_read_only", "off", "on|off|true|false");
+    TRANSACTION_READ_ONLY("transaction_read_only", "off", "on|off|true|false"),
+    USE_MATERIALIZED_VIEWS("use_materialized_views", "on", "on|off|true|false");
 
     /** The client is told their values, and each change. */
     public static final ImmutableSet<SessionParameter> REPORTED =
@@ -121,7 +122,8 @@ public enum SessionParameter {
         }
         return switch (this) {
             case CLIENT_ENCODING, DATE_STYLE, INTERVAL_STYLE, STANDARD_CONFORMING_STRINGS -> defaultValue;
-            case DEFAULT_TRANSACTION_READ_ONLY, TRANSACTION_READ_ONLY -> value.matches("(?i)on|true") ? "on" : "off";
+            case DEFAULT_TRANSACTION_READ_ONLY, TRANSACTION_READ_ONLY, USE_MATERIALIZED_VIEWS ->
+                value.matches("(?i)on|true") ? "on" : "off";
             case TIME_ZONE -> normalizeZone(value);
             default -> value;
         };

@@ -1,0 +1,104 @@
+package dev.zaffre.plan;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a materialized view computes: mergeable aggregate states for each group of a join. The catalog stores this record, so
+ * its meaning does not depend on how a later release binds {@code queryText}.
+ *
+ * <p>An expression of a source, a filter, a key or a state reads the columns of all {@code sources}, numbered in their order.
+ * One of a group filter or an output reads the keys, followed by the aggregate of each state.
+ *
+ * @param sources the fact table, and then the dimensions
+ * @param filters the conjuncts of WHERE and of the inner joins
+ * @param states starts with the COUNT_ROWS of the group, which is never 0
+ * @param groupFilters the conjuncts of HAVING. They apply when the view is read by name, so all groups are stored
+ */
+public record ViewDefinition(
+        String queryText,
+        List<Source> sources,
+        List<Expression> filters,
+        List<NamedValue> keys,
+        List<State> states,
+        List<Expression> groupFilters,
+        List<NamedValue> outputs) {
+    /** The {@code columns} that the view reads of a stored table. {@code conditions} are those of its LEFT JOIN, if {@code isOuter}. */
+    public record Source(String tableName, List<Column> columns, boolean isOuter, List<Expression> conditions) {}
+
+    /** A stored group key, or a column of the view. */
+    public record NamedValue(String name, Expression value) {
+        Column toColumn() {
+            return new Column(name, value.type());
+        }
+    }
+
+    /**
+     * A stored partial result, which {@link AggregateCall.Function#getMergeFunction} merges. For COUNT it is the number of NULL
+     * arguments instead, which is usually 0 and then takes no space.
+     *
+     * @param argument absent for COUNT_ROWS
+     */
+    public record State(
+            String name,
+            AggregateCall.Function function,
+            @Nullable Expression argument,
+            Type type) {}
+
+    /** A column of the fact table, truncated to {@code timeUnit} if that is present. */
+    public record FactColumn(String name, @Nullable String timeUnit) {}
+
+    public String getFactTableName() {
+        return sources.getFirst().tableName();
+    }
+
+    /** Returns the columns that the view reads of each table, the fact table first. */
+    public Map<String, Set<Column>> getColumnsByTable() {
+        Map<String, Set<Column>> columnsByTable = new LinkedHashMap<>();
+        sources.forEach(source -> columnsByTable
+                .computeIfAbsent(source.tableName(), _ -> new LinkedHashSet<>())
+                .addAll(source.columns()));
+        return columnsByTable;
+    }
+
+    /** Returns the columns that a query of the view's name has. */
+    public List<Column> listOutputColumns() {
+        return outputs.stream().map(NamedValue::toColumn).toList();
+    }
+
+    /** Returns the columns of the table of states: the keys, and then the states. */
+    public List<Column> listStoredColumns() {
+        return Stream.concat(
+                        keys.stream().map(NamedValue::toColumn),
+                        states.stream().map(state -> new Column(state.name(), state.type())))
+                .toList();
+    }
+
+    /** Returns the fact column that {@code key} is or truncates; absent for any other key. */
+    public @Nullable FactColumn findFactColumn(NamedValue key) {
+        Expression value = key.value();
+        String timeUnit = null;
+        if (value instanceof Expression.Call call) {
+            if (call.function() == ScalarFunction.DATE_TRUNC) {
+                timeUnit = ((Expression.Literal) call.arguments().getFirst()).text();
+                value = call.arguments().getLast();
+            } else if (call.function() == ScalarFunction.CAST
+                    && call.type().equals(Type.DATE)
+                    && call.arguments().getFirst().type().equals(Type.TIMESTAMP)) {
+                timeUnit = "day";
+                value = call.arguments().getFirst();
+            }
+        }
+        List<Column> columns = sources.getFirst().columns();
+        return value instanceof Expression.ColumnReference column && column.index() < columns.size()
+                ? new FactColumn(columns.get(column.index()).name(), timeUnit)
+                : null;
+    }
+}

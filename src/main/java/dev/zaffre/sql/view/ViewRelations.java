@@ -1,0 +1,153 @@
+package dev.zaffre.sql.view;
+
+import static dev.zaffre.sql.logical.Relations.concatenate;
+import static dev.zaffre.sql.logical.Scalars.createPredicate;
+import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.AggregateCall;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expressions;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.plan.ViewDefinition;
+import dev.zaffre.plan.ViewDefinition.Source;
+import dev.zaffre.plan.ViewDefinition.State;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.Aggregate;
+import dev.zaffre.sql.logical.Relation.Aggregation;
+import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.Scalars;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Builds the logical plans that compute a view from its tables. */
+public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
+    /** A relation, and the columns of its result. */
+    public record Rows(Relation relation, List<ColumnReference> outputs) {}
+
+    /** Returns the rows that the view has by its definition. {@code tables} has the table of each source. */
+    public Rows createOutputRows(List<TableSchema> tables) {
+        Rows groups = aggregateSources(tables);
+        Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
+        List<ColumnReference> outputs = definition.outputs().stream()
+                .map(output -> columns.assign(instantiate(output.value(), groups.outputs()), assignments))
+                .toList();
+        Relation filtered =
+                Relations.filter(groups.relation(), instantiateAll(definition.groupFilters(), groups.outputs()));
+        return new Rows(Relations.extend(filtered, assignments), outputs);
+    }
+
+    /** Returns the stored columns for the join of {@code tables}, one row for each group. */
+    public Rows computeStates(List<TableSchema> tables) {
+        Rows groups = aggregateSources(tables);
+        int keyCount = definition.keys().size();
+        ColumnReference rowCount = groups.outputs().get(keyCount);
+        List<ColumnReference> outputs = new ArrayList<>(groups.outputs());
+        Map<ColumnReference, Expression> nullCounts = new LinkedHashMap<>();
+        for (int index = keyCount; index < outputs.size(); index++) {
+            if (definition.states().get(index - keyCount).function() == AggregateCall.Function.COUNT) {
+                outputs.set(index, columns.assign(complementCount(rowCount, outputs.get(index)), nullCounts));
+            }
+        }
+        return removeEmptyGroup(Relations.extend(groups.relation(), nullCounts), outputs);
+    }
+
+    /** Returns the stored columns of the rows of {@code states}, merged into one row for each group. */
+    public Rows mergeStates(TableSchema states) {
+        Scan scan = createScan(states, definition.listStoredColumns(), columns);
+        List<ColumnReference> stored = List.copyOf(scan.columns().keySet());
+        List<ColumnReference> keys = stored.subList(0, definition.keys().size());
+        Map<ColumnReference, Aggregation> merges = new LinkedHashMap<>();
+        for (State state : definition.states()) {
+            ColumnReference partial = stored.get(keys.size() + merges.size());
+            merges.put(
+                    columns.create(state.type()),
+                    new Aggregation(state.function().getMergeFunction(), partial));
+        }
+        return removeEmptyGroup(new Aggregate(scan, keys, merges), concatenate(keys, merges.keySet()));
+    }
+
+    /** Converts between the counts of the NULL and the non-NULL values of {@code rowCount} rows. */
+    static Expression complementCount(Expression rowCount, Expression count) {
+        return Scalars.call(ScalarFunction.SUBTRACT, Type.BIGINT, rowCount, count);
+    }
+
+    /** Returns an expression of a definition with {@code inputs} at its column positions. */
+    static Expression instantiate(Expression value, List<ColumnReference> inputs) {
+        return Expressions.replaceColumns(value, position -> inputs.get(position.index()));
+    }
+
+    static List<Expression> instantiateAll(List<Expression> values, List<ColumnReference> inputs) {
+        return values.stream().map(value -> instantiate(value, inputs)).toList();
+    }
+
+    /** Returns a scan of {@code required}, in their order, or throws if {@code table} lacks one. */
+    static Scan createScan(TableSchema table, List<Column> required, ColumnRegistry columns) {
+        Map<ColumnReference, TableColumn> scanColumns = new LinkedHashMap<>();
+        for (Column column : required) {
+            TableColumn source = table.columns().stream()
+                    .filter(candidate -> isSameColumn(candidate, column))
+                    .findFirst()
+                    .orElseThrow(() -> createInvalidError(
+                            "The materialized view reads column '%s' of type %s, which table '%s' no longer has"
+                                    .formatted(column.name(), column.type(), table.name())));
+            scanColumns.put(columns.create(table, source), source);
+        }
+        return new Scan(table, scanColumns, List.of());
+    }
+
+    static boolean isSameColumn(TableColumn candidate, Column column) {
+        return candidate.name().equals(column.name()) && column.type().equals(candidate.type());
+    }
+
+    /** An aggregation without keys has a row for an empty input, which a join above the view would count as a match. */
+    private Rows removeEmptyGroup(Relation groups, List<ColumnReference> stored) {
+        return new Rows(
+                definition.keys().isEmpty()
+                        ? Relations.filter(
+                                groups,
+                                List.of(createPredicate(
+                                        ScalarFunction.GREATER_THAN, stored.getFirst(), Scalars.toLiteral(0))))
+                        : groups,
+                stored);
+    }
+
+    /** Returns the keys, followed by the aggregate of each state. */
+    private Rows aggregateSources(List<TableSchema> tables) {
+        List<ColumnReference> inputs = new ArrayList<>();
+        List<QueryBlock.Operand> operands = new ArrayList<>();
+        for (Source source : definition.sources()) {
+            Scan scan = createScan(tables.get(operands.size()), source.columns(), columns);
+            inputs.addAll(scan.columns().keySet());
+            operands.add(
+                    source.isOuter()
+                            ? QueryBlock.Operand.createOuter(scan, instantiateAll(source.conditions(), inputs))
+                            : QueryBlock.Operand.createInner(scan));
+        }
+        Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
+        List<ColumnReference> keys = definition.keys().stream()
+                .map(key -> columns.assign(instantiate(key.value(), inputs), assignments))
+                .toList();
+        Map<ColumnReference, Aggregation> aggregations = new LinkedHashMap<>();
+        for (State state : definition.states()) {
+            Expression argument = state.argument();
+            aggregations.put(
+                    columns.create(state.type()),
+                    new Aggregation(
+                            state.function(),
+                            argument == null ? null : columns.assign(instantiate(argument, inputs), assignments)));
+        }
+        Relation rows = QueryBlock.join(operands, instantiateAll(definition.filters(), inputs));
+        return new Rows(
+                new Aggregate(Relations.extend(rows, assignments), keys, aggregations),
+                concatenate(keys, aggregations.keySet()));
+    }
+}
