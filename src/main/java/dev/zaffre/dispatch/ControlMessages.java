@@ -37,8 +37,8 @@ public final class ControlMessages {
     public static final RequestType<Join, Empty> JOIN = new RequestType<>("control.join", Join.class, Empty.class);
 
     /** Worker to coordinator. */
-    public static final RequestType<Heartbeat, HeartbeatPeriod> HEARTBEAT =
-            new RequestType<>("control.heartbeat", Heartbeat.class, HeartbeatPeriod.class);
+    public static final RequestType<Heartbeat, HeartbeatResponse> HEARTBEAT =
+            new RequestType<>("control.heartbeat", Heartbeat.class, HeartbeatResponse.class);
 
     /** Worker to coordinator, once for each view. It fails unless the caller's connection is a member of the view. */
     public static final RequestType<ViewId, Members> GET_MEMBERS =
@@ -74,7 +74,7 @@ public final class ControlMessages {
     public static final RequestType<AttemptId, Empty> MARK_DELIVERING =
             new RequestType<>("control.mark_delivering", AttemptId.class, Empty.class);
 
-    /** Down the tree. It is answered when the tasks have ended and the memory is free. */
+    /** Down the tree, unless {@link FinishedAttempts} has the attempt. It is answered when the tasks have ended and the memory is free. */
     public static final RequestType<AttemptId, Usage> RELEASE =
             new RequestType<>("control.release", AttemptId.class, Usage.class);
 
@@ -117,7 +117,7 @@ public final class ControlMessages {
     }
 
     /** The next heartbeat is due after {@code intervalCount} times {@code cluster.heartbeat_interval}. */
-    public record HeartbeatPeriod(int intervalCount) {}
+    public record HeartbeatResponse(int intervalCount, FinishedAttempts finishedAttempts) {}
 
     public record ViewId(long viewId) {}
 
@@ -132,6 +132,7 @@ public final class ControlMessages {
     /**
      * Starts an attempt on the workers of the receiver's range at {@code depth} of {@code grid}.
      *
+     * @param attemptNumber counts the attempts of the coordinator
      * @param coordinator the incarnation of the attempt's coordinator
      * @param workers the bytes of a BitSet of the workers that have tasks
      * @param column the fraction of each range at which its relay is
@@ -141,6 +142,8 @@ public final class ControlMessages {
     @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
     public record Start(
             String attemptId,
+            long attemptNumber,
+            FinishedAttempts finishedAttempts,
             long coordinator,
             long viewId,
             WorkerGrid grid,
@@ -150,7 +153,18 @@ public final class ControlMessages {
             int senderIndex,
             int depth) {
         Start forChild(int parentIndex, int childDepth) {
-            return new Start(attemptId, coordinator, viewId, grid, workers, column, batched, parentIndex, childDepth);
+            return new Start(
+                    attemptId,
+                    attemptNumber,
+                    finishedAttempts,
+                    coordinator,
+                    viewId,
+                    grid,
+                    workers,
+                    column,
+                    batched,
+                    parentIndex,
+                    childDepth);
         }
 
         public Priority getPriority() {

@@ -112,6 +112,11 @@ public final class LocalAttempt {
                 0);
     }
 
+    /** Returns the CPU time that the end markers which have arrived report for the tasks before them. */
+    public long getProducerCpuNanos() {
+        return exchanges.getReceivedCpuNanos();
+    }
+
     /** Returns the workers of the scans and replays from which a group has received nothing. */
     public Set<Integer> findMissingProducers() {
         return assemblers.stream()

@@ -105,7 +105,7 @@ final class PipelineAssembler {
         List<OperatorFactory> factories = new ArrayList<>(sharedFactories);
         TaskCoverage task = new TaskCoverage(group);
         task.trackLimits(factories);
-        Supplier<SplitCoverage> coverage = () -> task.computeCoverage(takeScanCoverage(), hasScanEnded());
+        Supplier<SplitCoverage> coverage = () -> task.computeCoverage(hasScanEnded(), takeScanCoverage());
         if (source instanceof PlanNode.RemoteSource) {
             InboundStreams streams = exchanges.openInput(
                     group.firstTaskId() + taskIndex, group.input().streamCount(), fragment.memory());
@@ -117,7 +117,7 @@ final class PipelineAssembler {
                         context)));
             }
             factories.addFirst(context -> createExchangeSource(streams, context));
-            coverage = () -> task.computeCoverage(streams.getCoverage(), streams.hasEnded());
+            coverage = () -> task.computeCoverage(streams.hasEnded(), streams.getCoverage());
         }
         factories.add(createOutputFactory(taskIndex, coverage));
         return meters.meterOperators(factories);

@@ -39,10 +39,11 @@ final class TaskCoverage {
         }
     }
 
-    /** Returns {@code sourceCoverage}, marked as limited if a step needed no more of the source. */
-    SplitCoverage computeCoverage(SplitCoverage sourceCoverage, boolean hasSourceEnded) {
-        boolean isLimited = limits.stream().anyMatch(LimitOperator::isSatisfied)
-                || (!hasSourceEnded && steps.stream().anyMatch(TaskCoverage::mayIgnoreInput));
+    /** Returns {@code sourceCoverage}, marked as limited if a step needed no more of a source that had not ended. */
+    SplitCoverage computeCoverage(boolean hasSourceEnded, SplitCoverage sourceCoverage) {
+        boolean isLimited = !hasSourceEnded
+                && (limits.stream().anyMatch(LimitOperator::isSatisfied)
+                        || steps.stream().anyMatch(TaskCoverage::mayIgnoreInput));
         return isLimited ? sourceCoverage.add(SplitCoverage.ofLimit(group.fragmentId())) : sourceCoverage;
     }
 

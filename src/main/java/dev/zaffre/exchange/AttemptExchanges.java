@@ -2,9 +2,11 @@ package dev.zaffre.exchange;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.exchange.StreamMessages.StreamId;
+import dev.zaffre.execution.CpuAccount;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.transport.Connection;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +39,12 @@ public final class AttemptExchanges {
     @GuardedBy("this")
     private long unusedSinceNanos = System.nanoTime();
 
+    @GuardedBy("this")
+    private long receivedCpuNanos;
+
+    @GuardedBy("this")
+    private long reportedCpuNanos;
+
     AttemptExchanges(String attemptId, int maxTaskWindow) {
         this.attemptId = attemptId;
         this.maxTaskWindow = maxTaskWindow;
@@ -51,7 +59,7 @@ public final class AttemptExchanges {
     public synchronized FrameSink openOutput(
             Connection connection, int taskId, int inputIndex, SendMode mode, OperatorContext context) {
         StreamId id = new StreamId(attemptId, taskId, inputIndex);
-        OutboundStream stream = new OutboundStream(id, connection, context, mode);
+        OutboundStream stream = new OutboundStream(id, this, connection, context, mode);
         outboundStreams.put(id, stream);
         return stream;
     }
@@ -59,6 +67,11 @@ public final class AttemptExchanges {
     /** Returns whether nothing has arrived for input {@code inputIndex} of the open task {@code taskId}. */
     public boolean awaitsFirstMessage(int taskId, int inputIndex) {
         return getInbox(taskId).awaitsFirstMessage(inputIndex);
+    }
+
+    /** Returns the sum of {@link StreamMessages.End#cpuNanos} over the end markers that have arrived. */
+    public synchronized long getReceivedCpuNanos() {
+        return receivedCpuNanos;
     }
 
     /** Drops what has arrived and what still arrives. */
@@ -76,6 +89,23 @@ public final class AttemptExchanges {
     /** Returns whether it was closed after the end marker of every input, so that no frame can arrive any more. */
     synchronized boolean isDrained() {
         return isDrained;
+    }
+
+    /** Queues a message for its task, and retains {@code payload} unless that task has ended. */
+    void receiveData(Connection connection, StreamMessages.Data data, ByteBuf payload) {
+        if (data.end() != null) {
+            synchronized (this) {
+                receivedCpuNanos += data.end().cpuNanos();
+            }
+        }
+        getInbox(data.stream().taskId()).offer(connection, data, payload);
+    }
+
+    /** Returns the {@link StreamMessages.End#cpuNanos} of this node's next end marker. */
+    synchronized long takeUnreportedCpuNanos(CpuAccount account) {
+        long previousNanos = reportedCpuNanos;
+        reportedCpuNanos = receivedCpuNanos + account.computeCurrentNanos();
+        return reportedCpuNanos - previousNanos;
     }
 
     synchronized void markInUse() {

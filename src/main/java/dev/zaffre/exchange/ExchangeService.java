@@ -40,9 +40,8 @@ public final class ExchangeService {
         taskWindow = threadCount == 1 ? ONE_THREAD_TASK_WINDOW : TASK_WINDOW;
         transport.registerHandler(
                 StreamMessages.DATA,
-                (connection, data, payload) -> getAttempt(data.stream().attemptId())
-                        .getInbox(data.stream().taskId())
-                        .offer(connection, data, payload));
+                (connection, data, payload) ->
+                        getAttempt(data.stream().attemptId()).receiveData(connection, data, payload));
         transport.registerHandler(StreamMessages.CREDIT, (_, credit, _) -> addCredit(credit));
         transport.registerSyncHandler(StreamMessages.PING, (_, _) -> Empty.INSTANCE);
         Timers.scheduleRepeatedly(transport.getScheduler(), SWEEP_INTERVAL, this::removeUnusedAttempts);

@@ -23,6 +23,7 @@ final class OutboundStream implements FrameSink {
     private static final int MAX_BATCHED_FRAME_SIZE = 16 << 10;
 
     private final StreamId id;
+    private final AttemptExchanges exchanges;
     private final Connection connection;
     private final OperatorContext context;
     private final SendMode mode;
@@ -45,8 +46,10 @@ final class OutboundStream implements FrameSink {
     @GuardedBy("this")
     private CompletableFuture<Void> nextCredit = new CompletableFuture<>();
 
-    OutboundStream(StreamId id, Connection connection, OperatorContext context, SendMode mode) {
+    OutboundStream(
+            StreamId id, AttemptExchanges exchanges, Connection connection, OperatorContext context, SendMode mode) {
         this.id = id;
+        this.exchanges = exchanges;
         this.connection = connection;
         this.context = context;
         this.mode = mode;
@@ -68,7 +71,10 @@ final class OutboundStream implements FrameSink {
     @Override
     public void finish(SplitCoverage coverage) {
         finished = true;
-        unsentEnd = new End(rowCount, coverage);
+        unsentEnd = new End(
+                rowCount,
+                coverage,
+                exchanges.takeUnreportedCpuNanos(context.getFragment().cpuAccount()));
     }
 
     @Override

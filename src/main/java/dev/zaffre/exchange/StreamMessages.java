@@ -31,8 +31,12 @@ final class StreamMessages {
             @Nullable FrameTag tag,
             @Nullable End end) {}
 
-    /** The end marker. Only this ends a stream; a closed connection never does. */
-    record End(long rowCount, SplitCoverage coverage) {}
+    /**
+     * The end marker. Only this ends a stream; a closed connection never does.
+     *
+     * @param cpuNanos the CPU time that the sending node has used or received for the attempt, and that no earlier marker has
+     */
+    record End(long rowCount, SplitCoverage coverage, long cpuNanos) {}
 
     /** Lets the sender continue while it has sent fewer than {@code consumedBytes + window} bytes. */
     record Credit(StreamId stream, long consumedBytes, int window) {}

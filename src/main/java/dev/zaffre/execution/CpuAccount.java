@@ -1,5 +1,6 @@
 package dev.zaffre.execution;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.Workload;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -15,6 +16,13 @@ public final class CpuAccount {
     private final Workload workload;
     private final WorkClass workClass;
     private volatile boolean isStreaming;
+
+    @GuardedBy("this")
+    private int runningSliceCount;
+
+    /** The sum of the System.nanoTime at which the running slices began. It may overflow. */
+    @GuardedBy("this")
+    private long sliceStartSum;
 
     /** Creates the account of interactive work that belongs to no user. */
     public CpuAccount() {
@@ -38,6 +46,11 @@ public final class CpuAccount {
 
     public long getUsedNanos() {
         return usedNanos.get();
+    }
+
+    /** Returns {@link #getUsedNanos} plus the elapsed time of the running slices. */
+    public synchronized long computeCurrentNanos() {
+        return usedNanos.get() + runningSliceCount * System.nanoTime() - sliceStartSum;
     }
 
     /**
@@ -66,6 +79,17 @@ public final class CpuAccount {
 
     boolean isStreaming() {
         return isStreaming;
+    }
+
+    synchronized void beginSlice(long sliceStartNanos) {
+        runningSliceCount++;
+        sliceStartSum += sliceStartNanos;
+    }
+
+    synchronized void endSlice(long sliceStartNanos, long elapsedNanos) {
+        runningSliceCount--;
+        sliceStartSum -= sliceStartNanos;
+        add(elapsedNanos);
     }
 
     void add(long nanos) {

@@ -130,9 +130,10 @@ public final class TaskScheduler implements AutoCloseable {
         Entry entry = takeEntry(null, 0, false);
         while (entry != null) {
             long startNanos = System.nanoTime();
+            entry.account().beginSlice(startNanos);
             boolean isRunnable = entry.task().runSlice(() -> System.nanoTime() - startNanos < getSliceNanos());
             long elapsedNanos = System.nanoTime() - startNanos;
-            entry.account().add(elapsedNanos);
+            entry.account().endSlice(startNanos, elapsedNanos);
             if (entry.interactive() && !isRunnable && queuedInteractiveCount.get() == 0) {
                 burstEndListener.run();
             }

@@ -12,6 +12,7 @@ import dev.zaffre.dispatch.ControlMessages.StragglerSearch;
 import dev.zaffre.dispatch.ControlMessages.Usage;
 import dev.zaffre.dispatch.ControlMessages.WorkerIndexes;
 import dev.zaffre.dispatch.DispatchTree;
+import dev.zaffre.dispatch.FinishedAttempts;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.LinkProbe;
@@ -88,6 +89,18 @@ final class AttemptRegistry {
         });
     }
 
+    /** Frees what the {@code finished} attempts of the coordinator with {@code incarnation} still hold. */
+    void removeFinishedAttempts(long incarnation, FinishedAttempts finished) {
+        entries.forEach((attemptId, entry) -> {
+            Start start = entry.attempt().getStart();
+            if (start.coordinator() == incarnation
+                    && finished.contains(start.attemptNumber())
+                    && entries.remove(attemptId, entry)) {
+                var _ = entry.attempt().releaseOwnPart();
+            }
+        });
+    }
+
     boolean isEmpty() {
         return entries.isEmpty();
     }
@@ -105,6 +118,7 @@ final class AttemptRegistry {
         if (!coordinator.getConnection().isOpen()) {
             var _ = releaseAttempt(start.attemptId());
         }
+        removeFinishedAttempts(start.coordinator(), start.finishedAttempts());
         return attempt.whenAcknowledged();
     }
 

@@ -56,7 +56,11 @@ final class CoordinatorLink {
     void start() {
         Connection connection = transport.connect(address);
         connection.addCloseListener(() -> scheduleRestart(connection));
-        HeartbeatSender sender = new HeartbeatSender(connection, heartbeats, interval);
+        HeartbeatSender sender = new HeartbeatSender(
+                connection,
+                heartbeats,
+                finished -> attempts.removeFinishedAttempts(connection.getPeer().incarnation(), finished),
+                interval);
         IdleTimeout.start(connection, interval, leaseTimeout, silence -> {
             if (connection.equals(joinedConnection)) {
                 sender.countInterval(silence);

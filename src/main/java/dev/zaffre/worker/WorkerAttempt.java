@@ -98,8 +98,21 @@ final class WorkerAttempt {
         return release;
     }
 
+    Start getStart() {
+        return start;
+    }
+
     /** Ends the attempt here and on all workers below. */
     void release() {
+        CompletableFuture<Usage> own = releaseOwnPart();
+        var _ = own.thenAccept(release.ownUsage()::complete);
+        var _ = addUsageOfChildren(ControlMessages.RELEASE, own)
+                .thenApply(release.subtreeUsage()::complete)
+                .exceptionally(release.subtreeUsage()::completeExceptionally);
+    }
+
+    /** Ends the attempt on this worker, and returns its usage once its memory is free. */
+    CompletableFuture<Usage> releaseOwnPart() {
         releaseStart.complete(null);
         peers.close();
         if (!acknowledgement.isDone()) {
@@ -108,7 +121,7 @@ final class WorkerAttempt {
                     "Worker " + services.transport().getSelf().nodeId() + " has released the attempt"));
         }
         discardRetainedOutputs();
-        CompletableFuture<Usage> own = tasks.thenCompose(started -> {
+        return tasks.thenCompose(started -> {
                     started.cancel();
                     return started.getEnd().thenApply(_ -> started.getUsage());
                 })
@@ -116,10 +129,6 @@ final class WorkerAttempt {
                     services.host().discardFrames(start.attemptId());
                     return Usage.NONE;
                 });
-        var _ = own.thenAccept(release.ownUsage()::complete);
-        var _ = addUsageOfChildren(ControlMessages.RELEASE, own)
-                .thenApply(release.subtreeUsage()::complete)
-                .exceptionally(release.subtreeUsage()::completeExceptionally);
     }
 
     private static boolean isLarge(byte[] spec) {

@@ -18,6 +18,7 @@ import dev.zaffre.transport.RequestInterceptor;
 import dev.zaffre.transport.RequestType;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query's statistics when workers respond late to its release, or never. One of the workers relays for another. */
 class ReleaseReportTest {
@@ -93,7 +96,8 @@ class ReleaseReportTest {
         CompletableFuture<Void> delayEnd = new CompletableFuture<>();
         delayResponses(ControlMessages.RELEASE, delayEnd);
         delayResponses(DispatchTree.DIRECT_RELEASE, delayEnd);
-        Query query = client.submit(QueryRequest.of(SQL));
+        // The limit ends the query before its tasks, so the workers get a release.
+        Query query = client.submit(QueryRequest.of(SQL + " LIMIT 1"));
         QueryRows.waitUntilSpooled(query);
         query.close();
         assertThat(isReleased(query)).isFalse();
@@ -101,6 +105,27 @@ class ReleaseReportTest {
         delayEnd.complete(null);
 
         Polling.waitUntil("the status has released_after_ms", () -> isReleased(query));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {SQL, "SELECT id % 7, count(*) FROM facts GROUP BY 1", SQL + " ORDER BY id % 7, id LIMIT 5"})
+    void aQueryWhoseTasksHaveEndedIsReleasedWithoutAMessage(String sql) throws Exception {
+        AtomicBoolean hasRelease = new AtomicBoolean();
+        wrapHandlers(ControlMessages.RELEASE, handler -> (connection, header, payload) -> {
+            hasRelease.set(true);
+            return handler.handleRequest(connection, header, payload);
+        });
+
+        try (Query query = client.submit(QueryRequest.of(sql))) {
+            // A status request for a running query would ask the workers for statistics, which a release returns.
+            QueryRows.appendRemainingPages(query, new ArrayList<>());
+            Polling.waitUntil("the status has released_after_ms", () -> isReleased(query));
+            assertThat(query.fetchStatus().statistics().get("worker_cpu_ms").asDouble())
+                    .isPositive();
+        }
+
+        Polling.waitUntil("the retained output is freed", () -> cluster.sumMetric("zaffre_query_memory_bytes") == 0);
+        assertThat(hasRelease).isFalse();
     }
 
     private static boolean isReleased(Query query) {

@@ -26,7 +26,17 @@ class DispatchTreeTest {
                 .filter(_ -> random.nextDouble() < density)
                 .forEach(workers::set);
         Start start = new Start(
-                "attempt", 1, 1, grid, workers.toByteArray(), random.nextDouble(), false, TaskLayout.COORDINATOR, 0);
+                "attempt",
+                1,
+                FinishedAttempts.NONE,
+                1,
+                1,
+                grid,
+                workers.toByteArray(),
+                random.nextDouble(),
+                false,
+                TaskLayout.COORDINATOR,
+                0);
 
         List<Integer> receivers = new ArrayList<>();
         deliverStart(start, TaskLayout.COORDINATOR, receivers, random);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.Heartbeat;
+import dev.zaffre.dispatch.FinishedAttempts;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.RequestType;
@@ -26,12 +27,12 @@ class HeartbeatSenderTest {
     private final Connection connection = transport.connect(transport.getAddress());
     private final List<Heartbeat> received = new CopyOnWriteArrayList<>();
     private final AtomicReference<Heartbeat> current = new AtomicReference<>(Heartbeat.IDLE);
-    private final HeartbeatSender sender = new HeartbeatSender(connection, current::get, INTERVAL);
+    private final HeartbeatSender sender = new HeartbeatSender(connection, current::get, _ -> {}, INTERVAL);
 
     HeartbeatSenderTest() {
         transport.registerSyncHandler(ControlMessages.HEARTBEAT, (_, heartbeat) -> {
             received.add(heartbeat);
-            return new ControlMessages.HeartbeatPeriod(PERIOD_INTERVAL_COUNT);
+            return new ControlMessages.HeartbeatResponse(PERIOD_INTERVAL_COUNT, FinishedAttempts.NONE);
         });
         transport.registerSyncHandler(PING, (_, request) -> request);
     }

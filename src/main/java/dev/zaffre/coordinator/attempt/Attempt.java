@@ -10,6 +10,7 @@ import dev.zaffre.dispatch.ControlMessages.Start;
 import dev.zaffre.dispatch.ControlMessages.Usage;
 import dev.zaffre.dispatch.DispatchTree;
 import dev.zaffre.dispatch.DispatchTree.Child;
+import dev.zaffre.dispatch.FinishedAttempts;
 import dev.zaffre.dispatch.LocalAttempt;
 import dev.zaffre.dispatch.NodeBindings;
 import dev.zaffre.dispatch.ScanStep;
@@ -18,11 +19,14 @@ import dev.zaffre.dispatch.layout.LayoutSpec;
 import dev.zaffre.dispatch.layout.TaskGroup;
 import dev.zaffre.dispatch.layout.TaskLayout;
 import dev.zaffre.exchange.AttemptExchanges;
+import dev.zaffre.exchange.DelegatingFrameSink;
 import dev.zaffre.exchange.FrameSink;
+import dev.zaffre.exchange.SplitCoverage;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.PlanStatistics;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -30,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +55,10 @@ final class Attempt {
     private final CompletableFuture<Void> acknowledgement = new CompletableFuture<>();
     private volatile @Nullable CompletableFuture<Usage> releasedUsage;
     private @Nullable CompletableFuture<Usage> finalUsage;
+    /** Whether the root task has the end markers of all tasks. */
+    private volatile boolean haveTasksEnded;
+    /** Whether the workers' statistics have been requested, whose final values only a release returns. */
+    private volatile boolean isObserved;
 
     /** Opens the sink of the root task. */
     @FunctionalInterface
@@ -58,8 +67,9 @@ final class Attempt {
     }
 
     Attempt(
-            String id,
             long coordinatorIncarnation,
+            long number,
+            FinishedAttempts finishedAttempts,
             AttemptPlacement placement,
             AttemptSpec spec,
             TaskHost host,
@@ -68,8 +78,11 @@ final class Attempt {
         this.spec = spec;
         LayoutSpec dispatchSpec = placement.dispatchSpec();
         workerIndexes = placement.layout().findWorkers();
+        String id = Long.toHexString(coordinatorIncarnation) + "-" + number;
         start = new Start(
                 id,
+                number,
+                finishedAttempts,
                 coordinatorIncarnation,
                 placement.view().getId(),
                 dispatchSpec.getGrid(),
@@ -85,7 +98,7 @@ final class Attempt {
                 index -> getWorker(index).getConnection());
         List<TaskGroup> root =
                 placement.layout().listGroups(TaskLayout.COORDINATOR, TaskLayout.LocalInputs.NONE, Map.of());
-        RootBindings bindings = new RootBindings(context -> sinks.openSink(context, this));
+        RootBindings bindings = new RootBindings(context -> new EndTrackingSink(sinks.openSink(context, this)));
         rootTask = host.createAttempt(id, root, bindings, spec.workload(), spec.getWorkClass(), spec.timed());
     }
 
@@ -123,6 +136,7 @@ final class Attempt {
 
     /** Requests the usage so far from the workers. */
     CompletableFuture<Usage> collectUsage() {
+        isObserved = true;
         CompletableFuture<Usage> usage = releasedUsage;
         return addRootStatistics(
                 usage != null ? usage : tree.collectUsage(ControlMessages.GET_USAGE), rootTask.observeUsage());
@@ -131,12 +145,17 @@ final class Attempt {
     /**
      * Ends the attempt everywhere, and waits for the root task alone. It is idempotent.
      *
+     * @param finishRecorder tries to add an attempt number to the coordinator's {@link FinishedAttempts}
      * @return the usage of the workers, once each has released the attempt or is lost
      */
-    CompletableFuture<Usage> release() {
+    CompletableFuture<Usage> release(LongPredicate finishRecorder) {
         if (finalUsage == null) {
-            CompletableFuture<Usage> usage = DispatchTree.sumUsage(
-                    tree.getChildren().stream().map(this::releaseRange).toList());
+            boolean isFinished = haveTasksEnded && spec.workload().interactive() && !spec.timed() && !isObserved;
+            CompletableFuture<Usage> usage = isFinished && finishRecorder.test(start.attemptNumber())
+                    ? CompletableFuture.completedFuture(
+                            new Usage(rootTask.getProducerCpuNanos(), 0, 0, PlanStatistics.EMPTY, 0))
+                    : DispatchTree.sumUsage(
+                            tree.getChildren().stream().map(this::releaseRange).toList());
             releasedUsage = usage;
             rootTask.cancel();
             rootTask.getEnd().join();
@@ -182,6 +201,18 @@ final class Attempt {
 
     private WorkerSession getWorker(int workerIndex) {
         return placement.view().getMembers().get(workerIndex);
+    }
+
+    private final class EndTrackingSink extends DelegatingFrameSink {
+        EndTrackingSink(FrameSink sink) {
+            super(sink);
+        }
+
+        @Override
+        public void finish(SplitCoverage coverage) {
+            super.finish(coverage);
+            haveTasksEnded = coverage.limitedFragmentIds().isEmpty();
+        }
     }
 
     private record RootBindings(Function<OperatorContext, FrameSink> resultSink) implements NodeBindings {

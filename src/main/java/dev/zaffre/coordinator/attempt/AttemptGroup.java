@@ -109,7 +109,10 @@ public final class AttemptGroup implements AttemptRace.Cluster {
             throw ZaffreException.from(e);
         } finally {
             attempts.forEach(attempt -> scope.addRelease(services.attempts().releaseAttempt(attempt)));
-            attempts.stream().findFirst().map(Attempt::release).ifPresent(usage -> monitor.setSource(() -> usage));
+            attempts.stream()
+                    .findFirst()
+                    .map(services.attempts()::releaseAttempt)
+                    .ifPresent(usage -> monitor.setSource(() -> usage));
         }
     }
 
@@ -234,6 +237,7 @@ public final class AttemptGroup implements AttemptRace.Cluster {
         var _ = attempt.startWorkers(
                         (workerIndex, failure) -> events.add(new AttemptEvent.Failed(index, workerIndex, failure)))
                 .thenRun(() -> owner.acknowledgement().complete(null));
+        services.attempts().getStartFlusher().handleStart();
         rootStarter.execute(() -> {
             var _ = attempt.startRoot()
                     .whenComplete((_, failure) -> events.add(

@@ -7,6 +7,7 @@ import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.AttemptIds;
 import dev.zaffre.dispatch.ControlMessages.AttemptSpec;
 import dev.zaffre.dispatch.ControlMessages.Usage;
+import dev.zaffre.dispatch.FinishedAttempts;
 import dev.zaffre.dispatch.TaskHost;
 import dev.zaffre.transport.Transport;
 import java.util.Map;
@@ -23,10 +24,14 @@ public final class AttemptRunner {
     private final long incarnation;
     private final AtomicLong attemptCount = new AtomicLong();
     private final Map<String, Registration> registrationsById = new ConcurrentHashMap<>();
+    private final StartFlusher startFlusher;
+    private volatile FinishedAttempts finishedAttempts = FinishedAttempts.NONE;
 
     public AttemptRunner(Transport transport, TaskHost host, Membership membership) {
         this.host = host;
         incarnation = transport.getSelf().incarnation();
+        startFlusher = new StartFlusher(transport::flushBatches, System::nanoTime);
+        membership.setFinishedAttempts(() -> finishedAttempts);
         membership.addLossListener(crashIsolation::recordLoss);
         membership.addLossListener(worker -> registrationsById
                 .values()
@@ -40,6 +45,10 @@ public final class AttemptRunner {
         transport.registerSyncHandler(ControlMessages.FIND_ENDED, (_, request) -> findEndedAttempts(request));
     }
 
+    public StartFlusher getStartFlusher() {
+        return startFlusher;
+    }
+
     public CrashIsolation getCrashIsolation() {
         return crashIsolation;
     }
@@ -51,15 +60,23 @@ public final class AttemptRunner {
             AttemptPlacement placement,
             AttemptSpec spec,
             Attempt.SinkFactory sinks) {
-        String id = Long.toHexString(incarnation) + "-" + attemptCount.incrementAndGet();
-        Attempt attempt = new Attempt(id, incarnation, placement, spec, host, sinks);
-        registrationsById.put(id, new Registration(group, attemptIndex));
+        Attempt attempt = new Attempt(
+                incarnation, attemptCount.incrementAndGet(), finishedAttempts, placement, spec, host, sinks);
+        registrationsById.put(attempt.getId(), new Registration(group, attemptIndex));
         return attempt;
     }
 
     CompletableFuture<Usage> releaseAttempt(Attempt attempt) {
         registrationsById.remove(attempt.getId());
-        return attempt.release();
+        return attempt.release(this::tryRecordFinish);
+    }
+
+    private synchronized boolean tryRecordFinish(long attemptNumber) {
+        boolean isRecent = finishedAttempts.canAdd(attemptNumber);
+        if (isRecent) {
+            finishedAttempts = finishedAttempts.add(attemptNumber);
+        }
+        return isRecent;
     }
 
     private AttemptIds findEndedAttempts(AttemptIds request) {

@@ -7,9 +7,10 @@ import dev.zaffre.common.Metrics;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.Heartbeat;
-import dev.zaffre.dispatch.ControlMessages.HeartbeatPeriod;
+import dev.zaffre.dispatch.ControlMessages.HeartbeatResponse;
 import dev.zaffre.dispatch.ControlMessages.Join;
 import dev.zaffre.dispatch.DispatchSettings;
+import dev.zaffre.dispatch.FinishedAttempts;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.IdleTimeout;
@@ -25,6 +26,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +63,7 @@ public final class Membership {
     private final Duration interval;
     private final Duration suspicionTimeout;
     private final Duration leaseTimeout;
+    private volatile Supplier<FinishedAttempts> finishedAttempts = () -> FinishedAttempts.NONE;
 
     /** {@code isDrained} and {@code hasDiskFailed} tell by its id whether a worker is to get no new work. */
     public Membership(
@@ -139,6 +142,11 @@ public final class Membership {
         lossListeners.add(listener);
     }
 
+    /** Sets what each response to a heartbeat reports. */
+    public void setFinishedAttempts(Supplier<FinishedAttempts> source) {
+        finishedAttempts = source;
+    }
+
     private void reportIfLost(WorkerSession session) {
         updateAbsenceTimes(session);
         if (session.isLost()) {
@@ -175,7 +183,7 @@ public final class Membership {
         return Empty.INSTANCE;
     }
 
-    private HeartbeatPeriod recordHeartbeat(Connection connection, Heartbeat heartbeat) {
+    private HeartbeatResponse recordHeartbeat(Connection connection, Heartbeat heartbeat) {
         WorkerSession session = sessionsById.get(connection.getPeer().nodeId());
         if (session == null || !session.getConnection().equals(connection)) {
             throw new ZaffreException(ErrorCode.WORKER_LOST, "This connection has not joined the coordinator");
@@ -183,6 +191,6 @@ public final class Membership {
         long maxIntervalCount = Math.min(suspicionTimeout.dividedBy(interval), leaseTimeout.dividedBy(interval) / 4);
         int intervalCount = Math.clamp(maxIntervalCount, 1, 1 + sessionsById.size() / WORKERS_PER_INTERVAL);
         session.recordHeartbeat(heartbeat, interval.multipliedBy(intervalCount - 1L));
-        return new HeartbeatPeriod(intervalCount);
+        return new HeartbeatResponse(intervalCount, finishedAttempts.get());
     }
 }

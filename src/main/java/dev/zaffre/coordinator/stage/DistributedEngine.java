@@ -68,7 +68,10 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
 
     @Override
     public PreparedQuery prepare(User user, SqlStatement statement, QueryOwner owner, Replanner replanner) {
-        return new DistributedQuery(() -> planStatement(user, statement, replanner), owner, services);
+        return services.attempts()
+                .getStartFlusher()
+                .trackPlanning(
+                        () -> new DistributedQuery(() -> planStatement(user, statement, replanner), owner, services));
     }
 
     /** Prepares a plan that writes files. The caller keeps {@code tables} pinned until it has ended. */

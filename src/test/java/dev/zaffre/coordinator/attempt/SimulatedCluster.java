@@ -9,6 +9,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.stage.RetryPolicy;
 import dev.zaffre.dispatch.ControlMessages.Start;
 import dev.zaffre.dispatch.DispatchTree;
+import dev.zaffre.dispatch.FinishedAttempts;
 import dev.zaffre.dispatch.layout.BackupSpec;
 import dev.zaffre.dispatch.layout.LayoutSpec;
 import dev.zaffre.dispatch.layout.ScanSpec;
@@ -331,7 +332,18 @@ final class SimulatedCluster implements AttemptRace.Cluster {
 
         private void sendStart(int worker, int depth, long arrivalNanos) {
             arrivalsByWorker.put(worker, arrivalNanos);
-            Start start = new Start("", 0, 0, layout.getSpec().getGrid(), workers.toByteArray(), 0, false, 0, depth);
+            Start start = new Start(
+                    "",
+                    0,
+                    FinishedAttempts.NONE,
+                    0,
+                    0,
+                    layout.getSpec().getGrid(),
+                    workers.toByteArray(),
+                    0,
+                    false,
+                    0,
+                    depth);
             List<DispatchTree.Child> children =
                     new DispatchTree(start, worker, layout.getSpec()::findHead, _ -> null).getChildren();
             childrenByWorker.put(
