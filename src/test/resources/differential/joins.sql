@@ -43,3 +43,15 @@ LEFT JOIN (SELECT DISTINCT label, k, n, weight FROM facts) b ON b.label IS NOT D
 SELECT a.x_double, count(*) FROM orders a JOIN (SELECT DISTINCT x_double, rate FROM orders) b ON b.x_double = a.x_double GROUP BY 1;
 SELECT id, EXISTS (SELECT 1 FROM facts f WHERE f.n = o.k AND f.sold_on > o.sold_on) FROM orders o
 WHERE NOT EXISTS (SELECT 1 FROM facts f WHERE f.note = o.note AND f.k = o.k) ORDER BY id LIMIT 200;
+
+-- An equality or two NULLs is a join key.
+SELECT a.id, b.id FROM items a JOIN regions b ON a.k = b.k OR (a.k IS NULL AND b.k IS NULL);
+SELECT a.id, b.id FROM items a FULL JOIN regions b ON (b.n IS NULL AND a.x_tiny IS NULL) OR a.x_tiny = b.n;
+SELECT a.id, b.id FROM items a LEFT JOIN regions b ON (a.label = b.label OR (a.label IS NULL AND b.label IS NULL)) AND (a.price = b.k OR (a.price IS NULL AND b.k IS NULL));
+SELECT id, EXISTS (SELECT 1 FROM regions b WHERE a.k = b.k OR (a.k IS NULL AND b.k IS NULL)) FROM items a;
+SELECT a.id, b.id FROM items a JOIN regions b ON a.k = b.k OR (a.k IS NULL AND b.n IS NULL);
+-- Bounds are transferred across an offset.
+SELECT a.id, b.id FROM items a JOIN items b ON b.sold_on = a.sold_on - 1 WHERE a.sold_on BETWEEN '2024-02-29' AND '2024-03-01';
+SELECT a.id, b.id FROM items a LEFT JOIN items b ON a.sold_on = b.sold_on + INTERVAL '1 month' WHERE a.sold_on = '2024-02-29';
+SELECT a.id, b.id FROM items a JOIN items b ON a.sold_on - INTERVAL '1 year' = b.sold_on + 1 WHERE b.sold_on < '2024-01-01';
+SELECT a.id, b.id FROM items a JOIN regions b ON a.k + 2 = b.k - 1 WHERE a.k > 3 AND b.k <= 12;

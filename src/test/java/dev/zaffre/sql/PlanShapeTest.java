@@ -42,6 +42,25 @@ class PlanShapeTest {
     }
 
     @Test
+    void anEqualityOrTwoNullsIsAJoinKey() {
+        String query =
+                "SELECT s.sale_id FROM sales s JOIN (SELECT max(product_id) AS id FROM sales GROUP BY store_id) t ON ";
+
+        assertThat(PlanPrinter.print(plan(query + "s.product_id = t.id OR (t.id IS NULL AND s.product_id IS NULL)")))
+                .isEqualTo(PlanPrinter.print(plan(query + "s.product_id IS NOT DISTINCT FROM t.id")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b.sale_date = a.sale_date - 364", "a.sale_date = b.sale_date + INTERVAL '364 days'"})
+    void aRangeIsTransferredAcrossAnOffset(String condition) {
+        QueryPlan plan = plan("WITH daily AS (SELECT sale_date, sum(amount) AS revenue FROM sales GROUP BY 1)"
+                + " SELECT a.revenue, b.revenue FROM daily a LEFT JOIN daily b ON " + condition
+                + " WHERE a.sale_date >= '2026-12-31'");
+
+        assertThat(PlanPrinter.print(plan)).contains("2026-01-01");
+    }
+
+    @Test
     void correlatedAggregateReadsOnlyTheKeysOfTheOuterRows() {
         QueryPlan plan = plan("SELECT sale_id FROM sales s WHERE sale_date = '2026-11-01' AND store_id = 3"
                 + " AND amount > (SELECT avg(amount) FROM sales t WHERE t.customer_id = s.customer_id)");

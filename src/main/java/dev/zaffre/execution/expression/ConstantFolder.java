@@ -3,15 +3,18 @@ package dev.zaffre.execution.expression;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanningBudget;
+import java.util.BitSet;
 import java.util.List;
 
-/** Evaluates expressions without column references, for the planner. */
+/** Evaluates expressions without a table's rows, for the planner. */
 public final class ConstantFolder {
     private static final long MEMORY_LIMIT = 64L << 20;
     /** The heap for each byte of a string: its copy, and two buffers of UTF-16 or hexadecimal digits. */
@@ -31,6 +34,26 @@ public final class ConstantFolder {
                 PlanningBudget.chargeBytes(STRING_EXPANSION_RATIO * result.getStringLength(0));
             }
             return Literal.of(expression.type(), JavaValues.get(result, 0));
+        } finally {
+            pool.trim();
+        }
+    }
+
+    /** Returns each index below {@code count} for which {@code predicate} is true if its one column stores {@code first + index * step}. */
+    public static BitSet findMatches(Expression predicate, Type columnType, long first, long step, int count) {
+        MemoryPool pool = POOLS.get();
+        try (MemoryContext memory = pool.createContext()) {
+            Buffer values = memory.allocate(8L * count);
+            for (int index = 0; index < count; index++) {
+                values.setLong(index, first + index * step);
+            }
+            Vector results = Evaluator.create(predicate, memory)
+                    .evaluate(new Batch(count, List.of(new Vector(columnType, values, null, null))));
+            BitSet matches = new BitSet(count);
+            for (int index = 0; index < count; index++) {
+                matches.set(index, !results.isNull(index) && results.getLong(index) != 0);
+            }
+            return matches;
         } finally {
             pool.trim();
         }

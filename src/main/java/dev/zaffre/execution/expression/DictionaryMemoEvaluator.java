@@ -59,7 +59,9 @@ final class DictionaryMemoEvaluator implements Evaluator {
             int newCount = numberNewKeys(column, rowCount);
             Vector newResults = expression.evaluate(batch, newRows, newCount);
             results.appendRange(
-                    resultDictionary == null ? newResults : resultDictionary.encodeStrings(newResults, newCount),
+                    resultDictionary == null
+                            ? newResults
+                            : resultDictionary.encodeStrings(newResults, newCount, columnDictionary.getSize()),
                     0,
                     newCount);
         }

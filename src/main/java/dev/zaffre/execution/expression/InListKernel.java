@@ -20,10 +20,10 @@ final class InListKernel implements Kernel {
     /** Up to this many LONG values, one vectorized pass for each is faster than a hash lookup. */
     private static final int MAX_LINEAR_SIZE = 4;
 
-    private static final int SLOTS_PER_VALUE = 8;
+    private static final int SLOTS_PER_VALUE = 4;
 
-    /** Keeps the values that meet an occupied slot, and need a comparison, few. */
-    private static final int MIN_SLOT_COUNT = 1024;
+    /** The bit filter has 32 bits for each slot, so under 2% of other values pass it and need a search. */
+    private static final int MIN_SLOT_COUNT = 256;
 
     private final Type type;
     private final List<Object> values;
@@ -32,6 +32,7 @@ final class InListKernel implements Kernel {
     /** Open addressing; each slot holds an index into {@code members} plus one. */
     private int[] slots = new int[0];
 
+    private int[] filter = new int[0];
     private long[] memberHashes = new long[0];
     private long[] hashes = new long[0];
     private int[] candidateRows = new int[0];
@@ -68,15 +69,15 @@ final class InListKernel implements Kernel {
     }
 
     private void findMembers(Vector memberValues, Vector operand, int rowCount, Buffer output) {
-        int[] table = slots;
+        int[] words = filter;
         int candidateCount = 0;
         for (int row = 0; row < rowCount; row++) {
             candidateRows[candidateCount] = row;
-            candidateCount += -table[(int) hashes[row] & (table.length - 1)] >>> 31;
+            candidateCount += (words[(int) hashes[row] & (words.length - 1)] >>> (hashes[row] >>> Integer.SIZE)) & 1;
         }
         for (int index = 0; index < candidateCount; index++) {
             int row = candidateRows[index];
-            output.setLong(row, Integer.signum(table[findSlot(memberValues, hashes[row], operand, row)]));
+            output.setLong(row, Integer.signum(slots[findSlot(memberValues, hashes[row], operand, row)]));
         }
     }
 
@@ -87,7 +88,9 @@ final class InListKernel implements Kernel {
         memberHashes = new long[values.size()];
         Hashing.combineColumn(vector, values.size(), memberHashes);
         slots = new int[Math.max(MIN_SLOT_COUNT, Integer.highestOneBit(SLOTS_PER_VALUE * (values.size() + 1)))];
+        filter = new int[slots.length];
         for (int index = 0; index < values.size(); index++) {
+            filter[(int) memberHashes[index] & (filter.length - 1)] |= 1 << (memberHashes[index] >>> Integer.SIZE);
             slots[findSlot(vector, memberHashes[index], vector, index)] = index + 1;
         }
         return vector;

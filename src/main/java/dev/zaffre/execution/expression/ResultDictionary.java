@@ -8,10 +8,10 @@ import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import org.jspecify.annotations.Nullable;
 
-/** Gives codes to the few strings that an expression has as results, so that later operators need not hash or compare them. */
+/** Gives codes to the strings that an expression has as results, so that later operators need not hash or compare them. */
 final class ResultDictionary {
-    private static final int CAPACITY = 1 << 10;
-    private static final long MAX_BYTE_COUNT = 64L * CAPACITY;
+    private static final int MIN_CAPACITY = 1 << 10;
+    private static final long BYTES_PER_VALUE = 64;
 
     private final MemoryContext dictionaryMemory;
     private final ScratchVector codeScratch;
@@ -23,10 +23,13 @@ final class ResultDictionary {
         codeScratch = new ScratchVector(Type.BIGINT, memory);
     }
 
-    /** Returns {@code strings} as codes that are valid until the next call, or unchanged if the dictionary is full. */
-    Vector encodeStrings(Vector strings, int rowCount) {
+    /** Returns {@code strings} as codes that are valid until the next call, or unchanged if the dictionary is full. The
+     * first call sizes it for a result of each of {@code inputValueCount} values.
+     */
+    Vector encodeStrings(Vector strings, int rowCount, int inputValueCount) {
         if (dictionary == null) {
-            dictionary = new Dictionary(dictionaryMemory, CAPACITY, MAX_BYTE_COUNT);
+            int capacity = Math.min(inputValueCount + MIN_CAPACITY, Dictionary.MAX_CAPACITY);
+            dictionary = new Dictionary(dictionaryMemory, capacity, BYTES_PER_VALUE * capacity);
         }
         Buffer codes = codeScratch.prepareValues(rowCount);
         for (int row = 0; row < rowCount; row++) {

@@ -14,11 +14,14 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.Scan;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +32,12 @@ public record JoinKey(Expression left, Expression right, boolean nullSafe) {
 
     /** Returns the key that {@code condition} is, given the columns of the right side; absent if it is none. */
     public static @Nullable JoinKey match(Expression condition, BitSet rightIds) {
-        boolean nullSafe = isCall(condition, ScalarFunction.IS_NOT_DISTINCT_FROM);
-        if (!nullSafe && !isCall(condition, ScalarFunction.EQUAL)) {
+        Expression comparison = isCall(condition, ScalarFunction.OR) ? mergeNullTests((Call) condition) : condition;
+        boolean nullSafe = isCall(comparison, ScalarFunction.IS_NOT_DISTINCT_FROM);
+        if (!nullSafe && !isCall(comparison, ScalarFunction.EQUAL)) {
             return null;
         }
-        List<Expression> operands = ((Call) condition).arguments();
+        List<Expression> operands = ((Call) comparison).arguments();
         for (List<Expression> sides : List.of(operands, operands.reversed())) {
             Expression left = sides.getFirst();
             Expression right = sides.getLast();
@@ -42,6 +46,35 @@ public record JoinKey(Expression left, Expression right, boolean nullSafe) {
             }
         }
         return null;
+    }
+
+    /** Rewrites {@code a = b OR (a IS NULL AND b IS NULL)}, which is true exactly if a is not distinct from b. */
+    private static Expression mergeNullTests(Call disjunction) {
+        for (List<Expression> terms :
+                List.of(disjunction.arguments(), disjunction.arguments().reversed())) {
+            if (terms.size() == 2
+                    && terms.getFirst() instanceof Call equality
+                    && equality.function() == ScalarFunction.EQUAL) {
+                List<Expression> operands = equality.arguments();
+                Set<Expression> nullTests = operands.stream()
+                        .map(operand -> createPredicate(ScalarFunction.IS_NULL, operand))
+                        .collect(Collectors.toSet());
+                if (nullTests.equals(Set.copyOf(Expressions.splitConjuncts(terms.getLast())))
+                        && Types.haveSameEncoding(
+                                operands.getFirst().type(), operands.getLast().type())) {
+                    Type type = Types.isWidening(
+                                    operands.getFirst().type(),
+                                    operands.getLast().type())
+                            ? operands.getLast().type()
+                            : operands.getFirst().type();
+                    return new Call(
+                            ScalarFunction.IS_NOT_DISTINCT_FROM,
+                            List.of(cast(operands.getFirst(), type), cast(operands.getLast(), type)),
+                            Type.BOOLEAN);
+                }
+            }
+        }
+        return disjunction;
     }
 
     public static List<JoinKey> list(List<Expression> conditions, BitSet rightIds) {

@@ -38,7 +38,8 @@ record ImpliedFilters(ColumnRegistry columns, Estimator estimator) {
                 equalColumns.computeIfAbsent(second, _ -> new ArrayList<>()).add(first);
             }
         }
-        Set<Expression> knownFilters = equalColumns.isEmpty() ? Set.of() : new HashSet<>(conjuncts);
+        List<Shift> shifts = conjuncts.stream().flatMap(Shift::match).toList();
+        Set<Expression> knownFilters = equalColumns.isEmpty() && shifts.isEmpty() ? Set.of() : new HashSet<>(conjuncts);
         List<Expression> implied = new ArrayList<>();
         for (Expression conjunct : conjuncts) {
             ColumnReference source = Comparisons.findComparedColumn(conjunct);
@@ -46,6 +47,11 @@ record ImpliedFilters(ColumnRegistry columns, Estimator estimator) {
                 findClosure(source, equalColumns).stream()
                         .filter(target -> isWorthFiltering(source, target))
                         .map(target -> retarget((Call) conjunct, target))
+                        .filter(filter -> !knownFilters.contains(filter))
+                        .forEach(implied::add);
+                shifts.stream()
+                        .filter(shift -> shift.source().equals(source) && isWorthFiltering(source, shift.target()))
+                        .flatMap(shift -> shift.transferBounds((Call) conjunct))
                         .filter(filter -> !knownFilters.contains(filter))
                         .forEach(implied::add);
             }

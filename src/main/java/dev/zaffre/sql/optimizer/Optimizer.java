@@ -28,7 +28,8 @@ public final class Optimizer {
         Relation reduced = new SemiJoinReduction(columns, estimator, uniqueKeys).rewrite(narrowed);
         Relation deferred = new LateGroupKeys(columns, estimator).rewrite(reduced);
         Relation separated = new SeparateDistincts(estimator).rewrite(deferred);
-        Relation bounded = new ClusteredScans(columns, estimator).rewrite(separated);
+        Relation bounded = new ClusteredScans(columns, estimator)
+                .rewrite(new EnumeratedFilters(columns, estimator).rewrite(separated));
         Relation grouped = new OuterJoinGroups(columns, estimator).rewrite(bounded);
         Relation reversed =
                 estimator.avoidsBroadcasts() ? grouped : new ReversedExistenceJoins(estimator).rewrite(grouped);

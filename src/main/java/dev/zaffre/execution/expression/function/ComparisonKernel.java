@@ -72,6 +72,33 @@ public final class ComparisonKernel implements Kernel {
     }
 
     private void compareLongs(Buffer left, Buffer right, int rowCount, Buffer output) {
+        if (leftExponent + rightExponent > 0) {
+            compareScaledLongs(left, right, rowCount, output);
+            return;
+        }
+        long negation = Integer.bitCount(outcomeMask) - 1L;
+        switch (negation == 0 ? outcomeMask : outcomeMask ^ (LESS | EQUAL | GREATER)) {
+            case LESS -> markLess(left, right, negation, rowCount, output);
+            case GREATER -> markLess(right, left, negation, rowCount, output);
+            default -> markEqual(left, right, negation, rowCount, output);
+        }
+    }
+
+    /** This loop and the next have only bitwise operations on longs, so the JIT compiler vectorizes them. */
+    private static void markLess(Buffer first, Buffer second, long negation, int rowCount, Buffer output) {
+        for (int row = 0; row < rowCount; row++) {
+            output.setLong(row, testLess(first.getLong(row), second.getLong(row)) ^ negation);
+        }
+    }
+
+    private static void markEqual(Buffer left, Buffer right, long negation, int rowCount, Buffer output) {
+        for (int row = 0; row < rowCount; row++) {
+            long difference = left.getLong(row) ^ right.getLong(row);
+            output.setLong(row, (~(difference | -difference) >>> 63) ^ negation);
+        }
+    }
+
+    private void compareScaledLongs(Buffer left, Buffer right, int rowCount, Buffer output) {
         long leftFactor = Int128.getPowerOfTen(leftExponent);
         long rightFactor = Int128.getPowerOfTen(rightExponent);
         for (int row = 0; row < rowCount; row++) {
@@ -127,9 +154,9 @@ public final class ComparisonKernel implements Kernel {
         return ((long) outcomeMask >>> (1 + testLess(right, left) - testLess(left, right))) & 1;
     }
 
-    private static int testLess(long left, long right) {
+    private static long testLess(long left, long right) {
         long difference = left - right;
-        return (int) ((difference ^ ((left ^ right) & (difference ^ left))) >>> 63);
+        return (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
     }
 
     private static long toOrderedBits(double value) {
