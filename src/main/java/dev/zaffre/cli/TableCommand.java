@@ -16,9 +16,11 @@ import dev.zaffre.transport.RequestType;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,6 +33,8 @@ final class TableCommand {
     static final Duration LIST_TIMEOUT = Duration.ofSeconds(30);
 
     private static final List<String> HEADER = List.of("table", "version", "rows", "files", "size", "live replicas");
+    private static final List<String> VIEW_HEADER =
+            List.of("materialized view", "fact table", "rows", "files", "size", "live replicas", "uncovered rows");
     private static final int FIRST_NUMERIC_COLUMN = 2;
 
     static final class NewVersion {
@@ -109,7 +113,7 @@ final class TableCommand {
         boolean allowsColumnChanges;
     }
 
-    @Command(name = "list", description = "List the stored tables.")
+    @Command(name = "list", description = "List the stored tables and the materialized views.")
     void listTables(@Mixin WriterOption writer) throws IOException {
         printTables(writer.call(TableAdministration.LIST_TABLES, Empty.INSTANCE, LIST_TIMEOUT));
     }
@@ -207,13 +211,31 @@ final class TableCommand {
     }
 
     private static void printTables(TableList list) {
-        List<List<String>> rows =
-                list.tables().stream().map(TableCommand::formatTable).toList();
+        List<List<String>> rows = list.tables().stream()
+                .filter(table -> table.view() == null)
+                .map(TableCommand::formatTable)
+                .toList();
         System.out.print(new TextTable(HEADER, index -> index >= FIRST_NUMERIC_COLUMN).formatRows(rows));
+        List<List<String>> viewRows = list.tables().stream()
+                .filter(table -> table.view() != null)
+                .map(TableCommand::formatView)
+                .toList();
+        if (!viewRows.isEmpty()) {
+            System.out.println();
+            System.out.print(new TextTable(VIEW_HEADER, index -> index >= FIRST_NUMERIC_COLUMN).formatRows(viewRows));
+        }
         list.tables().stream()
                 .filter(table -> table.failure() != null)
                 .forEach(table -> ClusterCommand.printWarning(
                         "Table " + table.name() + " cannot be queried. " + table.failure()));
+    }
+
+    private static List<String> formatView(TableSummary states) {
+        TableAdministration.ViewSummary view = Objects.requireNonNull(states.view());
+        List<String> row = new ArrayList<>(formatTable(states));
+        row.set(1, view.factName());
+        row.add(Long.toString(view.uncoveredRowCount()));
+        return row;
     }
 
     private static List<String> formatTable(TableSummary table) {

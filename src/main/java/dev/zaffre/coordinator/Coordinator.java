@@ -9,6 +9,7 @@ import dev.zaffre.coordinator.access.Authenticator;
 import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.coordinator.query.QueryRegistry;
 import dev.zaffre.coordinator.stage.DistributedEngine;
+import dev.zaffre.coordinator.write.ClusterViewPlanner;
 import dev.zaffre.coordinator.write.ClusterWriteExecutor;
 import dev.zaffre.coordinator.write.WriteEngine;
 import dev.zaffre.dispatch.TaskHost;
@@ -77,6 +78,7 @@ public final class Coordinator implements Node {
                 new DistributedEngine(transport, host, membership, storage, lookups, configuration, metrics);
         storage.setWriteExecutor(
                 new ClusterWriteExecutor(engine, storage, membership, ClusterWriteExecutor.COMMAND_OWNER));
+        storage.setViewPlanner(new ClusterViewPlanner(engine));
         WriteEngine statements = new WriteEngine(engine, storage, membership);
         peers = new PeerCoordinators(transport, options.coordinators(), membership::hasWorkers);
         spool = new Spool(options.directory().resolve("spool"), configuration, metrics);

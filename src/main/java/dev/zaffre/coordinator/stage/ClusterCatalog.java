@@ -7,14 +7,18 @@ import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.lookup.LookupCatalog;
 import dev.zaffre.plan.Catalog;
+import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.binder.UnknownTableException;
 import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.placement.ReplicaLocations;
+import dev.zaffre.table.view.ViewCoverage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Shows the planner the lookup tables, and the stored tables that the query being planned has pinned. */
 final class ClusterCatalog implements Catalog {
@@ -25,8 +29,10 @@ final class ClusterCatalog implements Catalog {
     private final LookupCatalog lookups;
     private final ImageDirectory images;
     private final Membership membership;
+    private final ReplicaLocations locations;
 
-    ClusterCatalog(LookupCatalog lookups, ImageDirectory images, Membership membership) {
+    ClusterCatalog(LookupCatalog lookups, ImageDirectory images, Membership membership, ReplicaLocations locations) {
+        this.locations = locations;
         this.lookups = lookups;
         this.images = images;
         this.membership = membership;
@@ -97,6 +103,30 @@ final class ClusterCatalog implements Catalog {
                 lookup.lookupKey(),
                 "Table name " + lookup.name() + " is ambiguous: a stored table and a lookup table have it."
                         + " Rename the lookup table, or remove the stored one with `zaffre table drop`");
+    }
+
+    @Override
+    public List<MaterializedView> listViews(TableSchema fact) {
+        List<ViewCoverage> views = PINNED_TABLES.get().getTables().listViewsOfFact(fact.name());
+        return views.isEmpty() || fact.lookupKey() != null
+                ? List.of()
+                : views.stream()
+                        .map(view -> view.describeView(locations::getPlacement))
+                        .toList();
+    }
+
+    @Override
+    public @Nullable MaterializedView findView(String name) {
+        TableSnapshot tables = PINNED_TABLES.get();
+        ViewCoverage view = tables.getTables().findView(name);
+        return view == null || (tables.isPrivate(name) && !USER.get().isAdministrator())
+                ? null
+                : view.describeView(locations::getPlacement);
+    }
+
+    @Override
+    public boolean hasCandidateRows(PlanNode.Scan scan) {
+        return !PINNED_TABLES.get().listSplits(scan).isEmpty();
     }
 
     @Override

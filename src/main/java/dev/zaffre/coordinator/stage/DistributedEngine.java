@@ -62,7 +62,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
                 new AdmissionController(configuration, memoryPressure));
         storage.setVersionPreparer(this::prepareImages);
         storage.setLookupTables(lookups::hasTable);
-        catalog = new ClusterCatalog(lookups, images, membership);
+        catalog = new ClusterCatalog(lookups, images, membership, storage.getReplicaLocations());
         planner = new QueryPlanner(catalog, configuration, configuration.get(BroadcastSettings.MAX_SIZE));
     }
 

@@ -47,6 +47,11 @@ final class InsertPlanner {
                     .position()
                     .createError(ErrorCode.UNSUPPORTED, "The lookup table '" + table.name() + "' is read-only");
         }
+        if (catalog.findView(table.name()) != null) {
+            throw insert.table()
+                    .position()
+                    .createError(ErrorCode.INVALID_SQL, "The materialized view '" + table.name() + "' is read-only");
+        }
         for (Identifier name : insert.columnNames()) {
             List<TableColumn> matches = Names.selectBestMatches(table.columns(), TableColumn::name, name.text());
             if (matches.size() != 1 || targets.contains(matches.getFirst())) {

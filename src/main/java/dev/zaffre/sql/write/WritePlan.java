@@ -4,6 +4,7 @@ import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.ViewDefinition;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -34,5 +35,14 @@ public sealed interface WritePlan {
     /** {@code columns} are those of a supported type that the table had when the statement was planned. */
     record Insertion(String tableName, List<Column> columns, NewRows rows) implements WritePlan {}
 
-    record TableRemoval(List<String> tableNames, boolean ifExists) implements WritePlan {}
+    /** Drops tables, or else materialized views. With {@code isCascade}, it also drops the views that read them. */
+    record TableRemoval(List<String> tableNames, boolean dropsViews, boolean ifExists, boolean isCascade)
+            implements WritePlan {}
+
+    record ViewCreation(
+            String viewName, boolean ifNotExists, ViewDefinition definition, Map<String, String> propertyValues)
+            implements WritePlan {}
+
+    /** REFRESH MATERIALIZED VIEW, because a view is always current. */
+    record NoChange() implements WritePlan {}
 }

@@ -11,6 +11,7 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.sql.QueryPlanner;
 import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.StatementDescription;
+import dev.zaffre.sql.ViewPlanner;
 import dev.zaffre.sql.ast.Identifier;
 import dev.zaffre.sql.ast.Option;
 import dev.zaffre.sql.ast.QualifiedName;
@@ -57,9 +58,20 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
             case WriteStatement.CreateTableAs create -> planCreationFromQuery(create);
             case WriteStatement.Insert insert -> new InsertPlanner(insert, catalog).planInsertion(planner, statement);
             case WriteStatement.Drop drop
-            when drop.kind() == WriteStatement.ObjectKind.TABLE ->
+            when drop.kind() == WriteStatement.ObjectKind.TABLE
+                    || drop.kind() == WriteStatement.ObjectKind.MATERIALIZED_VIEW ->
                 new WritePlan.TableRemoval(
-                        drop.names().stream().map(WritePlanner::getTableName).toList(), drop.ifExists());
+                        drop.names().stream().map(WritePlanner::getTableName).toList(),
+                        drop.kind() == WriteStatement.ObjectKind.MATERIALIZED_VIEW,
+                        drop.ifExists(),
+                        drop.isCascade());
+            case WriteStatement.CreateMaterializedView create ->
+                new WritePlan.ViewCreation(
+                        getTableName(create.name()),
+                        create.ifNotExists(),
+                        new ViewPlanner(planner).defineView(create, statement),
+                        collectProperties(create.properties()));
+            case WriteStatement.RefreshMaterializedView refresh -> planRefresh(refresh.name());
             default ->
                 throw new ZaffreException(
                         ErrorCode.UNSUPPORTED, syntax.getCommandName() + " statements are not supported");
@@ -131,6 +143,18 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
                                 "Column '" + column.column().name() + "' is specified more than once");
             }
         }
+        return new WritePlan.TableCreation(
+                getTableName(name), ifNotExists, columns, collectProperties(properties), rows);
+    }
+
+    private WritePlan planRefresh(QualifiedName name) {
+        if (catalog.findView(TableResolver.resolveTable(catalog, name).name()) == null) {
+            throw name.position().createError(ErrorCode.INVALID_SQL, "'" + name + "' is not a materialized view");
+        }
+        return new WritePlan.NoChange();
+    }
+
+    private static Map<String, String> collectProperties(List<Option> properties) {
         Map<String, String> values = new HashMap<>();
         for (Option property : properties) {
             if (values.put(property.name(), property.value()) != null) {
@@ -140,7 +164,7 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
                                 "Property '" + property.name() + "' is specified more than once");
             }
         }
-        return new WritePlan.TableCreation(getTableName(name), ifNotExists, columns, values, rows);
+        return values;
     }
 
     private static NewColumn planColumn(ColumnDefinition definition) {

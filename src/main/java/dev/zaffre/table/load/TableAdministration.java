@@ -121,7 +121,7 @@ public final class TableAdministration {
     public record TableList(List<TableSummary> tables) {}
 
     /**
-     * One table.
+     * One table, or the states of a materialized {@code view}.
      *
      * @param liveReplicaCount the fewest live copies of any of its files
      */
@@ -133,7 +133,11 @@ public final class TableAdministration {
             long byteCount,
             int replicaCount,
             int liveReplicaCount,
-            @Nullable String failure) {}
+            @Nullable String failure,
+            @Nullable ViewSummary view) {}
+
+    /** A materialized view. Queries aggregate the {@code uncoveredRowCount} rows of its fact table themselves. */
+    public record ViewSummary(String factName, long uncoveredRowCount) {}
 
     /** Returns the error of a change whose outcome is unknown after {@code failure}. */
     public static ZaffreException createInDoubtException(ZaffreException failure) {

@@ -26,6 +26,8 @@ import dev.zaffre.table.transaction.CatalogChange;
 import dev.zaffre.table.transaction.CoordinatorCatalog;
 import dev.zaffre.table.transaction.NodeCatalog;
 import dev.zaffre.table.transaction.VersionPreparer;
+import dev.zaffre.table.view.MaintenancePlanner;
+import dev.zaffre.table.view.ViewCoverage;
 import dev.zaffre.table.write.StatementWriter;
 import dev.zaffre.table.write.TableChanges;
 import dev.zaffre.table.write.WriteExecutor;
@@ -94,6 +96,12 @@ public final class CoordinatorStorage implements AutoCloseable {
                 .getMaintenance()
                 .runRounds(
                         options.configuration().get(StorageSettings.COMPACTION_INTERVAL),
+                        catalog::isMaintenanceCoordinator));
+        executor.execute(() -> tableChanges
+                .getViewMaintenance()
+                .runRounds(
+                        options.configuration().get(StorageSettings.COMPACTION_INTERVAL),
+                        options.configuration().get(StorageSettings.RESTORE_DELAY),
                         catalog::isMaintenanceCoordinator));
     }
 
@@ -168,6 +176,11 @@ public final class CoordinatorStorage implements AutoCloseable {
     /** Call it before the transport starts. */
     public void setWriteExecutor(WriteExecutor writeExecutor) {
         tableChanges.setWriteExecutor(writeExecutor);
+    }
+
+    /** Call it before the transport starts. */
+    public void setViewPlanner(MaintenancePlanner viewPlanner) {
+        tableChanges.setViewPlanner(viewPlanner);
     }
 
     /** Call it before the transport starts. */
@@ -253,13 +266,15 @@ public final class CoordinatorStorage implements AutoCloseable {
 
     private TableList listTables() {
         ToIntFunction<ManifestIndex> countHolders = replicaLocations.captureMinHolderCounts();
-        return new TableList(pins.getCurrent().listTables().stream()
-                .map(table -> summarize(table.getIndex(), countHolders))
+        TableSet tables = pins.getCurrent();
+        return new TableList(tables.listTables().stream()
+                .map(table -> summarize(table.getIndex(), tables, countHolders))
                 .toList());
     }
 
-    private static TableSummary summarize(ManifestIndex table, ToIntFunction<ManifestIndex> countHolders) {
+    private TableSummary summarize(ManifestIndex table, TableSet tables, ToIntFunction<ManifestIndex> countHolders) {
         Manifest manifest = table.getManifest();
+        ViewCoverage view = tables.findView(manifest.schema().name());
         return new TableSummary(
                 manifest.schema().name(),
                 manifest.schema().version(),
@@ -268,6 +283,7 @@ public final class CoordinatorStorage implements AutoCloseable {
                 table.countBytes(),
                 manifest.replicaCount(),
                 manifest.schema().failure() == null ? countHolders.applyAsInt(table) : 0,
-                manifest.schema().failure());
+                manifest.schema().failure(),
+                view == null ? null : view.summarizeView(replicaLocations::getPlacement));
     }
 }

@@ -7,6 +7,8 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.table.transaction.CatalogState;
 import dev.zaffre.table.transaction.EntryKind;
+import dev.zaffre.table.transaction.TableEntry;
+import dev.zaffre.table.view.ViewCoverage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
@@ -22,23 +24,27 @@ import org.pcollections.TreePMap;
 
 /** The table versions of one generation of the catalog. Immutable. */
 public final class TableSet {
-    static final TableSet EMPTY = new TableSet(CatalogState.EMPTY, TreePMap.empty(), Set.of(), Set.of());
+    static final TableSet EMPTY =
+            new TableSet(CatalogState.EMPTY, TreePMap.empty(), TreePMap.empty(), Set.of(), Set.of());
 
     private final CatalogState state;
     private final PSortedMap<String, TableVersion> tablesByName;
+    private final PSortedMap<String, ViewCoverage> viewsByName;
     private final Set<String> unloadedNames;
     private final Set<String> changedNames;
     private final Supplier<List<TableSchema>> schemas = Suppliers.memoize(
-            () -> listManifests().stream().map(Manifest::schema).toList());
+            () -> listTables().stream().map(TableVersion::getPublicSchema).toList());
 
     private TableSet(
             CatalogState state,
             PSortedMap<String, TableVersion> tablesByName,
+            PSortedMap<String, ViewCoverage> viewsByName,
             Set<String> unloadedNames,
             Set<String> changedNames) {
         this.unloadedNames = unloadedNames;
         this.changedNames = changedNames;
         this.state = state;
+        this.viewsByName = viewsByName;
         this.tablesByName = tablesByName;
     }
 
@@ -53,23 +59,52 @@ public final class TableSet {
         Set<String> nextChangedNames = Set.copyOf(Sets.union(
                 next.equals(state) ? Set.of() : next.listChangedNames(EntryKind.TABLE, state), unloadedNames));
         for (String name : nextChangedNames) {
-            List<String> blobIds = next.blobIdsByTable().get(name);
-            if (blobIds == null) {
+            TableEntry entry = next.findEntry(EntryKind.TABLE, name);
+            if (entry == null) {
                 tables = tables.minus(name);
                 continue;
             }
             try {
-                tables = tables.plus(name, TableVersion.read(blobIds, blobs, tablesByName.get(name)));
+                tables = tables.plus(name, TableVersion.read(entry, blobs, tablesByName.get(name)));
             } catch (IOException | RuntimeException e) {
                 if (!toleratesMissingBlobs && (e instanceof IOException || e instanceof UncheckedIOException)) {
                     throw e;
                 }
                 String failure = "Cannot load the manifest of table " + name + ": " + e.getMessage();
-                tables = tables.plus(name, TableVersion.ofFailure(name, blobIds, failure));
+                tables = tables.plus(name, TableVersion.ofFailure(name, entry, failure));
                 nextUnloadedNames.add(name);
             }
         }
-        return new TableSet(next, tables, nextUnloadedNames, nextChangedNames);
+        PSortedMap<String, ViewCoverage> views = viewsByName;
+        for (String name : next.listAffectedViewNames(nextChangedNames)) {
+            TableVersion table = tables.get(name);
+            ViewCoverage view = table == null ? null : ViewCoverage.resolveView(table, tables, viewsByName.get(name));
+            views = view == null ? views.minus(name) : views.plus(name, view);
+        }
+        return new TableSet(
+                next,
+                tables,
+                views.minusAll(Sets.difference(nextChangedNames, tables.keySet())),
+                nextUnloadedNames,
+                nextChangedNames);
+    }
+
+    /** Returns the materialized view of exactly this name, if it could be loaded. */
+    public @Nullable ViewCoverage findView(String name) {
+        return viewsByName.get(name);
+    }
+
+    public Collection<ViewCoverage> listViews() {
+        return viewsByName.values();
+    }
+
+    /** Returns the materialized views whose fact table has exactly this name. */
+    public List<ViewCoverage> listViewsOfFact(String factName) {
+        return state.listDependentViewNames(factName).stream()
+                .map(viewsByName::get)
+                .filter(view ->
+                        view != null && view.getDefinition().getFactTableName().equals(factName))
+                .toList();
     }
 
     /** Returns the tables that were added, changed or dropped since the set from which this one is derived. */
@@ -87,9 +122,7 @@ public final class TableSet {
     }
 
     List<TableSchema> listSchemas(Collection<String> names) {
-        return listVersions(names).stream()
-                .map(table -> table.getManifest().schema())
-                .toList();
+        return listVersions(names).stream().map(TableVersion::getPublicSchema).toList();
     }
 
     /** Returns the tables whose manifests could not be loaded, so that their files are unknown. */
@@ -129,7 +162,7 @@ public final class TableSet {
     @Nullable
     TableVersion findVersion(String name, String version) {
         TableVersion table = tablesByName.get(name);
-        return table != null && table.getManifest().schema().version().equals(version) ? table : null;
+        return table == null ? null : table.findVersion(version);
     }
 
     /** Searches every table. */

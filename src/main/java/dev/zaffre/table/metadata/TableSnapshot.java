@@ -38,6 +38,11 @@ public final class TableSnapshot implements AutoCloseable {
         }
     }
 
+    /** Returns the tables that were current, or proposed. */
+    public TableSet getTables() {
+        return pinnedSets.getFirst();
+    }
+
     /** Returns the stored tables. The list is the same object in every snapshot until a table changes. */
     public List<TableSchema> listTables() {
         return pinnedSets.getFirst().getSchemas();
@@ -61,7 +66,8 @@ public final class TableSnapshot implements AutoCloseable {
     /** Returns the table versions of a proposed set that are not current. */
     public List<TableSchema> listProposedVersions() {
         TableSet tables = pinnedSets.getFirst();
-        return tables.listSchemas(tables.getChangedNames()).stream()
+        return tables.listVersions(tables.getChangedNames()).stream()
+                .map(table -> table.getManifest().schema())
                 .filter(schema -> pins.getCurrent().findVersion(schema.name(), schema.version()) == null)
                 .toList();
     }
@@ -77,7 +83,8 @@ public final class TableSnapshot implements AutoCloseable {
      * may name an earlier version that another snapshot still pins, which this one then pins too.
      */
     public SplitSelection listSplits(PlanNode.Scan scan) {
-        return getReadableVersion(scan).getAllSplits().listCandidates(scan);
+        TableVersion table = getReadableVersion(scan);
+        return table.restrictSplits(table.getAllSplits().listCandidates(scan));
     }
 
     /** Returns every split of the table version of {@code scan}, in table order. */
@@ -90,7 +97,7 @@ public final class TableSnapshot implements AutoCloseable {
         return getReadableVersion(scan).getAllSplits().selectSplits(splits);
     }
 
-    /** Returns the files of the table version of {@code scan}; the same object on each call. */
+    /** Returns the files of the table version of {@code scan}, or a superset for a scope; the same object on each call. */
     public ManifestIndex getManifestIndex(PlanNode.Scan scan) {
         return getReadableVersion(scan).getIndex();
     }

@@ -8,9 +8,10 @@ import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.transport.Connection;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ public final class CatalogChange implements AutoCloseable {
 
     private @Nullable Runnable pendingConfirmation;
     private Runnable precondition = () -> {};
-    private Consumer<CatalogUpdate> updateExtension = _ -> {};
+    private final List<UpdateExtension> updateExtensions = new ArrayList<>();
 
     CatalogChange(CatalogPublisher publisher, long id, TablePins pins) {
         this.id = id;
@@ -49,9 +50,8 @@ public final class CatalogChange implements AutoCloseable {
         precondition = check;
     }
 
-    /** {@code extension} adds entries to each update of this change. */
-    public void setUpdateExtension(Consumer<CatalogUpdate> extension) {
-        updateExtension = extension;
+    public void addUpdateExtension(UpdateExtension extension) {
+        updateExtensions.add(extension);
     }
 
     /** Like {@link #setClient}, with the client of {@code parent}. */
@@ -96,7 +96,14 @@ public final class CatalogChange implements AutoCloseable {
      * result before {@link #awaitConfirmation}.
      */
     public boolean commitUpdate(CatalogUpdate update) throws IOException {
-        updateExtension.accept(update);
+        return commitUpdate(update, () -> {});
+    }
+
+    /** See {@link UpdateExtension#extendUpdate} for {@code releaseLocks}. */
+    boolean commitUpdate(CatalogUpdate update, Runnable releaseLocks) throws IOException {
+        for (UpdateExtension extension : updateExtensions) {
+            extension.extendUpdate(update, releaseLocks);
+        }
         CatalogPublisher.LocalCommit commit = publisher.commitUpdate(id, update, precondition);
         pendingConfirmation = commit.awaitConfirmation();
         return commit.isCommitted();

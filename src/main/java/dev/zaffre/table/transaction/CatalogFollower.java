@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -134,9 +135,7 @@ final class CatalogFollower implements CatalogClient.VersionListener {
         CatalogState base = current.getState();
         for (String name : proposed.getUnloadedNames()) {
             // A drain cannot move files that it does not know.
-            if (!Objects.equals(
-                            state.blobIdsByTable().get(name),
-                            base.blobIdsByTable().get(name))
+            if (!Objects.equals(listRootBlobIds(state, name), listRootBlobIds(base, name))
                     || !base.drainedWorkerIds().containsAll(state.drainedWorkerIds())) {
                 throw new ZaffreException(
                         ErrorCode.DATA_CORRUPT,
@@ -224,8 +223,16 @@ final class CatalogFollower implements CatalogClient.VersionListener {
 
     private static Set<String> listChangedBlobIds(TableSet current, CatalogState next) {
         return next.listChangedNames(EntryKind.TABLE, current.getState()).stream()
-                .flatMap(name -> next.blobIdsByTable().getOrDefault(name, List.of()).stream())
+                .flatMap(name -> listRootBlobIds(next, name).stream())
                 .collect(Collectors.toSet());
+    }
+
+    private static List<String> listRootBlobIds(CatalogState state, String tableName) {
+        TableEntry entry = state.findEntry(EntryKind.TABLE, tableName);
+        return entry == null
+                ? List.of()
+                : Stream.concat(entry.blobIds().stream(), Stream.ofNullable(entry.viewBlobId()))
+                        .toList();
     }
 
     /** Reads a blob, which it first copies from another node if this one lacks it or has a damaged copy. */

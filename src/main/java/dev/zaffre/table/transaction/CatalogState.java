@@ -130,6 +130,27 @@ public final class CatalogState {
         return Maps.transformValues(getEntries(EntryKind.TABLE), TableEntry::blobIds);
     }
 
+    /** Returns whether a materialized view has this name, in any letter case. */
+    public boolean isView(String name) {
+        return findTableName(name)
+                .map(found -> findEntry(EntryKind.TABLE, found))
+                .filter(TableEntry::isView)
+                .isPresent();
+    }
+
+    /** Returns the materialized views that read the table of exactly this name. */
+    public List<String> listDependentViewNames(String tableName) {
+        TableEntry entry = findEntry(EntryKind.TABLE, tableName);
+        return entry == null ? List.of() : entry.dependentViewNames();
+    }
+
+    /** Returns the materialized views that are among {@code tableNames}, or read one of them. */
+    public Set<String> listAffectedViewNames(Set<String> tableNames) {
+        return tableNames.stream()
+                .flatMap(name -> isView(name) ? Stream.of(name) : listDependentViewNames(name).stream())
+                .collect(Collectors.toSet());
+    }
+
     /** Returns the spelling of an existing table's name, if any, because SQL ignores the case of names. */
     public Optional<String> findTableName(String name) {
         return findEntry(EntryKind.TABLE, name) != null

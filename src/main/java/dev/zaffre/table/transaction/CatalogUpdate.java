@@ -4,15 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.consensus.CatalogCommand;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestCodec;
 import dev.zaffre.table.metadata.ManifestCodec.EncodedManifest;
+import dev.zaffre.table.metadata.ManifestRevision;
+import dev.zaffre.table.view.StoredView;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
@@ -46,6 +51,7 @@ public final class CatalogUpdate {
     private final Map<String, String> valuesByKey = new HashMap<>();
     private final Set<String> fencedKeys = new HashSet<>();
     private final Map<String, byte[]> newBlobs = new HashMap<>();
+    private final Map<String, List<ManifestRevision.Rewrite>> rewritesByTable = new HashMap<>();
 
     public CatalogUpdate(CatalogState base) {
         this.base = base;
@@ -53,6 +59,7 @@ public final class CatalogUpdate {
 
     /** Creates or replaces a table, which gets a new id. */
     public void createTable(String tableName, Manifest manifest) throws IOException {
+        refuseView(base, tableName);
         putManifest(tableName, ThreadLocalRandom.current().nextLong(), manifest);
         recordCommand(tableName);
     }
@@ -71,7 +78,59 @@ public final class CatalogUpdate {
                 manifest);
     }
 
+    /** Creates a materialized view. Its tables exist. */
+    public void createView(String viewName, long viewId, Manifest states, StoredView view) throws IOException {
+        for (String tableName : view.getDefinition().getColumnsByTable().keySet()) {
+            TableEntry table = requireNonNull(findTable(tableName));
+            putEntry(
+                    EntryKind.TABLE,
+                    tableName,
+                    table.withDependentViews(Stream.concat(table.dependentViewNames().stream(), Stream.of(viewName))
+                            .toList()));
+        }
+        putView(viewName, viewId, states, view, null);
+    }
+
+    /** Publishes the version of a materialized view that follows {@code previous}. */
+    public void putView(String viewName, long viewId, Manifest states, StoredView view, @Nullable StoredView previous)
+            throws IOException {
+        putEntry(
+                EntryKind.TABLE,
+                viewName,
+                new TableEntry(viewId, encodeManifest(states), view.encode(previous, newBlobs), List.of()));
+    }
+
+    /** Lets the views of the table keep covering the rows that {@code rewrites} move to other files. */
+    public void recordRewrites(String tableName, List<ManifestRevision.Rewrite> rewrites) {
+        rewritesByTable.put(tableName, rewrites);
+    }
+
+    public List<ManifestRevision.Rewrite> getRewrites(String tableName) {
+        return rewritesByTable.getOrDefault(tableName, List.of());
+    }
+
+    /** Throws if a materialized view of {@code state} has this name, because only its maintenance may write its rows. */
+    public static void refuseView(CatalogState state, String name) {
+        if (state.isView(name)) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    name
+                            + " is a materialized view, whose rows follow those of its tables. To change it, drop it and create it again");
+        }
+    }
+
+    /** Drops a table or a materialized view. It throws if a view that this update has not dropped reads the table. */
     public void dropTable(String tableName) {
+        TableEntry entry = findTable(tableName);
+        if (entry != null && !entry.dependentViewNames().isEmpty()) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "Cannot drop table %s, because the materialized views %s depend on it. Drop them first, or run DROP TABLE ... CASCADE"
+                            .formatted(tableName, entry.dependentViewNames()));
+        }
+        if (entry != null && entry.isView()) {
+            removeDependentView(tableName);
+        }
         putEntry(EntryKind.TABLE, tableName, null);
         if (base.findEntry(EntryKind.IMPORT, tableName) == null
                 && base.findEntry(EntryKind.IMPORT, ImportEntry.DATA_DIRECTORY_NAME) != null) {
@@ -107,15 +166,20 @@ public final class CatalogUpdate {
         return base;
     }
 
+    /** Returns {@code state} with the entries of this update. */
+    public CatalogState applyTo(CatalogState state) {
+        return state.applyValues(valuesByKey);
+    }
+
     Map<String, String> getValuesByKey() {
         return valuesByKey;
     }
 
-    Map<String, byte[]> getNewBlobs() {
+    public Map<String, byte[]> getNewBlobs() {
         return newBlobs;
     }
 
-    boolean conflictsWith(CatalogState latest) {
+    public boolean conflictsWith(CatalogState latest) {
         return !latest.drainedWorkerIds().equals(base.drainedWorkerIds())
                 || dependencies.stream()
                         .anyMatch(entry -> !entry.selectEntries(latest).equals(entry.selectEntries(base)));
@@ -142,12 +206,39 @@ public final class CatalogUpdate {
     }
 
     private void putManifest(String tableName, long tableId, Manifest manifest) throws IOException {
-        EncodedManifest encoded = ManifestCodec.encode(manifest);
+        TableEntry previous = Objects.requireNonNullElse(findTable(tableName), new TableEntry(tableId, List.of()));
         putEntry(
                 EntryKind.TABLE,
                 tableName,
-                new TableEntry(tableId, List.of(encoded.blobIds().getFirst())));
+                new TableEntry(
+                        tableId, encodeManifest(manifest), previous.viewBlobId(), previous.dependentViewNames()));
+    }
+
+    private List<String> encodeManifest(Manifest manifest) throws IOException {
+        EncodedManifest encoded = ManifestCodec.encode(manifest);
         newBlobs.putAll(encoded.newBlobs());
+        return List.of(encoded.blobIds().getFirst());
+    }
+
+    /** Returns the entry as this update leaves it. */
+    private @Nullable TableEntry findTable(String tableName) {
+        String value = valuesByKey.get(EntryKind.TABLE.createKey(tableName));
+        return value == null ? base.findEntry(EntryKind.TABLE, tableName) : EntryKind.TABLE.decodeValue(value);
+    }
+
+    /** Visits every table, because the definition of the view may be unreadable. */
+    private void removeDependentView(String viewName) {
+        for (String tableName : base.getEntries(EntryKind.TABLE).keySet()) {
+            TableEntry table = findTable(tableName);
+            if (table != null && table.dependentViewNames().contains(viewName)) {
+                putEntry(
+                        EntryKind.TABLE,
+                        tableName,
+                        table.withDependentViews(table.dependentViewNames().stream()
+                                .filter(name -> !name.equals(viewName))
+                                .toList()));
+            }
+        }
     }
 
     private void recordCommand(String tableName) {

@@ -9,11 +9,15 @@ import dev.zaffre.table.metadata.TableVersion;
 import dev.zaffre.table.write.WorkerCalls;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Commits changes of some files of a table, and derives them again after a conflict. Thread-safe. */
 public final class RevisionCommitter {
@@ -24,8 +28,15 @@ public final class RevisionCommitter {
         ManifestRevision reviseTable(TableSet tables, TableVersion table);
     }
 
+    /** Derives an update from the latest {@code tables}. */
+    public interface UpdateSource {
+        /** Returns null if {@code tables} have proved to be outdated. */
+        @Nullable
+        CatalogUpdate deriveUpdate(TableSet tables) throws IOException;
+    }
+
     /** The changes of one coordinator wait for each other instead of conflicting, so that none of them starves. */
-    private final Map<String, Lock> locksByTableName = new ConcurrentHashMap<>();
+    private final Map<String, Semaphore> locksByTableName = new ConcurrentHashMap<>();
 
     private final WorkerCalls workerCalls;
 
@@ -42,10 +53,26 @@ public final class RevisionCommitter {
     private ManifestRevision commitRevision(
             CatalogChange change, String tableName, Reviser reviser, Consumer<TableSet> checkTables)
             throws IOException {
-        ManifestRevision revision = commitUnderLock(change, tableName, reviser, checkTables);
-        // Without the lock, so that the changes of one table share the wait for a lost coordinator.
-        change.awaitConfirmation();
-        return revision;
+        AtomicReference<@Nullable ManifestRevision> lastRevision = new AtomicReference<>();
+        AtomicInteger failureCount = new AtomicInteger();
+        commitUpdate(change, tableName, base -> {
+            checkTables.accept(base);
+            TableVersion table = base.getReadableTable(tableName);
+            ManifestRevision revision;
+            try {
+                revision = reviser.reviseTable(base, table);
+            } catch (ZaffreException e) {
+                // A change on another coordinator may have removed a file that the reviser read.
+                if (failureCount.incrementAndGet() == MAX_FAILURE_COUNT
+                        || change.readLatestTables().getReadableTable(tableName).equals(table)) {
+                    throw e;
+                }
+                return null;
+            }
+            lastRevision.set(revision);
+            return createUpdate(base.getState(), table.getManifest().schema().name(), revision);
+        });
+        return Objects.requireNonNull(lastRevision.get());
     }
 
     /** Like {@link #commitRevision}, but throws if the table of {@code base} has been dropped or replaced. */
@@ -67,38 +94,31 @@ public final class RevisionCommitter {
                 .map(TableEntry::id);
     }
 
-    private ManifestRevision commitUnderLock(
-            CatalogChange change, String tableName, Reviser reviser, Consumer<TableSet> checkTables)
-            throws IOException {
-        Lock lock = locksByTableName.computeIfAbsent(tableName, _ -> new ReentrantLock(true));
-        lock.lock();
+    /** Blocks until an update of the table {@code tableName}, and of any other entries, is confirmed. */
+    public void commitUpdate(CatalogChange change, String tableName, UpdateSource source) throws IOException {
+        Semaphore lock = locksByTableName.computeIfAbsent(tableName, _ -> new Semaphore(1, true));
+        AtomicBoolean isLocked = new AtomicBoolean();
+        Runnable releaseLock = () -> {
+            if (isLocked.getAndSet(false)) {
+                lock.release();
+            }
+        };
         try {
-            int failureCount = 0;
             while (true) {
-                TableSet base = change.readLatestTables();
-                checkTables.accept(base);
-                TableVersion table = base.getReadableTable(tableName);
-                ManifestRevision revision;
-                try {
-                    revision = reviser.reviseTable(base, table);
-                } catch (ZaffreException e) {
-                    // A change on another coordinator may have removed a file that the reviser read.
-                    if (++failureCount == MAX_FAILURE_COUNT
-                            || change.readLatestTables()
-                                    .getReadableTable(tableName)
-                                    .equals(table)) {
-                        throw e;
-                    }
-                    continue;
+                if (!isLocked.get()) {
+                    lock.acquireUninterruptibly();
+                    isLocked.set(true);
                 }
-                if (change.commitUpdate(createUpdate(
-                        base.getState(), table.getManifest().schema().name(), revision))) {
-                    return revision;
+                CatalogUpdate update = source.deriveUpdate(change.readLatestTables());
+                if (update != null && change.commitUpdate(update, releaseLock)) {
+                    break;
                 }
             }
         } finally {
-            lock.unlock();
+            releaseLock.run();
         }
+        // Without the lock, so that the changes of one table share the wait for a lost coordinator.
+        change.awaitConfirmation();
     }
 
     private CatalogUpdate createUpdate(CatalogState base, String tableName, ManifestRevision revision)
@@ -109,6 +129,7 @@ public final class RevisionCommitter {
             return update;
         }
         revision.reassignNewFiles(entries -> workerCalls.evacuateFiles(entries, base.drainedWorkerIds()));
+        update.recordRewrites(tableName, revision.listRewrites());
         Manifest manifest = revision.createManifest();
         if (manifest.isModified()) {
             update.putTable(tableName, manifest);

@@ -1,6 +1,5 @@
 package dev.zaffre.table.write;
 
-import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -17,24 +16,24 @@ import dev.zaffre.table.transaction.CatalogState;
 import dev.zaffre.table.transaction.CatalogUpdate;
 import dev.zaffre.table.transaction.EntryKind;
 import dev.zaffre.table.transaction.RevisionCommitter;
+import dev.zaffre.table.view.ViewCreator;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /** Runs and commits the write statements of SQL. Its methods block. Thread-safe. */
 public final class StatementWriter {
     private final WriteServices services;
     private final RevisionCommitter committer;
-    private final Supplier<CatalogChange> beginChange;
+    private final Function<WriteJob, CatalogChange> beginChange;
     private final Consumer<String> refuseLookupTable;
 
     StatementWriter(
             WriteServices services,
             RevisionCommitter committer,
-            Supplier<CatalogChange> beginChange,
+            Function<WriteJob, CatalogChange> beginChange,
             Consumer<String> refuseLookupTable) {
         this.services = services;
         this.committer = committer;
@@ -44,12 +43,19 @@ public final class StatementWriter {
 
     /** Returns the number of stored rows, once every later statement on every coordinator sees the change. */
     public long runStatement(WritePlan plan, String userName, WriteJob job) {
-        try (CatalogChange change = beginChange.get()) {
+        try (CatalogChange change = beginChange.apply(job)) {
             change.setPrecondition(job::beginCommit);
             return switch (plan) {
                 case WritePlan.TableCreation creation -> createTable(creation, userName, change, job);
                 case WritePlan.Insertion insertion -> insertRows(insertion, change, job);
                 case WritePlan.TableRemoval removal -> dropTables(removal, change);
+                case WritePlan.ViewCreation creation -> {
+                    TableLoader.requireValidName(creation.viewName());
+                    refuseLookupTable.accept(creation.viewName());
+                    yield new ViewCreator(creation, userName, new StateWriter(job, services))
+                            .createView(change, committer);
+                }
+                case WritePlan.NoChange _ -> 0;
             };
         } catch (IOException e) {
             throw new ZaffreException(
@@ -80,8 +86,8 @@ public final class StatementWriter {
                     List<Column> columns = creation.columns().stream()
                             .map(WritePlan.NewColumn::column)
                             .toList();
-                    manifest =
-                            writeRows(createTarget(creation, columns, userName, base), columns, creation.rows(), job);
+                    manifest = new QueryWriter(job, services)
+                            .writeRows(createTarget(creation, columns, userName, base), columns, creation.rows());
                 }
                 manifest = manifest.withEntries(services.workerCalls()
                         .evacuateFiles(manifest.entries(), base.getState().drainedWorkerIds()));
@@ -112,6 +118,7 @@ public final class StatementWriter {
     private long insertRows(WritePlan.Insertion insertion, CatalogChange change, WriteJob job) throws IOException {
         String name = insertion.tableName();
         TableSet base = change.readLatestTables();
+        CatalogUpdate.refuseView(base.getState(), name);
         TableVersion table = base.findTable(name)
                 .filter(current -> Manifest.listStoredColumns(
                                 current.getManifest().schema().columns())
@@ -120,11 +127,11 @@ public final class StatementWriter {
                         ErrorCode.WRITE_CONFLICT,
                         "Table " + name
                                 + " was dropped, or its columns changed, before the write began; it had no effect"));
-        Manifest files = writeRows(
-                WriteTarget.forExistingTable(table, base.getState().drainedWorkerIds()),
-                insertion.columns(),
-                insertion.rows(),
-                job);
+        Manifest files = new QueryWriter(job, services)
+                .writeRows(
+                        WriteTarget.forExistingTable(table, base.getState().drainedWorkerIds()),
+                        insertion.columns(),
+                        insertion.rows());
         if (files.schema().rowCount() > 0) {
             var _ = committer.commitAppend(change, base, name, (_, latest) -> {
                 ManifestRevision revision = new ManifestRevision(latest.getIndex());
@@ -135,16 +142,18 @@ public final class StatementWriter {
         return files.schema().rowCount();
     }
 
-    /** Drops all tables or none. */
+    /** Drops all tables or views, or none. */
     private long dropTables(WritePlan.TableRemoval removal, CatalogChange change) throws IOException {
         while (true) {
             CatalogState base = change.readLatestTables().getState();
             CatalogUpdate update = new CatalogUpdate(base);
             for (String name : removal.tableNames()) {
-                base.findTableName(name).ifPresentOrElse(update::dropTable, () -> {
+                base.findTableName(name).ifPresentOrElse(storedName -> dropTable(removal, storedName, update), () -> {
                     refuseLookupTable.accept(name);
                     if (!removal.ifExists()) {
-                        throw new ZaffreException(ErrorCode.INVALID_SQL, "Table '" + name + "' not found");
+                        throw new ZaffreException(
+                                ErrorCode.INVALID_SQL,
+                                (removal.dropsViews() ? "Materialized view '" : "Table '") + name + "' not found");
                     }
                     update.fenceTable(name);
                 });
@@ -155,28 +164,17 @@ public final class StatementWriter {
         }
     }
 
-    /**
-     * A query may give other rows each time, so it cannot be sampled or cut into units. Its rows are therefore stored as they
-     * arrive, and a layout is made from those files.
-     */
-    private Manifest writeRows(
-            WriteTarget target, List<Column> columns, WritePlan.@Nullable NewRows rows, WriteJob job) {
-        RowFilter allRows = RowFilter.keepAllRows(columns);
-        WriteSteps steps = new WriteSteps(
-                target,
-                allRows.enforceConstraints(target),
-                rows == null ? 0 : rows.query().estimatedRowCount());
-        DistributedWrite write = new DistributedWrite(job, steps, services);
-        List<Manifest.Entry> files = rows == null
-                ? List.of()
-                : write.writeQuery(QueryWritePlanner.planWrite(rows.query(), rows.values(), steps));
-        long rowCount = Manifest.countRows(files);
-        if (rowCount > 0 && target.requiresShuffle(rowCount)) {
-            files = new DistributedWrite(job, new WriteSteps(target, allRows, rowCount), services)
-                    .distributeSlices(InputSlice.ofEntries(files));
-        } else if (!target.isNewTable()) {
-            files = Compaction.markAsTail(files, target.properties());
+    private static void dropTable(WritePlan.TableRemoval removal, String name, CatalogUpdate update) {
+        if (update.getBase().isView(name) != removal.dropsViews()) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_SQL,
+                    removal.dropsViews()
+                            ? name + " is a table; remove it with DROP TABLE"
+                            : name + " is a materialized view; remove it with DROP MATERIALIZED VIEW");
         }
-        return write.getEstimates().createManifest(target, Lists.transform(columns, Column::name), files);
+        if (removal.isCascade()) {
+            update.getBase().listDependentViewNames(name).forEach(update::dropTable);
+        }
+        update.dropTable(name);
     }
 }

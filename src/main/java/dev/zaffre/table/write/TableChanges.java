@@ -17,7 +17,11 @@ import dev.zaffre.table.metadata.TableVersion;
 import dev.zaffre.table.placement.PlacementWriter;
 import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.transaction.CatalogChange;
+import dev.zaffre.table.transaction.CatalogUpdate;
 import dev.zaffre.table.transaction.RevisionCommitter;
+import dev.zaffre.table.view.MaintenancePlanner;
+import dev.zaffre.table.view.ViewMaintenance;
+import dev.zaffre.table.view.ViewUpdater;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Transport;
@@ -41,30 +45,34 @@ public final class TableChanges {
     private final WriteServices services;
     private final BlobReader blobs;
     private final TablePins pins;
-    private final Supplier<CatalogChange> beginChange;
+    private final Supplier<CatalogChange> beginPlainChange;
+    private final ViewMaintenance viewMaintenance;
     private final RevisionCommitter committer;
     private final TableMaintenance maintenance;
     private final PlacementWriter placement;
     private final StatementWriter statements;
     private volatile Predicate<String> isLookupTable = _ -> false;
     private volatile @Nullable WriteExecutor executor;
+    private volatile @Nullable MaintenancePlanner viewPlanner;
 
     public TableChanges(
             Transport transport,
             BlobReader blobs,
             TablePins pins,
             ReplicaLocations replicaLocations,
-            Supplier<CatalogChange> beginChange) {
+            Supplier<CatalogChange> beginPlainChange) {
         this.blobs = blobs;
         this.pins = pins;
-        this.beginChange = beginChange;
+        this.beginPlainChange = beginPlainChange;
         WorkerCalls workerCalls = new WorkerCalls(replicaLocations);
         services = new WriteServices(transport, replicaLocations, workerCalls, new FilePlacement());
         committer = new RevisionCommitter(workerCalls);
         maintenance = new TableMaintenance(
-                pins, replicaLocations, () -> new FileRewrites(createJob(), services), committer, beginChange);
-        placement = new PlacementWriter(pins, replicaLocations, workerCalls, committer, beginChange);
-        statements = new StatementWriter(services, committer, beginChange, this::refuseLookupTable);
+                pins, replicaLocations, () -> new FileRewrites(createJob(), services), committer, this::beginChange);
+        viewMaintenance =
+                new ViewMaintenance(pins, replicaLocations, beginPlainChange, () -> createViewUpdater(this::createJob));
+        placement = new PlacementWriter(pins, replicaLocations, workerCalls, committer, beginPlainChange);
+        statements = new StatementWriter(services, committer, job -> beginChange(() -> job), this::refuseLookupTable);
     }
 
     /** Handles the changes of {@link TableAdministration}. */
@@ -74,7 +82,7 @@ public final class TableChanges {
                 DirectoryImport.IMPORT_TABLES,
                 (_, request) -> new DirectoryImport(
                                 request,
-                                beginChange,
+                                this::beginChange,
                                 createLoader(createJob())::applyChange,
                                 pins,
                                 services.locations(),
@@ -82,7 +90,7 @@ public final class TableChanges {
                         .importTables());
         handlers.register(TableAdministration.CHANGE_TABLE, (client, request) -> {
             if (request.action() != TableAdministration.Action.DROP) {
-                refuseLookupTable(request.tableName());
+                requireWritable(request.tableName());
             }
             var _ = runCommand(client, (change, job) -> {
                 createLoader(job).applyChange(request, change);
@@ -91,17 +99,25 @@ public final class TableChanges {
             return listTables.get();
         });
         handlers.register(TableAdministration.APPEND_ROWS, (client, request) -> {
-            refuseLookupTable(request.tableName());
+            requireWritable(request.tableName());
             return runCommand(client, (change, job) -> createAppender(job).appendFiles(request, change));
         });
         handlers.register(TableAdministration.DELETE_ROWS, (client, request) -> {
-            refuseLookupTable(request.tableName());
+            requireWritable(request.tableName());
             return runCommand(client, (change, job) -> deleteRows(request, change, job));
         });
     }
 
     public TableMaintenance getMaintenance() {
         return maintenance;
+    }
+
+    public ViewMaintenance getViewMaintenance() {
+        return viewMaintenance;
+    }
+
+    public void setViewPlanner(MaintenancePlanner planner) {
+        viewPlanner = planner;
     }
 
     public PlacementWriter getPlacement() {
@@ -134,7 +150,7 @@ public final class TableChanges {
                         intervalMillis,
                         intervalMillis,
                         TimeUnit.MILLISECONDS);
-        try (CatalogChange change = beginChange.get()) {
+        try (CatalogChange change = beginChange(() -> job)) {
             change.setClient(client);
             return command.runCommand(change, job);
         } finally {
@@ -152,6 +168,27 @@ public final class TableChanges {
         ManifestRevision revision =
                 committer.commitRevision(change, table.getManifest().schema().name(), removal::removeRows);
         return new TableAdministration.RowCounts(0, revision.getRemovedRowCount(), false);
+    }
+
+    private CatalogChange beginChange() {
+        return beginChange(this::createJob);
+    }
+
+    /** Begins a change whose commit maintains the materialized views, with plans of {@code job}. */
+    private CatalogChange beginChange(Supplier<WriteJob> job) {
+        CatalogChange change = beginPlainChange.get();
+        change.addUpdateExtension(createViewUpdater(job));
+        return change;
+    }
+
+    private ViewUpdater createViewUpdater(Supplier<WriteJob> job) {
+        return new ViewUpdater(
+                pins, blobs, () -> requireNonNull(viewPlanner), () -> new StateWriter(job.get(), services));
+    }
+
+    private void requireWritable(String tableName) {
+        refuseLookupTable(tableName);
+        CatalogUpdate.refuseView(pins.getCurrent().getState(), tableName);
     }
 
     private WriteJob createJob() {

@@ -12,6 +12,7 @@ import dev.zaffre.table.load.TableAdministration.Source;
 import dev.zaffre.table.load.TableAdministration.TableChange;
 import dev.zaffre.table.metadata.ManifestCodec.EncodedManifest;
 import dev.zaffre.table.placement.CopySets;
+import dev.zaffre.table.transaction.TableEntry;
 import dev.zaffre.table.write.LocalSegments;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -60,7 +61,7 @@ public final class AppendBenchmark {
 
     private static void measureManifests(Manifest file, int fileCount) throws IOException {
         EncodedManifest encoded = ManifestCodec.encode(copyFile(file, fileCount));
-        TableVersion table = TableVersion.read(encoded.blobIds(), encoded.newBlobs()::get, null);
+        TableVersion table = TableVersion.read(new TableEntry(1, encoded.blobIds()), encoded.newBlobs()::get, null);
         System.gc();
         long heapSize =
                 Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
@@ -73,7 +74,7 @@ public final class AppendBenchmark {
             ManifestRevision revision = new ManifestRevision(table.getIndex());
             revision.appendFiles(appended);
             encoded = ManifestCodec.encode(revision.createManifest());
-            table = TableVersion.read(encoded.blobIds(), encoded.newBlobs()::get, table);
+            table = TableVersion.read(new TableEntry(1, encoded.blobIds()), encoded.newBlobs()::get, table);
             nanos[index] = System.nanoTime() - startNanos;
         }
         printTimes(

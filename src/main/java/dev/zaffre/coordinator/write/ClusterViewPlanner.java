@@ -1,0 +1,36 @@
+package dev.zaffre.coordinator.write;
+
+import dev.zaffre.coordinator.access.User;
+import dev.zaffre.coordinator.stage.DistributedEngine;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.ViewDefinition;
+import dev.zaffre.sql.ViewPlanner;
+import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.view.MaintenancePlanner;
+import java.util.function.Function;
+
+/** Plans the maintenance of materialized views with the planner of {@code engine}. */
+public record ClusterViewPlanner(DistributedEngine engine) implements MaintenancePlanner {
+    private static final User MAINTAINER =
+            new User(ClusterWriteExecutor.COMMAND_OWNER.user(), /* isAdministrator= */ true);
+
+    @Override
+    public ViewDefinition rebindView(TableSnapshot tables, ViewDefinition definition) {
+        return runPlanner(tables, planner -> planner.rebindView(definition));
+    }
+
+    @Override
+    public QueryPlan planStates(TableSnapshot tables, ViewDefinition definition, TableSchema factScope) {
+        return runPlanner(tables, planner -> planner.planViewStates(definition, factScope));
+    }
+
+    @Override
+    public QueryPlan planMerge(TableSnapshot tables, ViewDefinition definition, TableSchema stateScope) {
+        return runPlanner(tables, planner -> planner.planViewMerge(definition, stateScope));
+    }
+
+    private <T> T runPlanner(TableSnapshot tables, Function<ViewPlanner, T> planning) {
+        return engine.planWith(MAINTAINER, tables, (planner, _) -> planning.apply(new ViewPlanner(planner)));
+    }
+}

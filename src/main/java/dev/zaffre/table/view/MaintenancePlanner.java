@@ -1,0 +1,18 @@
+package dev.zaffre.table.view;
+
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.ViewDefinition;
+import dev.zaffre.table.metadata.TableSnapshot;
+
+/** Plans the maintenance of materialized views against {@code tables}. The result of a plan has the stored columns. Thread-safe. */
+public interface MaintenancePlanner {
+    /** Returns the definition for the column types of {@code tables}, or throws if its query is no longer valid. */
+    ViewDefinition rebindView(TableSnapshot tables, ViewDefinition definition);
+
+    /** Aggregates the rows of {@code factScope}. */
+    QueryPlan planStates(TableSnapshot tables, ViewDefinition definition, TableSchema factScope);
+
+    /** Merges the rows of each group in {@code stateScope}. */
+    QueryPlan planMerge(TableSnapshot tables, ViewDefinition definition, TableSchema stateScope);
+}

@@ -1,0 +1,152 @@
+package dev.zaffre.table.view;
+
+import com.google.common.collect.Lists;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.ViewDefinition;
+import dev.zaffre.table.metadata.Manifest;
+import dev.zaffre.table.metadata.PartSubset;
+import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.metadata.TableVersion;
+import dev.zaffre.table.write.StateWriter;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.lang.ref.Reference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the plans that maintain one view in one change of the catalog, for one definition and one content of its dimensions. It
+ * keeps their files, so that after a conflicting commit only new fact files are aggregated. Its methods block. Not thread-safe.
+ */
+final class UnitBuilder {
+    private static final Logger LOGGER = LoggerFactory.getLogger(UnitBuilder.class);
+
+    /** A unit whose {@code states} are stored but not committed. A merge replaces its {@code inputs}. */
+    record BuiltUnit(CoverageUnit unit, @Nullable Manifest states, List<CoverageUnit> inputs) {}
+
+    /** All that the states depend on, apart from the fact files. */
+    record Target(
+            long viewId, ViewDefinition definition, Map<String, String> fingerprintsByDimension, int replicaCount) {}
+
+    private final Target target;
+    private final Manifest layout;
+    private final MaintenancePlanner planner;
+    private final StateWriter writer;
+    private final List<BuiltUnit> units = new ArrayList<>();
+    private long splitCount;
+
+    /** New files get the columns and properties of {@code layout}, a table with {@code splitCount} splits. */
+    UnitBuilder(Target target, Manifest layout, long splitCount, MaintenancePlanner planner, StateWriter writer) {
+        this.target = target;
+        this.layout = layout;
+        this.splitCount = splitCount;
+        this.planner = planner;
+        this.writer = writer;
+    }
+
+    /** Returns whether {@code failure} is caused by the rows, so that the same plan would fail again. */
+    static boolean isCausedByRows(ZaffreException failure) {
+        return List.of(ErrorCode.ARITHMETIC_ERROR, ErrorCode.INVALID_VALUE, ErrorCode.UNSUPPORTED)
+                .contains(failure.getCode());
+    }
+
+    Target getTarget() {
+        return target;
+    }
+
+    Manifest getLayout() {
+        return layout;
+    }
+
+    /** Returns the aggregated units that have only files of {@code fileIds}, and removes their files from it. */
+    List<BuiltUnit> claimUnits(LongSet fileIds) {
+        List<BuiltUnit> claimed = new ArrayList<>();
+        for (BuiltUnit built : units.reversed()) {
+            if (built.inputs.isEmpty()
+                    && FileSet.streamIds(built.unit.factFiles()).allMatch(fileIds::contains)) {
+                FileSet.streamIds(built.unit.factFiles()).forEach(fileIds::remove);
+                claimed.addFirst(built);
+            }
+        }
+        return claimed;
+    }
+
+    List<BuiltUnit> listMerges() {
+        return units.stream().filter(built -> !built.inputs.isEmpty()).toList();
+    }
+
+    /** Aggregates {@code files} of {@code fact}, which is one of {@code tables}. */
+    BuiltUnit aggregateFiles(
+            TableSnapshot tables, TableVersion fact, List<PartSubset> files, boolean toleratesFailingRows) {
+        List<FileSet> factFiles =
+                FileSet.partitionIds(PartSubset.streamFileIds(files).toArray());
+        try {
+            Manifest states =
+                    writeStates(tables, fact, files, scope -> planner.planStates(tables, target.definition, scope));
+            addUnit(factFiles, states, List.of());
+        } catch (ZaffreException e) {
+            if (!toleratesFailingRows || !isCausedByRows(e)) {
+                throw e;
+            }
+            LOGGER.warn(
+                    "The materialized view {} leaves {} rows uncovered, because its query fails on them: {}",
+                    layout.schema().name(),
+                    PartSubset.countRows(files),
+                    e.getMessage());
+            units.add(
+                    new BuiltUnit(new CoverageUnit(factFiles, List.of(), CoverageUnit.Status.FAILED), null, List.of()));
+        }
+        return units.getLast();
+    }
+
+    /** Merges the intact {@code inputs} of {@code view}, which is one of {@code tables}. */
+    void mergeUnits(TableSnapshot tables, ViewCoverage view, List<CoverageUnit> inputs) {
+        CoverageUnit union = CoverageUnit.combineUnits(inputs);
+        List<PartSubset> files = view.listStateFiles(
+                inputs.stream().flatMap(input -> input.stateFiles().stream()).toList());
+        Manifest states = writeStates(
+                tables, view.getStates(), files, scope -> planner.planMerge(tables, target.definition, scope));
+        addUnit(union.factFiles(), states, inputs);
+    }
+
+    private Manifest writeStates(
+            TableSnapshot tables,
+            TableVersion table,
+            List<PartSubset> files,
+            Function<TableSchema, QueryPlan> planScope) {
+        TableVersion scope = table.createScope(files);
+        try {
+            QueryPlan plan = planScope.apply(scope.getManifest().schema());
+            List<Column> columns = target.definition.listStoredColumns();
+            if (!plan.getRoot().root().getOutputTypes().equals(Lists.transform(columns, Column::type))) {
+                throw new ZaffreException(
+                        ErrorCode.INTERNAL_ERROR,
+                        "The plan of a view has the columns " + plan.columns() + ", expected " + columns);
+            }
+            return writer.writeStates(
+                    layout, splitCount, plan, tables.getTables().getState().drainedWorkerIds());
+        } finally {
+            Reference.reachabilityFence(scope);
+        }
+    }
+
+    private void addUnit(List<FileSet> factFiles, Manifest states, List<CoverageUnit> inputs) {
+        List<Manifest.Entry> files = states.entries();
+        splitCount +=
+                files.stream().mapToInt(file -> file.splitRowCounts().size()).sum();
+        List<FileSet> stateFiles = FileSet.partitionIds(
+                files.stream().mapToLong(Manifest.Entry::fileId).toArray());
+        units.add(new BuiltUnit(
+                new CoverageUnit(factFiles, stateFiles, CoverageUnit.Status.MERGED),
+                files.isEmpty() ? null : states,
+                inputs));
+    }
+}

@@ -1,0 +1,57 @@
+package dev.zaffre.table.view;
+
+import com.google.common.collect.Lists;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.ViewDefinition;
+import dev.zaffre.plan.ViewDefinition.NamedValue;
+import dev.zaffre.table.metadata.Manifest;
+import dev.zaffre.table.metadata.TableProperties;
+import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.table.write.StateWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the layout of a view's states from its properties and its fact table. */
+final class ViewLayout {
+    private ViewLayout() {}
+
+    /** Returns a manifest without files. It throws if a property is invalid. */
+    static Manifest createTable(
+            String viewName, StoredView view, @Nullable String owner, TableSet tables, StateWriter writer) {
+        ViewDefinition definition = view.getDefinition();
+        Manifest fact = tables.getReadableTable(definition.getFactTableName()).getManifest();
+        Map<String, String> values = new HashMap<>(view.getPropertyValues());
+        FactPartitions.findPartitionKey(definition, fact.properties())
+                .ifPresent(key -> values.putIfAbsent("partition_by", formatPartitioning(key, fact.properties())));
+        TableProperties properties = writer.parseProperties(viewName, definition.listStoredColumns(), values, tables);
+        if (!values.containsKey("cluster_by")) {
+            // Sorted keys compress well, and have narrow bounds.
+            List<String> leadingNames = properties.distribution() == null
+                    ? List.of()
+                    : properties.distribution().columns();
+            properties = properties.withClusteringKey(
+                    Stream.concat(leadingNames.stream(), Lists.transform(definition.keys(), NamedValue::name).stream())
+                            .distinct()
+                            .toList());
+        }
+        return writer.createTable(
+                viewName,
+                definition.listStoredColumns(),
+                owner == null ? properties : properties.withOwner(owner),
+                fact.replicaCount(),
+                tables);
+    }
+
+    private static String formatPartitioning(NamedValue key, TableProperties fact) {
+        String name = '"' + key.name().replace("\"", "\"\"") + '"';
+        String unit = fact.partitioning() == null ? null : fact.partitioning().truncationUnit();
+        return unit != null
+                        && List.of(Type.DATE, Type.TIMESTAMP)
+                                .contains(key.value().type())
+                ? "date_trunc('" + unit + "', " + name + ")"
+                : name;
+    }
+}

@@ -1,0 +1,388 @@
+package dev.zaffre.table.view;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.ViewDefinition;
+import dev.zaffre.table.metadata.Manifest;
+import dev.zaffre.table.metadata.ManifestIndex;
+import dev.zaffre.table.metadata.ManifestRevision;
+import dev.zaffre.table.metadata.ManifestRevision.Rewrite;
+import dev.zaffre.table.metadata.PartSubset;
+import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.metadata.TableVersion;
+import dev.zaffre.table.transaction.EntryKind;
+import dev.zaffre.table.view.StoredView.DimensionContent;
+import dev.zaffre.table.view.UnitBuilder.BuiltUnit;
+import dev.zaffre.table.write.StateWriter;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Derives the next version of one view for each attempt of one change to commit. Its methods block. Not thread-safe. */
+final class ViewReviser {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ViewReviser.class);
+
+    /** Bounds what one failure of the background maintenance discards. */
+    private static final int MAX_BACKGROUND_UNIT_COUNT = 16;
+
+    /** Why a view is revised. */
+    enum Cause {
+        /** Every failure fails the statement. */
+        CREATION,
+        /** A table has changed. A failure leaves rows uncovered. */
+        TABLE_CHANGE,
+        BACKGROUND
+    }
+
+    /**
+     * One attempt to commit.
+     *
+     * @param rewrites those of the fact table
+     * @param releaseLocks precedes each plan, so that other changes commit meanwhile
+     */
+    record Attempt(TableSnapshot before, TableSnapshot after, List<Rewrite> rewrites, Runnable releaseLocks) {}
+
+    /** The work of the background maintenance: {@code discardedUnits} are aggregated again from their fact files. */
+    record Request(List<CoverageUnit> discardedUnits, List<List<CoverageUnit>> merges) {
+        static final Request NONE = new Request(List.of(), List.of());
+    }
+
+    record Revision(long viewId, Manifest states, StoredView view) {}
+
+    private record FingerprintKey(List<Column> columns, List<Long> fileIds) {}
+
+    private final String viewName;
+    private final Cause cause;
+    private final Request request;
+    private final MaintenancePlanner planner;
+    private final StateWriter writer;
+
+    /** A version is drawn for each attempt, so the key has the files. */
+    private final Map<FingerprintKey, String> fingerprints = new HashMap<>();
+
+    private @Nullable UnitBuilder builder;
+    private boolean isFirstAttempt = true;
+    private boolean hasFailed;
+
+    ViewReviser(String viewName, Cause cause, Request request, MaintenancePlanner planner, StateWriter writer) {
+        this.viewName = viewName;
+        this.cause = cause;
+        this.request = request;
+        this.planner = planner;
+        this.writer = writer;
+    }
+
+    /** Returns the rows that a commit may leave uncovered. */
+    static long getMaxPendingRowCount(ViewCoverage view) {
+        return view.getFact().getManifest().properties().fileRowCount() - 1L;
+    }
+
+    /** Returns whether the update is a small append, or does not change the rows that the view reads. */
+    boolean isUnaffected(Attempt attempt) {
+        ViewCoverage before = attempt.before.getTables().findView(viewName);
+        ViewCoverage after = attempt.after.getTables().findView(viewName);
+        if (after == null || before == null || cause != Cause.TABLE_CHANGE) {
+            return after == null;
+        }
+        // The background maintenance rebuilds a view that was invalid already, so that no other change waits for it.
+        return !before.isCurrent()
+                || hasFailed
+                || (builder == null
+                        && after.isCurrent()
+                        && after.getIntactUnits().size()
+                                == before.getIntactUnits().size()
+                        && PartSubset.countRows(after.getPendingFiles()) - PartSubset.countRows(listBacklog(before))
+                                <= getMaxPendingRowCount(after));
+    }
+
+    /** Returns null if the view stays as it is. */
+    @Nullable
+    Revision reviseView(Attempt attempt) {
+        ViewCoverage view = requireNonNull(attempt.after.getTables().findView(viewName));
+        ViewDefinition definition = view.matchesColumns() ? view.getDefinition() : rebindView(attempt, view);
+        if (definition == null) {
+            return null;
+        }
+        try {
+            return createRevision(attempt, view, definition);
+        } catch (ZaffreException e) {
+            writer.checkCancellation();
+            if (cause != Cause.TABLE_CHANGE) {
+                throw e;
+            }
+            LOGGER.warn("The materialized view {} is left to the background maintenance: {}", viewName, e.getMessage());
+            hasFailed = true;
+            return null;
+        } finally {
+            isFirstAttempt = false;
+        }
+    }
+
+    /** An append may widen a column, which must not fail. Only a replacement can remove one. */
+    private @Nullable ViewDefinition rebindView(Attempt attempt, ViewCoverage view) {
+        try {
+            return planner.rebindView(attempt.after, view.getDefinition());
+        } catch (ZaffreException e) {
+            for (String tableName : view.getDefinition().getColumnsByTable().keySet()) {
+                if (getEntryId(attempt.before, tableName) != getEntryId(attempt.after, tableName)) {
+                    throw new ZaffreException(
+                            ErrorCode.UNSUPPORTED,
+                            "Cannot replace table %s, because the materialized view %s is not valid for its new columns: %s. Drop the view first; no table was changed"
+                                    .formatted(tableName, viewName, e.getMessage()));
+                }
+            }
+            if (cause != Cause.TABLE_CHANGE) {
+                throw e;
+            }
+            return null;
+        }
+    }
+
+    private Revision createRevision(Attempt attempt, ViewCoverage view, ViewDefinition definition) {
+        StoredView stored = view.getStored();
+        Map<String, DimensionContent> dimensions = readDimensions(attempt, view, definition);
+        Manifest states = view.getStates().getManifest();
+        // A replacement of the fact table may change its replica count.
+        Manifest replicated = view.getIntactUnits().isEmpty() && attempt.rewrites.isEmpty()
+                ? view.getFact().getManifest()
+                : states;
+        UnitBuilder.Target target = new UnitBuilder.Target(
+                getEntryId(attempt.after, viewName),
+                definition,
+                extractFingerprints(dimensions),
+                replicated.replicaCount());
+        boolean keepsLayout =
+                definition.equals(stored.getDefinition()) && target.replicaCount() == states.replicaCount();
+        boolean keepsUnits = keepsLayout
+                && target.fingerprintsByDimension().equals(extractFingerprints(stored.getDimensionsByName()));
+        UnitBuilder units = selectBuilder(attempt, view, target, keepsLayout);
+
+        List<BuiltUnit> builtUnits = new ArrayList<>();
+        List<CoverageUnit> nextUnits = new ArrayList<>();
+        if (keepsUnits) {
+            nextUnits.addAll(transferCoverage(attempt, view, units, builtUnits));
+            nextUnits.removeAll(request.discardedUnits);
+            applyMerges(attempt, view, units, nextUnits, builtUnits);
+        }
+        ViewCoverage.FactCoverage kept = view.coverFact(nextUnits);
+        nextUnits = new ArrayList<>(kept.units());
+        List<PartSubset> pendingFiles = kept.pendingFiles();
+        ViewCoverage before = attempt.before.getTables().findView(viewName);
+        if (cause == Cause.TABLE_CHANGE && keepsUnits) {
+            LongSet backlogIds = collectIds(listBacklog(requireNonNull(before)));
+            pendingFiles = selectFiles(pendingFiles, id -> !backlogIds.contains(id));
+        }
+        for (BuiltUnit built : coverFiles(attempt, attempt.after, view, pendingFiles, units)) {
+            builtUnits.add(built);
+            nextUnits.add(built.unit());
+        }
+        ManifestIndex base = keepsLayout ? view.getStates().getIndex() : new ManifestIndex(units.getLayout(), null);
+        List<PartSubset> removedFiles = keepsLayout ? view.listUnusedStateFiles(nextUnits) : List.of();
+        return new Revision(
+                target.viewId(),
+                reviseStates(attempt, base, removedFiles, selectUsedStates(builtUnits, nextUnits)),
+                new StoredView(definition, stored.getPropertyValues(), dimensions, nextUnits));
+    }
+
+    private Map<String, DimensionContent> readDimensions(
+            Attempt attempt, ViewCoverage view, ViewDefinition definition) {
+        Map<String, DimensionContent> dimensions = new HashMap<>();
+        for (String name : view.listDimensionNames()) {
+            if (view.matchesColumns() && view.hasRecordedVersion(name)) {
+                dimensions.put(
+                        name,
+                        requireNonNull(view.getStored().getDimensionsByName().get(name)));
+                continue;
+            }
+            Manifest table = view.getTable(name).getManifest();
+            TableSchema schema = table.schema();
+            List<Column> columns =
+                    List.copyOf(requireNonNull(definition.getColumnsByTable().get(name)));
+            List<Long> fileIds = table.parts().stream()
+                    .flatMap(part -> Longs.asList(part.files().fileIds()).stream())
+                    .toList();
+            String fingerprint = fingerprints.computeIfAbsent(new FingerprintKey(columns, fileIds), _ -> {
+                attempt.releaseLocks.run();
+                return DimensionFingerprint.formatSums(
+                        writer.fetchRows(DimensionFingerprint.planSums(schema, columns)));
+            });
+            dimensions.put(name, new DimensionContent(schema.version(), fingerprint));
+        }
+        return dimensions;
+    }
+
+    /** Discards the units of earlier attempts if they were computed for another {@code target}. */
+    private UnitBuilder selectBuilder(
+            Attempt attempt, ViewCoverage view, UnitBuilder.Target target, boolean keepsLayout) {
+        if (builder == null || !builder.getTarget().equals(target)) {
+            TableVersion states = view.getStates();
+            Manifest layout = keepsLayout
+                    ? states.getManifest()
+                    : ViewLayout.createTable(
+                            viewName,
+                            StoredView.createEmpty(
+                                    target.definition(), view.getStored().getPropertyValues()),
+                            states.getManifest().properties().owner(),
+                            attempt.after.getTables(),
+                            writer);
+            builder = new UnitBuilder(
+                    target, layout, keepsLayout ? states.getAllSplits().size() : 0, planner, writer);
+        }
+        return builder;
+    }
+
+    /** Returns the units after the rewrites of the fact table. It first covers the uncovered inputs, so that no unit breaks. */
+    private List<CoverageUnit> transferCoverage(
+            Attempt attempt, ViewCoverage view, UnitBuilder units, List<BuiltUnit> builtUnits) {
+        ViewCoverage before = attempt.before.getTables().findView(viewName);
+        if (before == null || attempt.rewrites.isEmpty() || !view.isCurrent() || !view.hasBrokenUnit()) {
+            return view.getIntactUnits();
+        }
+        FactPartitions partitions = FactPartitions.of(view);
+        LongSet pendingIds = collectIds(before.getPendingFiles());
+        List<Rewrite> rewrites = attempt.rewrites.stream()
+                .filter(rewrite -> CoverageTransfer.isTransferable(rewrite, partitions)
+                        && !CoverageTransfer.streamIds(rewrite.inputs()).allMatch(pendingIds::contains))
+                .toList();
+        LongSet inputIds = LongOpenHashSet.toSet(
+                rewrites.stream().flatMapToLong(rewrite -> CoverageTransfer.streamIds(rewrite.inputs())));
+        builtUnits.addAll(coverFiles(
+                attempt, attempt.before, before, selectFiles(before.getPendingFiles(), inputIds::contains), units));
+        List<CoverageUnit> changedUnits = new ArrayList<>(before.getIntactUnits());
+        changedUnits.removeAll(Set.copyOf(view.getIntactUnits()));
+        changedUnits.addAll(Lists.transform(builtUnits, BuiltUnit::unit));
+        return Stream.concat(
+                        view.getIntactUnits().stream(), CoverageTransfer.applyRewrites(changedUnits, rewrites).stream())
+                .toList();
+    }
+
+    private void applyMerges(
+            Attempt attempt,
+            ViewCoverage view,
+            UnitBuilder units,
+            List<CoverageUnit> nextUnits,
+            List<BuiltUnit> builtUnits) {
+        for (List<CoverageUnit> inputs : request.merges) {
+            if (isFirstAttempt && nextUnits.containsAll(inputs)) {
+                units.mergeUnits(attempt.after, view, inputs);
+            }
+        }
+        for (BuiltUnit merge : units.listMerges()) {
+            if (nextUnits.containsAll(merge.inputs())) {
+                nextUnits.removeAll(merge.inputs());
+                nextUnits.add(merge.unit());
+                builtUnits.add(merge);
+            }
+        }
+    }
+
+    /**
+     * Returns units for {@code files} of the fact table of {@code view}, which is one of {@code tables}. After a conflict it
+     * leaves few new rows uncovered, so that steady appends cannot delay the commit for ever.
+     */
+    private List<BuiltUnit> coverFiles(
+            Attempt attempt, TableSnapshot tables, ViewCoverage view, List<PartSubset> files, UnitBuilder units) {
+        LongSet remainingIds = collectIds(files);
+        List<BuiltUnit> builtUnits = new ArrayList<>(units.claimUnits(remainingIds));
+        List<PartSubset> remainingFiles = selectFiles(files, remainingIds::contains);
+        if (!isFirstAttempt
+                && (cause == Cause.BACKGROUND || PartSubset.countRows(remainingFiles) <= getMaxPendingRowCount(view))) {
+            return builtUnits;
+        }
+        List<List<PartSubset>> groups =
+                new UnitPolicy(view, tables.getTables().getState().workerIds().size()).groupFiles(remainingFiles);
+        if (cause == Cause.BACKGROUND && request.discardedUnits.isEmpty()) {
+            // Most queries read the last partitions.
+            groups = groups.subList(Math.max(0, groups.size() - MAX_BACKGROUND_UNIT_COUNT), groups.size());
+        }
+        for (List<PartSubset> group : groups) {
+            attempt.releaseLocks.run();
+            builtUnits.add(units.aggregateFiles(tables, view.getFact(), group, cause != Cause.CREATION));
+        }
+        return builtUnits;
+    }
+
+    private Manifest reviseStates(
+            Attempt attempt, ManifestIndex base, List<PartSubset> removedFiles, List<Manifest> addedStates) {
+        ManifestIndex states = base;
+        if (!removedFiles.isEmpty()) {
+            ManifestRevision revision = new ManifestRevision(states);
+            removedFiles.forEach(subset -> subset.fileIndexes().stream()
+                    .forEach(
+                            index -> revision.replaceFiles(List.of(subset.part().getEntry(index)), List.of())));
+            states = new ManifestIndex(revision.createManifest(), states);
+        }
+        Set<String> drainedIds = attempt.after.getTables().getState().drainedWorkerIds();
+        for (Manifest files : addedStates) {
+            ManifestRevision revision = new ManifestRevision(states);
+            revision.appendFiles(files);
+            revision.reassignNewFiles(entries -> writer.evacuateFiles(entries, drainedIds));
+            states = new ManifestIndex(revision.createManifest(), states);
+        }
+        return states.getManifest();
+    }
+
+    /** A unit that was built for a transfer may have lost a fact file in the same update. */
+    private static List<Manifest> selectUsedStates(List<BuiltUnit> builtUnits, List<CoverageUnit> nextUnits) {
+        List<FileSet> usedSets =
+                nextUnits.stream().flatMap(unit -> unit.stateFiles().stream()).toList();
+        return builtUnits.stream()
+                .flatMap(built -> Stream.ofNullable(built.states()))
+                .filter(states -> {
+                    long fileId = states.parts().getFirst().files().fileIds()[0];
+                    return usedSets.stream().anyMatch(set -> set.contains(fileId));
+                })
+                .toList();
+    }
+
+    /** Returns the uncovered files if they are far more than a commit leaves, as after a failure. */
+    private static List<PartSubset> listBacklog(ViewCoverage view) {
+        return PartSubset.countRows(view.getPendingFiles()) > 2 * getMaxPendingRowCount(view)
+                ? view.getPendingFiles()
+                : List.of();
+    }
+
+    private static Map<String, String> extractFingerprints(Map<String, DimensionContent> dimensions) {
+        return Map.copyOf(Maps.transformValues(dimensions, DimensionContent::fingerprint));
+    }
+
+    private static LongSet collectIds(List<PartSubset> files) {
+        return LongOpenHashSet.toSet(PartSubset.streamFileIds(files));
+    }
+
+    private static List<PartSubset> selectFiles(List<PartSubset> files, LongPredicate isSelected) {
+        List<PartSubset> selected = new ArrayList<>();
+        for (PartSubset subset : files) {
+            BitSet indexes = new BitSet();
+            subset.fileIndexes().stream()
+                    .filter(index -> isSelected.test(subset.part().getFileId(index)))
+                    .forEach(indexes::set);
+            if (!indexes.isEmpty()) {
+                selected.add(new PartSubset(subset.part(), indexes));
+            }
+        }
+        return selected;
+    }
+
+    private static long getEntryId(TableSnapshot tables, String tableName) {
+        return requireNonNull(tables.getTables().getState().findEntry(EntryKind.TABLE, tableName))
+                .id();
+    }
+}

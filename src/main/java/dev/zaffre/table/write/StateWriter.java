@@ -1,0 +1,71 @@
+package dev.zaffre.table.write;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.sql.write.WritePlan;
+import dev.zaffre.table.metadata.Manifest;
+import dev.zaffre.table.metadata.TableProperties;
+import dev.zaffre.table.metadata.TableSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Stores the states of materialized views, as a part of one write. Its methods block. Thread-safe. */
+public final class StateWriter {
+    private final WriteJob job;
+    private final WriteServices services;
+
+    StateWriter(WriteJob job, WriteServices services) {
+        this.job = job;
+        this.services = services;
+    }
+
+    public TableProperties parseProperties(
+            String viewName, List<Column> columns, Map<String, String> values, TableSet tables) {
+        int workerCount = services.workerCalls()
+                .listEligibleWorkers(tables.getState().drainedWorkerIds())
+                .size();
+        return new LayoutProperties(viewName, columns).parseProperties(values, TableProperties.NONE, workerCount);
+    }
+
+    /** Returns a manifest without files. */
+    public Manifest createTable(
+            String viewName, List<Column> columns, TableProperties properties, int replicaCount, TableSet tables) {
+        WriteTarget target = WriteTarget.forNewTable(
+                viewName, properties, replicaCount, tables.getState().drainedWorkerIds());
+        return new QueryWriter(job, services).writeRows(target, columns, null);
+    }
+
+    /** Returns the manifest of new files with the result of {@code query}. They have the layout of {@code view}, and no tail. */
+    public Manifest writeStates(Manifest view, long existingSplitCount, QueryPlan query, Set<String> drainedWorkerIds) {
+        List<Column> columns = Manifest.listStoredColumns(view.schema().columns());
+        List<Expression> values = IntStream.range(0, columns.size())
+                .<Expression>mapToObj(index ->
+                        new Expression.ColumnReference(index, columns.get(index).type()))
+                .toList();
+        WriteTarget target = new WriteTarget(
+                view.schema().name(),
+                view.properties(),
+                /* isNewTable= */ true,
+                existingSplitCount,
+                view.replicaCount(),
+                drainedWorkerIds);
+        return new QueryWriter(job, services).writeRows(target, columns, new WritePlan.NewRows(query, values));
+    }
+
+    /** See {@link WorkerCalls#evacuateFiles}. */
+    public List<Manifest.Entry> evacuateFiles(List<Manifest.Entry> files, Set<String> drainedWorkerIds) {
+        return services.workerCalls().evacuateFiles(files, drainedWorkerIds);
+    }
+
+    public List<List<@Nullable Object>> fetchRows(QueryPlan plan) {
+        return job.runPlan(plan);
+    }
+
+    public void checkCancellation() {
+        job.checkCancellation();
+    }
+}
