@@ -213,8 +213,7 @@ final class PipelineAssembler {
             return null;
         }
         return switch (group.route().output()) {
-            case Output.Hash hash ->
-                Partitioner.byHash(hash.keys(), group.route().hashSeed(), sinkCount);
+            case Output.Hash hash -> group.route().createHashPartitioner(hash);
             case Output.Modulo modulo -> createModuloPartitioner(modulo.column(), sinkCount);
             case Output.Range range ->
                 new RangePartitioner(

@@ -43,4 +43,9 @@ public interface Catalog {
     default int getWorkerCount() {
         return Integer.MAX_VALUE;
     }
+
+    /** Returns the distribution of the rows that {@code scan} reads from a stored table. */
+    default ScanProperties describeScan(PlanNode.Scan scan) {
+        return ScanProperties.ofUndistributed(getWorkerCount());
+    }
 }

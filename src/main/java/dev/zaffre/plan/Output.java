@@ -29,8 +29,25 @@ public sealed interface Output {
      *
      * @param combiner as for {@link Gather}; the relays of a shuffle run it
      * @param uncombinedRowCount an estimate of the rows before any partial aggregation
+     * @param buckets if present, an attempt may place the consumers on the workers that read those buckets
      */
-    record Hash(List<Integer> keys, @Nullable PlanNode combiner, long uncombinedRowCount) implements Output {}
+    record Hash(
+            List<Integer> keys,
+            @Nullable PlanNode combiner,
+            long uncombinedRowCount,
+            @Nullable Buckets buckets) implements Output {
+        public Hash(List<Integer> keys, @Nullable PlanNode combiner, long uncombinedRowCount) {
+            this(keys, combiner, uncombinedRowCount, null);
+        }
+    }
+
+    /**
+     * The hash buckets of the table that one producer of a {@link Hash} output scans.
+     *
+     * @param fragmentId that producer
+     * @param keys those of the output's keys that equal the scanned {@code columnNames}, in their order
+     */
+    record Buckets(int fragmentId, List<Integer> keys, List<String> columnNames, int bucketCount) {}
 
     /**
      * From a SOURCE fragment to a PARTITIONED one, so that each task gets one range of {@code order}, and equal keys meet.

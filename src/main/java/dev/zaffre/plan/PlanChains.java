@@ -64,7 +64,12 @@ public final class PlanChains {
                         join.probeOutputs(),
                         join.lookupOutputs());
             case PlanNode.Aggregate aggregate ->
-                new PlanNode.Aggregate(input, aggregate.keys(), aggregate.calls(), aggregate.partial());
+                new PlanNode.Aggregate(
+                        input,
+                        aggregate.keys(),
+                        aggregate.calls(),
+                        aggregate.partial(),
+                        aggregate.expectedGroupCount());
             case PlanNode.Sort sort -> new PlanNode.Sort(input, sort.order(), sort.limit());
             case PlanNode.Window window ->
                 new PlanNode.Window(input, window.partitionKeys(), window.order(), window.outputs(), window.calls());

@@ -226,9 +226,16 @@ public sealed interface PlanNode {
      * Emits {@code keys}, then {@code calls}. Without keys it emits one row even for no input, unless it is partial.
      *
      * @param partial whether a later step merges the output, so that a group may be emitted several times
+     * @param expectedGroupCount the groups of one worker, if a partial aggregation is expected to pay off although its first
+     *     rows may all be distinct; otherwise 0
      */
-    record Aggregate(PlanNode input, List<Integer> keys, List<AggregateCall> calls, boolean partial)
+    record Aggregate(
+            PlanNode input, List<Integer> keys, List<AggregateCall> calls, boolean partial, long expectedGroupCount)
             implements PlanNode {
+        public Aggregate(PlanNode input, List<Integer> keys, List<AggregateCall> calls, boolean partial) {
+            this(input, keys, calls, partial, 0);
+        }
+
         @Override
         public List<Type> getOutputTypes() {
             return concatenate(

@@ -56,7 +56,11 @@ public final class PlanPrinter {
             case Output.Gather gather ->
                 gather.combiner() == null ? "Gather" : "Gather combiner=" + describe(gather.combiner());
             case Output.Merge merge -> "Merge " + formatOrder(merge.order());
-            case Output.Hash hash -> "Hash " + hash.keys();
+            case Output.Hash hash ->
+                "Hash " + hash.keys()
+                        + (hash.buckets() == null
+                                ? ""
+                                : " bucket_local=" + hash.buckets().columnNames());
             case Output.Range range -> "Range " + formatOrder(range.order());
             case Output.Modulo modulo -> "Modulo #" + modulo.column();
             case Output.Concatenate _ -> "Concatenate";

@@ -3,6 +3,7 @@ package dev.zaffre.sql;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.ScanProperties;
 import dev.zaffre.plan.TableSchema;
 import java.util.HashMap;
 import java.util.List;
@@ -94,5 +95,10 @@ final class RecordingCatalog implements Catalog {
                         .allMatch(entry -> entry.getValue().isUnique()
                                 == catalog.isUniqueKey(
                                         entry.getValue().table(), entry.getKey().columnNames()));
+    }
+
+    @Override
+    public ScanProperties describeScan(PlanNode.Scan scan) {
+        return catalog.describeScan(scan);
     }
 }

@@ -221,7 +221,9 @@ public final class Connection {
         try {
             if (tryMarkUsed()) {
                 receivedMessageCount.incrementAndGet();
-                dispatcher.countReceived(message);
+                if (!(link instanceof LocalLink)) {
+                    dispatcher.countReceived(message);
+                }
                 dispatchEnvelope(Envelope.decode(message.header()), message);
             }
         } catch (IOException e) {
@@ -276,7 +278,9 @@ public final class Connection {
             throw e;
         }
         tryMarkUsed();
-        dispatcher.countSent(message);
+        if (!(link instanceof LocalLink)) {
+            dispatcher.countSent(message);
+        }
         link.sendMessage(message);
     }
 

@@ -46,10 +46,11 @@ final class Dispatcher {
     private final LongAdder receivedMessages;
 
     Dispatcher(Metrics metrics) {
-        sentBytes = metrics.registerCounter("zaffre_transport_sent_bytes_total", "Internal message bytes sent.");
+        sentBytes = metrics.registerCounter(
+                "zaffre_transport_sent_bytes_total", "Internal message bytes sent to other nodes.");
         sentMessages = metrics.registerCounter("zaffre_transport_sent_messages_total", "Internal messages sent.");
-        receivedBytes =
-                metrics.registerCounter("zaffre_transport_received_bytes_total", "Internal message bytes received.");
+        receivedBytes = metrics.registerCounter(
+                "zaffre_transport_received_bytes_total", "Internal message bytes received from other nodes.");
         receivedMessages =
                 metrics.registerCounter("zaffre_transport_received_messages_total", "Internal messages received.");
     }

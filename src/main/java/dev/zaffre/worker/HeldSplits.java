@@ -2,6 +2,7 @@ package dev.zaffre.worker;
 
 import dev.zaffre.dispatch.layout.FileCopies;
 import dev.zaffre.dispatch.layout.FileGroup;
+import dev.zaffre.dispatch.layout.ReadUnit;
 import dev.zaffre.dispatch.layout.ScanSpec;
 import dev.zaffre.dispatch.layout.ScanSpec.GroupRanges;
 import dev.zaffre.dispatch.layout.SplitAssignment;
@@ -45,7 +46,8 @@ record HeldSplits(
                     index,
                     file.splitRowCounts().get(index));
             if (ranges.intersects(indexInGroup, indexInGroup + 1)
-                    && assignment.chooseReader(holders, split) == ownIndex) {
+                    && assignment.chooseReader(holders, ReadUnit.of(split, file.bucket(), spec.keepsFilesWhole()))
+                            == ownIndex) {
                 ownSplits.add(split);
             }
         }

@@ -191,41 +191,16 @@ class PlanShapeTest {
     }
 
     @Test
-    void groupsOfTheLookupKeyAreLookedUpAtTheReducers() {
-        assertThat(describeShape(
-                        "SELECT s.customer_id, c.city, sum(amount) FROM sales s JOIN customer_profile c USING (customer_id)"
-                                + " WHERE c.segment = 'x' GROUP BY 1, 2 ORDER BY 3 LIMIT 100000"))
-                .containsExactly(
-                        "SOURCE: sales, Partial -> Hash",
-                        "PARTITIONED: RemoteSource, INNER lookup, Aggregate, Project, Sort -> Merge",
-                        "ROOT: RemoteSource, Limit");
-    }
-
-    @Test
-    void selectiveLookupPrecedesALargeAggregationUntilTheClusterGrows() {
-        RetailCatalog catalog = new RetailCatalog();
-        QueryPlanner planner = new QueryPlanner(catalog, Configuration.DEFAULTS);
-        String sql = "SELECT s.customer_id, sum(amount) FROM sales s JOIN customer_profile c USING (customer_id)"
-                + " WHERE c.segment = 'x' GROUP BY 1";
-
-        catalog.workerCount = 3;
-        assertThat(describeShape(planner.plan(sql)).getFirst())
-                .isEqualTo("SOURCE: sales, INNER lookup, Partial -> Hash");
-        catalog.workerCount = 30;
-        assertThat(describeShape(planner.plan(sql)).getFirst()).isEqualTo("SOURCE: sales, Partial -> Hash");
-    }
-
-    @Test
     void aggregationStaysAboveALookupIfItsInputIsSmallOrCanFail() {
         String from = " FROM sales s JOIN customer_profile c USING (customer_id)";
 
         assertThat(describeShape("SELECT c.city, count(*)" + from + " WHERE s.store_id = 1 AND" + MONTH + " GROUP BY 1")
                         .getFirst())
                 .isEqualTo("SOURCE: sales, INNER lookup, Partial -> Gather");
-        assertThat(describeShape("SELECT c.city, sum(amount / quantity)" + from + " GROUP BY 1")
+        assertThat(describeShape("SELECT c.city, sum(amount / quantity)" + from + " GROUP BY 1, customer_id")
                         .getFirst())
                 .startsWith("SOURCE: sales, INNER lookup");
-        assertThat(describeShape("SELECT c.city, sum(amount * quantity)" + from + " GROUP BY 1")
+        assertThat(describeShape("SELECT c.city, sum(amount * quantity)" + from + " GROUP BY 1, customer_id")
                         .getFirst())
                 .isEqualTo("SOURCE: sales, Project, Partial -> Hash");
     }

@@ -4,6 +4,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.ScanProperties;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import java.util.List;
@@ -76,6 +77,7 @@ public final class RetailCatalog implements Catalog {
 
     boolean knowsUniqueKeys = true;
     int workerCount = 300;
+    List<String> hashColumns = List.of();
     long candidateRowCount = Long.MAX_VALUE;
 
     static TableSchema createTable(String name, long rowCount, String lookupKey, TableColumn... columns) {
@@ -104,5 +106,12 @@ public final class RetailCatalog implements Catalog {
     @Override
     public int getWorkerCount() {
         return workerCount;
+    }
+
+    @Override
+    public ScanProperties describeScan(PlanNode.Scan scan) {
+        return scan.tableName().equals("sales")
+                ? new ScanProperties(hashColumns, workerCount, workerCount)
+                : ScanProperties.ofUndistributed(workerCount);
     }
 }

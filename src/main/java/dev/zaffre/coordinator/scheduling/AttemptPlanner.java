@@ -12,6 +12,7 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Fragment.Placement;
+import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.table.metadata.CoordinatorStorage;
 import dev.zaffre.table.metadata.Split;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which workers scan for an attempt, and with how many tasks. The rest of its layout follows from that. */
 public final class AttemptPlanner {
@@ -31,6 +33,9 @@ public final class AttemptPlanner {
     private static final double REJECTED_ROW_COST = 0.05;
 
     private static final int MAX_TASK_SIZE_FACTOR = 8;
+
+    /** Each task of a worker may emit all of its groups, which costs as much as aggregating this many rows. */
+    private static final int ROWS_PER_EMITTED_GROUP = 8;
 
     private final CoordinatorStorage storage;
     private final Limits limits;
@@ -82,7 +87,11 @@ public final class AttemptPlanner {
                         : request.tables().selectSplits(scan, splits);
                 scans.put(
                         fragment.id(),
-                        new ScanPlacement(selection, storage.getReplicaLocations()::getPlacement, view.getNumbering()));
+                        new ScanPlacement(
+                                selection,
+                                storage.getReplicaLocations()::getPlacement,
+                                view.getNumbering(),
+                                request.keepsFilesWhole()));
             }
         }
         return scans;
@@ -105,7 +114,11 @@ public final class AttemptPlanner {
                 scans.put(
                         fragment.id(),
                         requireNonNull(placements.get(fragment.id()))
-                                .createSpec(workers, rowsPerTask, maxListedSplitCount));
+                                .createSpec(
+                                        workers,
+                                        Math.max(rowsPerTask, computeMinTaskRowCount(fragment)),
+                                        maxListedSplitCount,
+                                        createBucketReaders(fragment, scan, request.tables())));
             } else if (workerId != null) {
                 int index = view.findIndex(workerId);
                 // A write also uses a worker that queries avoid, such as one that is warming up or has the only copy.
@@ -130,5 +143,19 @@ public final class AttemptPlanner {
         }
         double selectivity = (double) fragment.estimatedInputRowCount() / Math.max(1, tables.countCandidateRows(scan));
         return Math.min(1, REJECTED_ROW_COST + selectivity);
+    }
+
+    /** Returns nothing unless {@code fragment} scans the buckets by which its output may be routed. */
+    private @Nullable BucketReaders createBucketReaders(Fragment fragment, PlanNode.Scan scan, TableSnapshot tables) {
+        Output.Buckets buckets = fragment.output() instanceof Output.Hash hash ? hash.buckets() : null;
+        return buckets != null && buckets.fragmentId() == fragment.id()
+                ? BucketReaders.create(tables.getManifestIndex(scan).getManifest(), buckets, limits.maxPartitionCount())
+                : null;
+    }
+
+    /** Returns the rows below which a further task would mostly repeat the groups of the others. Large tasks are always divided. */
+    private long computeMinTaskRowCount(Fragment fragment) {
+        long groupCount = fragment.root() instanceof PlanNode.Aggregate aggregate ? aggregate.expectedGroupCount() : 0;
+        return Math.min(ROWS_PER_EMITTED_GROUP * groupCount, 2L * MAX_TASK_SIZE_FACTOR * limits.rowsPerTask());
     }
 }

@@ -10,5 +10,11 @@ import java.util.Map;
  * What one attempt has to run.
  *
  * @param splitsByFragment the splits of those SOURCE fragments that are not to scan all that their filter may match
+ * @param keepsFilesWhole whether one holder reads all splits of a file, so that a scan of few files needs few workers
  */
-public record LayoutRequest(QueryPlan plan, TableSnapshot tables, Map<Integer, List<Split>> splitsByFragment) {}
+public record LayoutRequest(
+        QueryPlan plan, TableSnapshot tables, Map<Integer, List<Split>> splitsByFragment, boolean keepsFilesWhole) {
+    public LayoutRequest(QueryPlan plan, TableSnapshot tables, Map<Integer, List<Split>> splitsByFragment) {
+        this(plan, tables, splitsByFragment, false);
+    }
+}

@@ -3,6 +3,7 @@ package dev.zaffre.coordinator.scheduling;
 import com.google.common.collect.Iterables;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.dispatch.layout.ReadUnit;
 import dev.zaffre.dispatch.layout.ScanSpec;
 import dev.zaffre.dispatch.layout.ScanSpec.GroupRanges;
 import dev.zaffre.dispatch.layout.SplitAssignment;
@@ -10,6 +11,7 @@ import dev.zaffre.dispatch.layout.WorkerNumbering;
 import dev.zaffre.dispatch.layout.WorkerStates;
 import dev.zaffre.exchange.SplitSet;
 import dev.zaffre.table.metadata.BitRanges;
+import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.PartIndex;
 import dev.zaffre.table.metadata.Split;
 import dev.zaffre.table.metadata.SplitSelection;
@@ -36,6 +38,10 @@ public final class ScanPlacement {
     private record Group(PartPlacement placement, int firstSplitId, BitSet splitIndexes) {
         boolean isWhole() {
             return splitIndexes.nextClearBit(0) == placement.getPart().getSplitCount();
+        }
+
+        FileDistribution getDistribution(int fileIndex) {
+            return placement.getPart().getDistribution(fileIndex);
         }
 
         /** Returns the selected splits of one file. */
@@ -69,14 +75,19 @@ public final class ScanPlacement {
         final WorkerStates workers;
         final long[] rowCounts;
         final int[] splitCounts;
+        final @Nullable BucketReaders buckets;
 
-        WorkerLoads(WorkerStates workers) {
+        WorkerLoads(WorkerStates workers, @Nullable BucketReaders buckets) {
+            this.buckets = buckets;
             this.workers = workers;
             rowCounts = new long[workers.shares().length];
             splitCounts = new int[rowCounts.length];
         }
 
-        void addLoad(int workerIndex, long rowCount, int splitCount) {
+        void addLoad(int workerIndex, FileDistribution distribution, long rowCount, int splitCount) {
+            if (buckets != null && splitCount > 0) {
+                buckets.addRows(distribution, workerIndex, rowCount);
+            }
             rowCounts[workerIndex] += rowCount;
             splitCounts[workerIndex] += splitCount;
         }
@@ -84,10 +95,15 @@ public final class ScanPlacement {
 
     private final SplitSelection selection;
     private final WorkerNumbering numbering;
+    private final boolean keepsFilesWhole;
     private final List<Group> groups = new ArrayList<>();
 
     ScanPlacement(
-            SplitSelection selection, Function<PartIndex, PartPlacement> getPlacement, WorkerNumbering numbering) {
+            SplitSelection selection,
+            Function<PartIndex, PartPlacement> getPlacement,
+            WorkerNumbering numbering,
+            boolean keepsFilesWhole) {
+        this.keepsFilesWhole = keepsFilesWhole;
         this.selection = selection;
         this.numbering = numbering;
         for (PartSplits part : selection.getParts()) {
@@ -105,13 +121,19 @@ public final class ScanPlacement {
      * one of their files. Throws DATA_UNAVAILABLE if a file has no live holder.
      */
     ScanSpec createSpec(WorkerStates workers, long rowsPerTask, int maxListedSplitCount) {
-        WorkerLoads loads = new WorkerLoads(workers);
+        return createSpec(workers, rowsPerTask, maxListedSplitCount, null);
+    }
+
+    /** Like the other overload. With {@code buckets}, it also chooses the owners of the scan's buckets. */
+    ScanSpec createSpec(
+            WorkerStates workers, long rowsPerTask, int maxListedSplitCount, @Nullable BucketReaders buckets) {
+        WorkerLoads loads = new WorkerLoads(workers, buckets);
         List<GroupRanges> ranges = new ArrayList<>();
         SplitSet expectedSplits = SplitSet.EMPTY;
         for (Group group : groups) {
             if (selection.size() <= maxListedSplitCount) {
                 group.forEachFile(fileIndex -> addSplits(group, fileIndex, loads));
-            } else if (group.isWhole() && !group.placement().hasFileWithoutHolder()) {
+            } else if (buckets == null && group.isWhole() && !group.placement().hasFileWithoutHolder()) {
                 addWholePart(group, loads);
             } else {
                 group.forEachFile(fileIndex -> addFile(group, fileIndex, loads));
@@ -124,7 +146,12 @@ public final class ScanPlacement {
             }
             ranges.add(new GroupRanges(group.placement().getId(), group.firstSplitId(), bounds));
         }
-        return new ScanSpec(countTasks(loads, rowsPerTask), ranges, expectedSplits);
+        return new ScanSpec(
+                countTasks(loads, rowsPerTask),
+                ranges,
+                expectedSplits,
+                keepsFilesWhole,
+                buckets == null ? null : buckets.chooseOwners());
     }
 
     /** Returns the workers that read, under {@code assignment}, the splits of its primary {@code workerId}; absent if a file has none. */
@@ -136,8 +163,9 @@ public final class ScanPlacement {
                 List<Integer> holders = listHolders(group, fileIndex);
                 if (!holderLists.contains(holders)
                         && group.listSplits(fileIndex).stream()
-                                .anyMatch(split -> assignment.workers().chooseHolder(holders, split)
-                                        == assignment.primaryIndex())) {
+                                .anyMatch(split ->
+                                        assignment.workers().chooseHolder(holders, getReadUnit(group, fileIndex, split))
+                                                == assignment.primaryIndex())) {
                     holderLists.add(holders);
                 }
             });
@@ -152,11 +180,11 @@ public final class ScanPlacement {
     private void addSplits(Group group, int fileIndex, WorkerLoads loads) {
         List<Integer> holders = listHolders(group, fileIndex);
         for (Split split : group.listSplits(fileIndex)) {
-            int workerIndex = loads.workers.chooseHolder(holders, split);
+            int workerIndex = loads.workers.chooseHolder(holders, getReadUnit(group, fileIndex, split));
             if (workerIndex == WorkerStates.NO_WORKER) {
                 throw createUnavailableError(group, fileIndex);
             }
-            loads.addLoad(workerIndex, split.rowCount(), 1);
+            loads.addLoad(workerIndex, group.getDistribution(fileIndex), split.rowCount(), 1);
         }
     }
 
@@ -165,10 +193,20 @@ public final class ScanPlacement {
         PartIndex part = group.placement().getPart();
         int splitCount = part.getFirstSplitIndex(fileIndex + 1) - part.getFirstSplitIndex(fileIndex);
         int minShare = loads.workers.computeMinShare(holders);
+        List<Integer> readers = holders;
+        if (splitCount > 0
+                && (keepsFilesWhole || group.getDistribution(fileIndex).bucket() != FileDistribution.NO_BUCKET)) {
+            Split first = part.createSplit(group.firstSplitId(), fileIndex, part.getFirstSplitIndex(fileIndex));
+            readers = List.of(loads.workers.chooseHolder(holders, getReadUnit(group, fileIndex, first)));
+        }
         boolean hasReader = splitCount == 0;
-        for (int workerIndex : holders) {
-            if (loads.workers.shares()[workerIndex] >= minShare) {
-                loads.addLoad(workerIndex, part.countRows(fileIndex) / holders.size(), splitCount);
+        for (int workerIndex : readers) {
+            if (workerIndex != WorkerStates.NO_WORKER && loads.workers.shares()[workerIndex] >= minShare) {
+                loads.addLoad(
+                        workerIndex,
+                        group.getDistribution(fileIndex),
+                        part.countRows(fileIndex) / readers.size(),
+                        splitCount);
                 hasReader = true;
             }
         }
@@ -184,6 +222,7 @@ public final class ScanPlacement {
             if (workerIndex != WorkerStates.NO_WORKER && loads.workers.isHealthy(workerIndex)) {
                 loads.addLoad(
                         workerIndex,
+                        FileDistribution.NONE,
                         files.rowCount(),
                         group.placement().getPart().getSplitCount());
             } else {
@@ -208,6 +247,10 @@ public final class ScanPlacement {
             }
         }
         return taskCounts;
+    }
+
+    private ReadUnit getReadUnit(Group group, int fileIndex, Split split) {
+        return ReadUnit.of(split, group.getDistribution(fileIndex).bucket(), keepsFilesWhole);
     }
 
     private List<Integer> listHolders(Group group, int fileIndex) {

@@ -116,7 +116,8 @@ public final class ViewRegistry {
                                 part.getFileId(index),
                                 part.getFirstSplitIndex(index),
                                 part.getSplitRowCounts(index),
-                                placement.getHolders(index)))
+                                placement.getHolders(index),
+                                part.getDistribution(index).bucket()))
                         .toList());
     }
 

@@ -5,10 +5,12 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.cluster.Membership;
+import dev.zaffre.coordinator.scheduling.ScanDistributions;
 import dev.zaffre.lookup.LookupCatalog;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.ScanProperties;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.binder.UnknownTableException;
 import dev.zaffre.table.metadata.TableSnapshot;
@@ -142,5 +144,10 @@ final class ClusterCatalog implements Catalog {
     @Override
     public int getWorkerCount() {
         return membership.listWorkers().size();
+    }
+
+    @Override
+    public ScanProperties describeScan(PlanNode.Scan scan) {
+        return ScanDistributions.describeScan(PINNED_TABLES.get(), scan, getWorkerCount());
     }
 }

@@ -102,6 +102,7 @@ final class BackupLayout {
     private TaskGroupBuilder addCopy(TaskGroupBuilder group, int workerIndex, int taskCount) {
         TaskGroupBuilder copy = layout.addGroup(workerIndex, taskCount, group.fragment, group.innerChain);
         copy.setPrimaryIndex(group.workerIndex);
+        copy.setConsumerIndex(group.getConsumerIndex());
         return copy;
     }
 

@@ -5,53 +5,91 @@ import dev.zaffre.dispatch.layout.TaskGroup.Route;
 import dev.zaffre.exchange.InputOrder;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Output;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The streams from every task of some producers to every task of {@code consumers}.
+ * The streams from every task of some producers to every task of {@code consumers}, or of a producer's only consumer.
  *
  * @param firstPartition the range partition that the first consumer task starts at
  * @param partitionsPerTask how many consecutive range partitions each consumer task gets
+ * @param consumersByBucket the index in {@code consumers} for each of the output's buckets; empty if rows are not routed by those
  */
-record Hop(Output output, List<TaskGroupBuilder> consumers, long hashSeed, int firstPartition, int partitionsPerTask) {
+record Hop(
+        Output output,
+        List<TaskGroupBuilder> consumers,
+        long hashSeed,
+        int firstPartition,
+        int partitionsPerTask,
+        List<Integer> consumersByBucket) {
+    static final int ALL_CONSUMERS = -1;
+
     /** The rows of all tasks go to {@code consumers} as {@code output} prescribes. */
     Hop(Output output, List<TaskGroupBuilder> consumers) {
         this(output, consumers, 0, 0, 1);
     }
 
-    Hop withConsumers(List<TaskGroupBuilder> otherConsumers) {
-        return new Hop(output, otherConsumers, hashSeed, firstPartition, partitionsPerTask);
+    Hop(Output output, List<TaskGroupBuilder> consumers, long hashSeed, int firstPartition, int partitionsPerTask) {
+        this(output, consumers, hashSeed, firstPartition, partitionsPerTask, List.of());
     }
 
+    Hop withConsumers(List<TaskGroupBuilder> otherConsumers) {
+        return new Hop(output, otherConsumers, hashSeed, firstPartition, partitionsPerTask, consumersByBucket);
+    }
+
+    /** The producers that reach all consumers get the first input indexes, which are then the same in each consumer. */
     void connect(List<TaskGroupBuilder> producers) {
-        int inputIndex = 0;
+        int sharedStreamCount = 0;
         for (TaskGroupBuilder producer : producers) {
-            producer.setOutput(this, inputIndex);
-            inputIndex += producer.taskCount;
+            if (producer.getConsumerIndex() == ALL_CONSUMERS) {
+                producer.setOutput(this, sharedStreamCount);
+                sharedStreamCount += producer.taskCount;
+            }
         }
-        int streamCount = inputIndex;
-        Input input = switch (output) {
-            case Output.Merge merge when streamCount > 1 -> new Input(streamCount, InputOrder.MERGED, merge.order());
-            case Output.Concatenate _ -> new Input(streamCount, InputOrder.SEQUENTIAL, List.of());
-            default -> new Input(streamCount, InputOrder.ARRIVAL, List.of());
-        };
-        consumers.forEach(consumer -> consumer.setInput(input, this, producers));
+        int[] streamCounts = new int[consumers.size()];
+        Arrays.fill(streamCounts, sharedStreamCount);
+        for (TaskGroupBuilder producer : producers) {
+            if (producer.getConsumerIndex() != ALL_CONSUMERS) {
+                producer.setOutput(this, streamCounts[producer.getConsumerIndex()]);
+                streamCounts[producer.getConsumerIndex()] += producer.taskCount;
+            }
+        }
+        for (int index = 0; index < streamCounts.length; index++) {
+            consumers.get(index).setInput(createInput(streamCounts[index]), this, producers);
+        }
+    }
+
+    /** Returns the consumers of a producer whose {@link TaskGroupBuilder#getConsumerIndex} is {@code consumerIndex}. */
+    List<TaskGroupBuilder> selectConsumers(int consumerIndex) {
+        return consumerIndex == ALL_CONSUMERS ? consumers : List.of(consumers.get(consumerIndex));
     }
 
     /** Returns the route of one producer; {@code rangeBounds} are those between all partitions of a range output. */
-    Route toRoute(int firstInputIndex, List<List<Literal>> rangeBounds, List<Integer> unhashedColumns) {
+    Route toRoute(
+            int consumerIndex, int firstInputIndex, List<List<Literal>> rangeBounds, List<Integer> unhashedColumns) {
         int boundCount =
                 output instanceof Output.Range && !rangeBounds.isEmpty() ? TaskGroupBuilder.countTasks(consumers) : 1;
         return new Route(
                 output,
-                consumers.stream().map(TaskGroupBuilder::toDestination).toList(),
+                selectConsumers(consumerIndex).stream()
+                        .map(TaskGroupBuilder::toDestination)
+                        .toList(),
                 firstInputIndex,
                 hashSeed,
                 IntStream.range(1, boundCount)
                         .mapToObj(task -> rangeBounds.get(firstPartition + task * partitionsPerTask - 1))
                         .toList(),
+                consumerIndex == ALL_CONSUMERS ? consumersByBucket : List.of(),
                 consumers.getFirst().forwardsFrames(),
                 unhashedColumns);
+    }
+
+    private Input createInput(int streamCount) {
+        return switch (output) {
+            case Output.Merge merge when streamCount > 1 -> new Input(streamCount, InputOrder.MERGED, merge.order());
+            case Output.Concatenate _ -> new Input(streamCount, InputOrder.SEQUENTIAL, List.of());
+            default -> new Input(streamCount, InputOrder.ARRIVAL, List.of());
+        };
     }
 }

@@ -3,6 +3,7 @@ package dev.zaffre.dispatch.layout;
 import dev.zaffre.exchange.SplitSet;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The work of one SOURCE fragment. Each worker picks its own splits from those of {@code groups} that it holds. It prunes them
@@ -10,9 +11,20 @@ import java.util.List;
  *
  * @param taskCounts for each worker of the view; 0 if it takes no part
  * @param expectedSplits the splits that the end markers must account for
+ * @param keepsFilesWhole see {@link ReadUnit#of}
+ * @param bucketOwners present if the consumers of the scan run on the workers that read their buckets
  */
 @SuppressWarnings("ArrayRecordComponent") // Each worker parses these for each query; instances are never compared.
-public record ScanSpec(byte[] taskCounts, List<GroupRanges> groups, SplitSet expectedSplits) {
+public record ScanSpec(
+        byte[] taskCounts,
+        List<GroupRanges> groups,
+        SplitSet expectedSplits,
+        boolean keepsFilesWhole,
+        @Nullable BucketOwners bucketOwners) {
+    public ScanSpec(byte[] taskCounts, List<GroupRanges> groups, SplitSet expectedSplits) {
+        this(taskCounts, groups, expectedSplits, false, null);
+    }
+
     /**
      * Splits of one {@link FileGroup}.
      *

@@ -1,5 +1,7 @@
 package dev.zaffre.dispatch.layout;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.dispatch.layout.WorkerGrid.Range;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Output;
@@ -27,20 +29,37 @@ record Shuffle(TaskLayout layout, List<TaskGroupBuilder> producers, Fragment fra
     /** Returns the groups of {@code fragment}, in partition order. */
     List<TaskGroupBuilder> addReducers() {
         LayoutSpec spec = layout.getSpec();
-        return spec.getGrid().workerCount() <= spec.limits().maxPartitionCount() ? addOneHop() : addTwoHops();
-    }
-
-    /** Every reducer gets the same number of partitions, so with all workers a key has one owner across queries. */
-    private List<TaskGroupBuilder> addOneHop() {
-        WorkerStates workers = layout.getSpec().workers();
+        if (getProducer().output() instanceof Output.Hash hash && hash.buckets() != null) {
+            int scanId = hash.buckets().fragmentId();
+            BucketOwners owners =
+                    requireNonNull(spec.scansByFragment().get(scanId)).bucketOwners();
+            if (owners != null) {
+                return new BucketShuffle(layout, fragment, hash, scanId, owners)
+                        .addReducers(producers, createRelayChain());
+            }
+        }
+        WorkerStates workers = spec.workers();
         int[] healthyIndexes = IntStream.range(0, workers.shares().length)
                 .filter(workers::isHealthy)
                 .toArray();
         int reducerCount =
                 countUsefulTasks(estimateShuffledRowCount() * MAX_WORKERS_PER_USEFUL_TASK, healthyIndexes.length);
-        int first = chooseFirst(reducerCount, healthyIndexes.length);
+        int[] nearIndexes = layout.listNearWorkers(producers);
+        int maxPartitionCount = spec.limits().maxPartitionCount();
+        if (reducerCount <= Math.min(nearIndexes.length, maxPartitionCount)
+                && nearIndexes.length < healthyIndexes.length) {
+            return addOneHop(nearIndexes, reducerCount);
+        }
+        return spec.getGrid().workerCount() <= maxPartitionCount
+                ? addOneHop(healthyIndexes, reducerCount)
+                : addTwoHops();
+    }
+
+    /** Every reducer gets the same number of partitions, so with all workers a key has one owner across queries. */
+    private List<TaskGroupBuilder> addOneHop(int[] workerIndexes, int reducerCount) {
+        int first = chooseFirst(reducerCount, workerIndexes.length);
         int[] reducerIndexes = IntStream.range(first, first + reducerCount)
-                .map(index -> healthyIndexes[index % healthyIndexes.length])
+                .map(index -> workerIndexes[index % workerIndexes.length])
                 .toArray();
         int maxPartitionCount = layout.getSpec().limits().maxPartitionCount();
         List<TaskGroupBuilder> reducers =

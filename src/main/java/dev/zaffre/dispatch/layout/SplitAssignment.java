@@ -1,7 +1,6 @@
 package dev.zaffre.dispatch.layout;
 
 import dev.zaffre.columnar.Hashing;
-import dev.zaffre.table.metadata.Split;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -16,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param replacedWorkers the workers whose splits other holders read
  */
 public record SplitAssignment(WorkerStates workers, int primaryIndex, Set<Integer> replacedWorkers) {
-    /** Returns the one of {@code holders} that reads {@code split}; NO_WORKER if it has another primary or no replica. */
-    public int chooseReader(List<Integer> holders, Split split) {
-        if (workers.chooseHolder(holders, split) != primaryIndex) {
+    /** Returns the one of {@code holders} that reads {@code unit}; NO_WORKER if it has another primary or no replica. */
+    public int chooseReader(List<Integer> holders, ReadUnit unit) {
+        if (workers.chooseHolder(holders, unit) != primaryIndex) {
             return WorkerStates.NO_WORKER;
         }
         if (!replacedWorkers.contains(primaryIndex)) {
@@ -27,7 +26,7 @@ public record SplitAssignment(WorkerStates workers, int primaryIndex, Set<Intege
         List<Integer> replicas = listReplicas(holders);
         return replicas.isEmpty()
                 ? WorkerStates.NO_WORKER
-                : replicas.get(Math.floorMod(Hashing.combine(split.fileId(), split.indexInFile()), replicas.size()));
+                : replicas.get(Math.floorMod(Hashing.mix(unit.id()), replicas.size()));
     }
 
     /** Returns those of {@code holders} that can read for a replaced worker. */

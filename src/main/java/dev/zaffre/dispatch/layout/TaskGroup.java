@@ -1,6 +1,7 @@
 package dev.zaffre.dispatch.layout;
 
 import dev.zaffre.exchange.InputOrder;
+import dev.zaffre.exchange.Partitioner;
 import dev.zaffre.exchange.SplitSet;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Output;
@@ -68,6 +69,8 @@ public record TaskGroup(
      * @param firstInputIndex the index of the group's first task among the inputs of each consumer
      * @param hashSeed differs between the two hops of a shuffle, so that the second can split a partition of the first
      * @param rangeBounds the bounds between the partitions of a range output
+     * @param destinationsByBucket the index in {@code destinations} for each of the output's buckets; empty if the hash of
+     *     the keys alone chooses the consumer
      * @param hashesRows whether the frames may be spooled as they are
      * @param unhashedColumns the columns that those hashes omit
      */
@@ -77,11 +80,25 @@ public record TaskGroup(
             int firstInputIndex,
             long hashSeed,
             List<List<Literal>> rangeBounds,
+            List<Integer> destinationsByBucket,
             boolean hashesRows,
             List<Integer> unhashedColumns) {
         /** Returns the route of the root task, which writes the result. */
         static Route createForResult(List<Integer> unhashedColumns) {
-            return new Route(new Output.Gather(null), List.of(), 0, 0, List.of(), true, unhashedColumns);
+            return new Route(new Output.Gather(null), List.of(), 0, 0, List.of(), List.of(), true, unhashedColumns);
+        }
+
+        /** Returns the partitioner of one task with the output {@code hash}. All destinations have the same number of tasks. */
+        public Partitioner createHashPartitioner(Output.Hash hash) {
+            int taskCount = destinations.getFirst().taskCount();
+            Output.Buckets buckets = hash.buckets();
+            return buckets == null || destinationsByBucket.isEmpty()
+                    ? Partitioner.byHash(hash.keys(), hashSeed, taskCount * destinations.size())
+                    : new BucketRouter(
+                            buckets.keys(),
+                            destinationsByBucket,
+                            Partitioner.byHash(hash.keys(), hashSeed, taskCount),
+                            taskCount);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.zaffre.dispatch.layout;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.dispatch.layout.TaskGroup.AssignedSplits;
 import dev.zaffre.dispatch.layout.TaskGroup.Destination;
 import dev.zaffre.dispatch.layout.TaskGroup.Input;
@@ -27,6 +29,7 @@ final class TaskGroupBuilder {
     private Input input = Input.NONE;
     private @Nullable Hop output;
     private int firstInputIndex;
+    private int consumerIndex = Hop.ALL_CONSUMERS;
     private @Nullable Hop inputHop;
     private List<TaskGroupBuilder> producers = List.of();
     private int primaryIndex;
@@ -91,6 +94,15 @@ final class TaskGroupBuilder {
         replayedGroup = group;
     }
 
+    /** Returns the index, in the output hop, of the only consumer that the tasks have rows for, or {@link Hop#ALL_CONSUMERS}. */
+    int getConsumerIndex() {
+        return consumerIndex;
+    }
+
+    void setConsumerIndex(int index) {
+        consumerIndex = index;
+    }
+
     void setOutput(Hop hop, int inputIndex) {
         output = hop;
         firstInputIndex = inputIndex;
@@ -131,13 +143,15 @@ final class TaskGroupBuilder {
                 findSourceWorkers(),
                 output == null
                         ? Route.createForResult(unhashedColumns)
-                        : output.toRoute(firstInputIndex, rangeBounds, unhashedColumns));
+                        : output.toRoute(consumerIndex, firstInputIndex, rangeBounds, unhashedColumns));
     }
 
     private Map<Integer, Integer> findSourceWorkers() {
         Map<Integer, Integer> workersByInput = new HashMap<>();
         for (TaskGroupBuilder producer : producers) {
-            if (producer.inputHop == null) {
+            if (producer.inputHop == null
+                    && requireNonNull(inputHop).selectConsumers(producer.consumerIndex).stream()
+                            .anyMatch(consumer -> consumer.firstTaskId == firstTaskId)) {
                 workersByInput.put(producer.firstInputIndex, producer.workerIndex);
             }
         }

@@ -121,10 +121,27 @@ public final class TaskLayout {
         return workerIndexes;
     }
 
+    /**
+     * Returns the workers of a few {@code producers} that can also run their consumers, so that a small query starts on no further
+     * worker. It is empty if there are more producers than one task has streams from.
+     */
+    int[] listNearWorkers(List<TaskGroupBuilder> producers) {
+        WorkerStates workers = spec.workers();
+        return producers.size() > spec.limits().fanIn()
+                ? new int[0]
+                : producers.stream()
+                        .mapToInt(producer -> producer.workerIndex)
+                        .filter(index -> workers.shares()[index] == WorkerStates.FULL_SHARE && !workers.isSlow(index))
+                        .distinct()
+                        .toArray();
+    }
+
     /** Places a fragment and everything that feeds it, and returns its own groups. */
     private List<TaskGroupBuilder> addFragment(Fragment fragment) {
         if (!(fragment.getSource() instanceof PlanNode.RemoteSource source)) {
-            return fragment.placement() == Placement.SOURCE ? addScan(fragment) : List.of(addSingleTask(fragment));
+            return fragment.placement() == Placement.SOURCE
+                    ? addScan(fragment)
+                    : List.of(addSingleTask(fragment, new int[0]));
         }
         List<TaskGroupBuilder> producers = new ArrayList<>();
         for (int fragmentId : source.fragmentIds()) {
@@ -133,7 +150,7 @@ public final class TaskLayout {
         if (fragment.placement() == Placement.PARTITIONED) {
             return new Shuffle(this, producers, fragment).addReducers();
         }
-        TaskGroupBuilder consumer = addSingleTask(fragment);
+        TaskGroupBuilder consumer = addSingleTask(fragment, listNearWorkers(producers));
         new GatherTree(this, producers, consumer).connect();
         return List.of(consumer);
     }
@@ -147,16 +164,19 @@ public final class TaskLayout {
                 groups.add(addGroup(workerIndex, taskCounts[workerIndex], fragment, null));
             }
         }
-        return groups.isEmpty() ? List.of(addSingleTask(fragment)) : groups;
+        return groups.isEmpty() ? List.of(addSingleTask(fragment, new int[0])) : groups;
     }
 
-    private TaskGroupBuilder addSingleTask(Fragment fragment) {
+    /** Prefers one of {@code nearWorkers}. */
+    private TaskGroupBuilder addSingleTask(Fragment fragment, int[] nearWorkers) {
         if (fragment.placement() == Placement.ROOT) {
             return addGroup(COORDINATOR, 1, fragment, null);
         }
+        double fraction = spec.drawFraction(2 + fragment.id());
         List<Range> rows = spec.getGrid().listRows();
-        int firstRow = (int) (spec.drawFraction(2 + fragment.id()) * rows.size());
-        int workerIndex = selectInColumn(rows, firstRow, 1, row -> spec.findWorker(row, 0))[0];
+        int workerIndex = nearWorkers.length > 0
+                ? nearWorkers[(int) (fraction * nearWorkers.length)]
+                : selectInColumn(rows, (int) (fraction * rows.size()), 1, row -> spec.findWorker(row, 0))[0];
         return addGroup(spec.workersByFragment().getOrDefault(fragment.id(), workerIndex), 1, fragment, null);
     }
 }

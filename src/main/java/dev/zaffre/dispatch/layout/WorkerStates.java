@@ -2,7 +2,6 @@ package dev.zaffre.dispatch.layout;
 
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.dispatch.layout.WorkerGrid.Range;
-import dev.zaffre.table.metadata.Split;
 import java.util.List;
 import java.util.Set;
 
@@ -48,19 +47,17 @@ public record WorkerStates(byte[] shares, byte[] taskLimits, byte[] slowWorkers)
         return shares[workerIndex] > AVOIDED;
     }
 
-    /**
-     * Returns the one of {@code holders} that scans {@code split}, or {@link #NO_WORKER}. A split goes to the same holder
-     * in every query, so that each is cached once, and the splits of a file alternate among its holders.
-     */
-    public int chooseHolder(List<Integer> holders, Split split) {
-        int preferred = findHolder(holders, AVOIDED + 1, split.indexInFile());
+    /** Returns the one of {@code holders} that scans {@code unit}, or {@link #NO_WORKER}. */
+    public int chooseHolder(List<Integer> holders, ReadUnit unit) {
+        int index = unit.holderIndex();
+        int preferred = findHolder(holders, AVOIDED + 1, index);
         if (preferred == NO_WORKER) {
-            return findHolder(holders, computeMinShare(holders), split.indexInFile());
+            return findHolder(holders, computeMinShare(holders), index);
         }
-        if (Math.floorMod(Hashing.mix(split.fileId() + split.indexInFile() + 1), FULL_SHARE) < shares[preferred]) {
+        if (Math.floorMod(Hashing.mix(unit.id() + 1), FULL_SHARE) < shares[preferred]) {
             return preferred;
         }
-        int alternative = findHolder(holders, AVOIDED + 1, split.indexInFile() + 1);
+        int alternative = findHolder(holders, AVOIDED + 1, index + 1);
         return shares[alternative] > shares[preferred] ? alternative : preferred;
     }
 

@@ -9,13 +9,17 @@ import java.util.List;
 
 /** Runs {@link PlanNode.Aggregate}. Groups are emitted in no particular order. */
 public final class AggregateFactory implements OperatorFactory {
+    private static final int ESTIMATE_ERROR_FACTOR = 2;
+
     private final Aggregation aggregation;
     private final boolean partial;
+    private final long minGroupCount;
     private final boolean combinesStreams;
 
     public AggregateFactory(PlanNode.Aggregate node) {
         aggregation = new Aggregation(node.input().getOutputTypes(), node.keys(), node.calls(), node.getOutputTypes());
         partial = node.partial();
+        minGroupCount = ESTIMATE_ERROR_FACTOR * node.expectedGroupCount();
         combinesStreams = node.input() instanceof PlanNode.RemoteSource;
     }
 
@@ -25,13 +29,15 @@ public final class AggregateFactory implements OperatorFactory {
 
     /** Returns a partial aggregation whose input and output both have the form of this aggregation's output. */
     public Operator createMergeOperator(OperatorContext context) {
-        return new PartialAggregateOperator(aggregation.createMerge(), true, context);
+        return new PartialAggregateOperator(
+                aggregation.createMerge(), new ReductionPolicy(true, minGroupCount), context);
     }
 
     @Override
     public Operator createOperator(OperatorContext context) {
         return partial
-                ? new PartialAggregateOperator(aggregation, combinesStreams, context)
+                ? new PartialAggregateOperator(
+                        aggregation, new ReductionPolicy(combinesStreams, minGroupCount), context)
                 : new FinalAggregateOperator(aggregation, context);
     }
 }

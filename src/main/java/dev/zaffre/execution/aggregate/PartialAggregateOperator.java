@@ -16,11 +16,11 @@ final class PartialAggregateOperator extends AggregateOperator {
     private @Nullable AggregateTable table;
     private long[] singleRowGroups = new long[0];
 
-    PartialAggregateOperator(Aggregation aggregation, boolean combinesStreams, OperatorContext context) {
+    PartialAggregateOperator(Aggregation aggregation, ReductionPolicy policy, OperatorContext context) {
         super(aggregation, context);
         format = new GroupFormat(aggregation, context.getMemory());
         formatPlanner = new PackedFormatPlanner(aggregation, true);
-        policy = new ReductionPolicy(combinesStreams);
+        this.policy = policy;
     }
 
     @Override

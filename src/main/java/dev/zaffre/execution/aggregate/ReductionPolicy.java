@@ -28,6 +28,7 @@ final class ReductionPolicy {
     private static final int MIN_ASCENDING_ROW_COUNT = 64;
 
     private final boolean combinesStreams;
+    private final long minGroupCount;
     private boolean isTablePacked;
     private long totalRowCount;
     private long windowStartRowCount;
@@ -37,9 +38,10 @@ final class ReductionPolicy {
 
     /**
      * An aggregation that {@code combinesStreams} sees each key once in each stream, perhaps in order, so its hit rate says
-     * nothing until several streams have arrived.
+     * nothing until several streams have arrived. A table always grows to {@code minGroupCount} groups.
      */
-    ReductionPolicy(boolean combinesStreams) {
+    ReductionPolicy(boolean combinesStreams, long minGroupCount) {
+        this.minGroupCount = Math.max(minGroupCount, combinesStreams ? MEDIUM_GROUP_COUNT : CACHED_GROUP_COUNT);
         this.combinesStreams = combinesStreams;
     }
 
@@ -71,7 +73,7 @@ final class ReductionPolicy {
         double minHitRate = isTablePacked
                 ? MIN_PACKED_HIT_RATE
                 : groupCount < MEDIUM_GROUP_COUNT ? MIN_MEDIUM_HIT_RATE : MIN_GROWTH_HIT_RATE;
-        if (groupCount < (combinesStreams ? MEDIUM_GROUP_COUNT : CACHED_GROUP_COUNT)
+        if (groupCount < minGroupCount
                 || ((hitRate >= minHitRate || expectsRepeats) && (combinesStreams || !isAscending(nextKeys)))) {
             return true;
         }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Chooses the encoding of a string column and writes it, followed by the values. */
 final class StringColumnWriter {
     /** Consumers do work for each code, so a larger dictionary must be much smaller than its column. */
-    private static final int SMALL_DICTIONARY_SIZE = 2048;
+    private static final int SMALL_DICTIONARY_SIZE = 16_384;
 
     private static final int MIN_ROWS_PER_CODE = 4;
     private static final long MAX_DICTIONARY_BYTES = 2 << 20;

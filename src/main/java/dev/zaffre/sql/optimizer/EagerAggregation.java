@@ -17,6 +17,7 @@ import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.optimizer.CostModel.KeyedRows;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,19 +28,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Aggregates by the lookup key below a lookup join, so that each key is looked up once in the whole cluster. */
+/** Aggregates by the lookup key below a lookup join, where looking up each key once in the whole cluster costs less. */
 record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
-    /** Below this, one round trip from the scan tasks is cheaper than an exchange. */
-    private static final double MIN_INPUT_ROW_COUNT = 100_000;
-
-    private static final double MIN_REDUCTION = 2;
-
-    /** Each worker that looks up its own rows may request and cache every key. */
-    private static final int MAX_DUPLICATING_WORKER_COUNT = 4;
-
-    private static final double MIN_COSTLY_GROUP_COUNT = 1_000_000;
-    private static final double MAX_SELECTIVE_FAN_OUT = 0.25;
-
     Relation rewrite(Relation relation) {
         Relation rewritten = relation instanceof Aggregate aggregate ? pushBelowLookup(aggregate) : null;
         return rewritten == null ? Relations.mapInputs(relation, this::rewrite) : rewritten;
@@ -74,17 +64,15 @@ record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
                 && lookupKey.left() instanceof ColumnReference) {
             groupedValues.add(lookupKey.left());
         }
-        if (!groupedValues.contains(lookupKey.left()) && !shrinks(join.left(), earlyKeys)) {
-            return null;
-        }
-        if (shouldFilterFirst(join, earlyKeys)) {
+        boolean keepsGroups = groupedValues.containsAll(earlyKeys);
+        if (!isEagerPlanCheaper(aggregate, join, lookupKey, earlyKeys, keepsGroups)) {
             return null;
         }
         Function<Map<ColumnReference, Aggregation>, Relation> lookUpGroups = aggregations -> {
             Relation groups = rewrite(new Aggregate(Relations.extend(join.left(), early), earlyKeys, aggregations));
             return Relations.extend(Relations.filter(join.withInputs(groups, join.right()), parts.conjuncts()), late);
         };
-        return groupedValues.containsAll(earlyKeys)
+        return keepsGroups
                 ? lookUpGroups.apply(aggregate.aggregations())
                 : aggregateAgain(aggregate, columns, lookUpGroups);
     }
@@ -104,15 +92,33 @@ record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
         return new Aggregate(finerGroups.apply(partials), aggregate.keys(), merges);
     }
 
-    private boolean shrinks(Relation input, List<ColumnReference> keys) {
-        double rowCount = estimator.estimateRowCount(input);
-        return rowCount >= MIN_INPUT_ROW_COUNT && rowCount >= MIN_REDUCTION * estimator.estimateGroupCount(input, keys);
+    /** With {@code keepsGroups}, the groups of {@code earlyKeys} are those of {@code aggregate}, and need no second aggregation. */
+    private boolean isEagerPlanCheaper(
+            Aggregate aggregate, Join join, JoinKey lookupKey, List<ColumnReference> earlyKeys, boolean keepsGroups) {
+        Relation input = join.left();
+        KeyedRows rows = describeRows(input, earlyKeys);
+        KeyedRows keys = describeRows(input, columns.list(findColumns(lookupKey.left())));
+        int workerCount = rows.workerCount();
+        double fanOut = estimator.estimateFanOut(join.kind(), join.right(), join.conditions());
+        double groupCount = Math.min(estimator.estimateRowCount(aggregate), fanOut * rows.keyCount());
+        boolean isColocated = estimator.hasBuckets(input, aggregate.keys()) || (keepsGroups && rows.isColocated());
+        double lateCost = CostModel.estimateLookupCost(keys)
+                + CostModel.estimateAggregationCost(
+                        new KeyedRows(fanOut * rows.rowCount(), groupCount, workerCount, isColocated));
+        double eagerCost = CostModel.estimateAggregationCost(rows)
+                + CostModel.estimateLookupCost(new KeyedRows(rows.keyCount(), keys.keyCount(), workerCount, true))
+                + (keepsGroups
+                        ? 0
+                        : CostModel.estimateAggregationCost(
+                                new KeyedRows(fanOut * rows.keyCount(), groupCount, workerCount, false)));
+        return eagerCost <= lateCost;
     }
 
-    /** Returns whether few workers would build and exchange many groups, most of which {@code join} then drops. */
-    private boolean shouldFilterFirst(Join join, List<ColumnReference> keys) {
-        return estimator.estimateGroupCount(join.left(), keys) >= MIN_COSTLY_GROUP_COUNT
-                && estimator.estimateFanOut(join.kind(), join.right(), join.conditions()) <= MAX_SELECTIVE_FAN_OUT
-                && estimator.getWorkerCount() <= MAX_DUPLICATING_WORKER_COUNT;
+    private KeyedRows describeRows(Relation input, List<ColumnReference> keys) {
+        return new KeyedRows(
+                estimator.estimateRowCount(input),
+                estimator.estimateGroupCount(input, keys),
+                estimator.estimateWorkerCount(input),
+                estimator.hasBuckets(input, keys));
     }
 }

@@ -2,6 +2,8 @@ package dev.zaffre.sql.optimizer;
 
 import static dev.zaffre.sql.logical.Scalars.isCall;
 
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Maps;
 import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
@@ -11,7 +13,9 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.plan.ScanProperties;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.sql.logical.ColumnRegistry;
@@ -67,6 +71,8 @@ public final class Estimator {
     private final long sharedRowLimit;
     private final boolean avoidsBroadcasts;
     private final IdentityHashMap<Relation, Double> rowCounts = new IdentityHashMap<>();
+    private final IdentityHashMap<Scan, PlanNode.Scan> scanSteps = new IdentityHashMap<>();
+    private final IdentityHashMap<Scan, ScanProperties> scanProperties = new IdentityHashMap<>();
     private final Map<ColumnReference, Double> distinctCounts = new HashMap<>();
 
     public Estimator(Catalog catalog, ColumnRegistry columns, long sharedRowLimit, boolean avoidsBroadcasts) {
@@ -124,8 +130,62 @@ public final class Estimator {
                 < SELECTIVE_FRACTION * scan.table().rowCount();
     }
 
-    public int getWorkerCount() {
-        return catalog.getWorkerCount();
+    /** Returns the distribution of the rows of {@code scan}, which reads a stored table. */
+    public ScanProperties describeScan(Scan scan) {
+        return scanProperties.computeIfAbsent(scan, _ -> catalog.describeScan(getScanStep(scan)));
+    }
+
+    /** Returns the workers that the rows of {@code relation} are spread over. */
+    public int estimateWorkerCount(Relation relation) {
+        int clusterSize = Math.max(1, catalog.getWorkerCount());
+        return switch (relation) {
+            case Scan scan
+            when scan.table().lookupKey() == null -> describeScan(scan).workerCount();
+            case Scan _, Values _, Snapshot _ -> 1;
+            case Aggregate _, Sort _, Window _ -> clusterSize;
+            case Union union ->
+                Math.clamp(
+                        union.inputs().stream()
+                                .mapToLong(this::estimateWorkerCount)
+                                .sum(),
+                        1,
+                        clusterSize);
+            default -> estimateWorkerCount(Relations.listInputs(relation).getFirst());
+        };
+    }
+
+    /** Returns whether most rows of {@code relation} come from a scan in which equal {@code keys} share a hash bucket. */
+    boolean hasBuckets(Relation relation, Collection<? extends Expression> keys) {
+        return switch (relation) {
+            case Scan scan
+            when scan.table().lookupKey() == null -> {
+                List<String> hashColumns = describeScan(scan).hashColumns();
+                Map<ColumnReference, TableColumn> keyColumns = Maps.filterKeys(scan.columns(), keys::contains);
+                yield !hashColumns.isEmpty()
+                        && Collections2.transform(keyColumns.values(), TableColumn::name)
+                                .containsAll(hashColumns);
+            }
+            case Filter filter -> hasBuckets(filter.input(), keys);
+            case Extend extend ->
+                hasBuckets(extend.input(), Scalars.substitute(List.copyOf(keys), extend.assignments()));
+            case Join join -> hasBuckets(join.left(), keys);
+            case Union union ->
+                IntStream.range(0, union.inputs().size())
+                        .filter(index -> 2 * estimateRowCount(union.inputs().get(index)) >= estimateRowCount(union))
+                        .anyMatch(index -> hasBuckets(
+                                union.inputs().get(index),
+                                IntStream.range(0, union.columns().size())
+                                        .filter(position ->
+                                                keys.contains(union.columns().get(position)))
+                                        .mapToObj(union.inputColumns().get(index)::get)
+                                        .toList()));
+            default -> false;
+        };
+    }
+
+    /** The catalog caches the pruned splits by the identity of the step. */
+    private PlanNode.Scan getScanStep(Scan scan) {
+        return scanSteps.computeIfAbsent(scan, _ -> scan.toPlanNode(List.of()));
     }
 
     boolean isShareable(TableSchema table) {
@@ -185,7 +245,7 @@ public final class Estimator {
         double rowCount = Math.max(1, (double) scan.table().rowCount() * estimateSelectivity(scan.filters()));
         return scan.filters().isEmpty() || scan.table().lookupKey() != null
                 ? rowCount
-                : Math.min(rowCount, (double) Math.max(1, catalog.countCandidateRows(scan.toPlanNode(List.of()))));
+                : Math.min(rowCount, (double) Math.max(1, catalog.countCandidateRows(getScanStep(scan))));
     }
 
     /** Returns the rows that a join emits for each left row. */

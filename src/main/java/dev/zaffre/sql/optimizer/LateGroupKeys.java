@@ -45,7 +45,9 @@ record LateGroupKeys(ColumnRegistry columns, Estimator estimator) {
         double groupCount = estimator.estimateGroupCount(aggregate.input(), earlyKeys);
         if (groupCount > MAX_GROUP_COUNT
                 || estimator.estimateRowCount(aggregate.input())
-                        < MIN_ROWS_PER_GROUP_AND_WORKER * groupCount * estimator.getWorkerCount()) {
+                        < MIN_ROWS_PER_GROUP_AND_WORKER
+                                * groupCount
+                                * estimator.estimateWorkerCount(aggregate.input())) {
             return aggregate;
         }
         return EagerAggregation.aggregateAgain(

@@ -58,6 +58,6 @@ record ReversedExistenceJoins(Estimator estimator) {
                 && estimator.estimateRowCount(references)
                         >= (join.kind() == JoinKind.SEMI ? MIN_SEMI_SIZE_RATIO : MIN_ANTI_SIZE_RATIO) * rowCount
                 && Estimator.countLargestTable(references) > rowCount
-                && estimator.getWorkerCount() <= MAX_WORKER_COUNT;
+                && estimator.estimateWorkerCount(references) <= MAX_WORKER_COUNT;
     }
 }

@@ -108,7 +108,7 @@ record SemiJoinReduction(ColumnRegistry columns, Estimator estimator, UniqueKeys
         if (cheapFilters.size() == source.filters().size()
                 || estimator.estimateRowCount(source) > MAX_RETAINED_FRACTION * rowCount
                 || probeRowCount * testedFraction < MAX_RETAINED_FRACTION * rowCount
-                || probeRowCount / estimator.getWorkerCount() > MAX_PROBES_PER_STRING * rowCount) {
+                || probeRowCount / estimator.estimateWorkerCount(probe) > MAX_PROBES_PER_STRING * rowCount) {
             return null;
         }
         ColumnReference sourceKey = columns.create(key.right());

@@ -29,6 +29,7 @@ import dev.zaffre.sql.logical.Relation.Values;
 import dev.zaffre.sql.logical.Relation.Window;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.UniqueKeys;
+import dev.zaffre.sql.optimizer.CostModel;
 import dev.zaffre.sql.optimizer.Estimator;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -161,7 +162,11 @@ public final class Fragmenter {
                             + " its key '" + table.lookupKey() + "', or compare that key with constants");
         }
         List<ColumnReference> outputs = required.stream().distinct().toList();
-        return RowStream.start(scan.toPlanNode(outputs), Placement.SOURCE, estimator.estimateRowCount(scan), outputs);
+        return RowStream.startScan(
+                scan.toPlanNode(outputs),
+                estimator.estimateRowCount(scan),
+                () -> estimator.describeScan(scan),
+                outputs);
     }
 
     private static RowStream planValues(Values values, List<ColumnReference> required) {
@@ -234,7 +239,7 @@ public final class Fragmenter {
         }
         RowStream placed =
                 estimator.estimateRowCount(aggregate.input()) > MAX_ROOT_ROW_COUNT ? input.moveToWorkers() : input;
-        return aggregate(placed, keys, aggregations, false).select(required);
+        return aggregate(placed, keys, aggregations).select(required);
     }
 
     /** Many groups of finer groups, as with DISTINCT aggregates, need only one exchange: by the keys of the coarser ones. */
@@ -251,30 +256,32 @@ public final class Fragmenter {
             RowStream input, Aggregate aggregate, double groupCount, List<ColumnReference> partitionKeys) {
         List<ColumnReference> keys = aggregate.keys();
         Map<ColumnReference, Aggregation> aggregations = aggregate.aggregations();
-        RowStream partials = aggregate(input, keys, aggregations, true);
+        double inputRowCount = estimator.estimateRowCount(aggregate.input());
+        ScanBuckets buckets = ScanBuckets.find(input, RowStream.findPositions(partitionKeys, input.layout()));
+        int ownerCount = buckets == null ? 0 : buckets.properties().workerCount();
+        long expectedGroupCount = buckets != null && CostModel.isPartialAggregationCheaper(inputRowCount, groupCount)
+                ? (long) groupCount / ownerCount
+                : 0;
+        RowStream partials = input.append(
+                createAggregateStep(input.layout(), keys, aggregations, true, expectedGroupCount),
+                concatenate(keys, aggregations.keySet()));
         Map<ColumnReference, Aggregation> merges = new LinkedHashMap<>(aggregations);
         merges.replaceAll(
                 (result, aggregation) -> new Aggregation(aggregation.function().getMergeFunction(), result));
-        UnaryOperator<PlanNode> combiner = createAggregateStep(partials.layout(), keys, merges, true);
-        if (groupCount > MAX_GATHERED_GROUP_COUNT) {
-            double inputRowCount = estimator.estimateRowCount(aggregate.input());
+        UnaryOperator<PlanNode> combiner = createAggregateStep(partials.layout(), keys, merges, true, 0);
+        if (groupCount > MAX_GATHERED_GROUP_COUNT
+                || (buckets != null && CostModel.isLocalMergeCheaper(groupCount, ownerCount))) {
             return aggregate(
-                    builder.partition(partials, partitionKeys, combiner, inputRowCount, groupCount),
-                    keys,
-                    merges,
-                    false);
+                    builder.partition(partials, partitionKeys, combiner, inputRowCount, groupCount), keys, merges);
         }
         RowStream gathered = builder.gather(partials, combiner, groupCount);
-        return aggregate(groupCount > MAX_ROOT_ROW_COUNT ? gathered.moveToWorkers() : gathered, keys, merges, false);
+        return aggregate(groupCount > MAX_ROOT_ROW_COUNT ? gathered.moveToWorkers() : gathered, keys, merges);
     }
 
     private static RowStream aggregate(
-            RowStream input,
-            List<ColumnReference> keys,
-            Map<ColumnReference, Aggregation> aggregations,
-            boolean isPartial) {
+            RowStream input, List<ColumnReference> keys, Map<ColumnReference, Aggregation> aggregations) {
         return input.append(
-                createAggregateStep(input.layout(), keys, aggregations, isPartial),
+                createAggregateStep(input.layout(), keys, aggregations, false, 0),
                 concatenate(keys, aggregations.keySet()));
     }
 
@@ -282,7 +289,8 @@ public final class Fragmenter {
             List<ColumnReference> layout,
             List<ColumnReference> keys,
             Map<ColumnReference, Aggregation> aggregations,
-            boolean isPartial) {
+            boolean isPartial,
+            long expectedGroupCount) {
         List<AggregateCall> calls = new ArrayList<>();
         aggregations.forEach((result, aggregation) -> {
             ColumnReference argument = aggregation.argument();
@@ -291,7 +299,7 @@ public final class Fragmenter {
                     argument == null ? 0 : RowStream.findPosition(argument, layout),
                     result.type()));
         });
-        return node ->
-                new PlanNode.Aggregate(node, RowStream.findPositions(keys, layout), List.copyOf(calls), isPartial);
+        return node -> new PlanNode.Aggregate(
+                node, RowStream.findPositions(keys, layout), List.copyOf(calls), isPartial, expectedGroupCount);
     }
 }

@@ -78,7 +78,7 @@ record JoinDistribution(Fragmenter fragmenter, Join join, List<ColumnReference> 
                 .reduce(1, (a, b) -> a * b);
         // Counting on one worker bounds the loss if the build side proves to be tiny.
         int workerCount =
-                hasReliableEstimate() ? Math.clamp(estimator.getWorkerCount(), 1, MAX_USEFUL_WORKER_COUNT) : 1;
+                hasReliableEstimate() ? Math.min(estimator.estimateWorkerCount(join), MAX_USEFUL_WORKER_COUNT) : 1;
         return buildRowCount >= minRowCount
                 && buildRowCount <= MAX_ROWS_PER_KEY * keyCount
                 && estimator.estimateRowCount(join.left()) / workerCount <= BROADCAST_COST_PER_ROW * buildRowCount;

@@ -4,8 +4,6 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
-import dev.zaffre.plan.Fragment.Placement;
-import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Relation.Join;
@@ -53,12 +51,11 @@ record JoinPartitioner(Fragmenter fragmenter, Join join) {
                 layout);
         double rowCount = fragmenter.estimator.estimateRowCount(join.left())
                 + fragmenter.estimator.estimateRowCount(join.right());
-        Output output = new Output.Hash(probePositions.subList(0, keyCount), null, (long) rowCount);
         PlanNode.BroadcastJoin step =
                 joinStep.apply(new PlanNode.RemoteSource(List.of(), RowStream.listTypes(probe.layout())));
         return fragmenter
                 .builder
-                .exchange(rows, output, Placement.PARTITIONED, rowCount)
+                .partition(rows, keys, null, rowCount, rowCount)
                 .append(
                         node -> new PlanNode.PartitionedJoin(
                                 node, probePositions, buildPositions, step, preservesBuild),

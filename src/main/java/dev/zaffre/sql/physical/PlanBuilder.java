@@ -97,10 +97,13 @@ final class PlanBuilder {
             @Nullable UnaryOperator<PlanNode> combiner,
             double uncombinedRowCount,
             double rowCount) {
+        List<Integer> positions = RowStream.findPositions(keys, input.layout());
+        ScanBuckets buckets = ScanBuckets.find(input, positions);
         Output output = new Output.Hash(
-                RowStream.findPositions(keys, input.layout()),
+                positions,
                 createChain(input, combiner),
-                roundUp(uncombinedRowCount));
+                roundUp(uncombinedRowCount),
+                buckets == null ? null : buckets.toOutput(fragments.size()));
         return exchange(input, output, Placement.PARTITIONED, rowCount).withPartitionKeys(keys);
     }
 

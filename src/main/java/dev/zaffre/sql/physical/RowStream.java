@@ -9,6 +9,7 @@ import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.Fragment.Placement;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.ScanProperties;
 import dev.zaffre.plan.SortKey;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.OrderKey;
@@ -16,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +36,26 @@ record RowStream(
         List<ColumnReference> partitionKeys,
         List<OrderKey> taskOrder,
         boolean ordered) {
-    /** One unfinished fragment. The placement ROOT is tentative: it becomes SINGLE unless the fragment emits the result. */
-    record Chain(PlanNode node, Placement placement, double inputRowCount) {}
+    /**
+     * One unfinished fragment. The placement ROOT is tentative: it becomes SINGLE unless the fragment emits the result.
+     *
+     * @param scanProperties present if the source is a scan
+     */
+    record Chain(
+            PlanNode node,
+            Placement placement,
+            double inputRowCount,
+            @Nullable Supplier<ScanProperties> scanProperties) {}
+
+    static RowStream startScan(
+            PlanNode.Scan scan, double rowCount, Supplier<ScanProperties> properties, List<ColumnReference> layout) {
+        return new RowStream(
+                List.of(new Chain(scan, Placement.SOURCE, rowCount, properties)), layout, List.of(), List.of(), false);
+    }
 
     static RowStream start(PlanNode source, Placement placement, double rowCount, List<ColumnReference> layout) {
-        return new RowStream(List.of(new Chain(source, placement, rowCount)), layout, List.of(), List.of(), false);
+        return new RowStream(
+                List.of(new Chain(source, placement, rowCount, null)), layout, List.of(), List.of(), false);
     }
 
     /** Returns {@code outputs} of all rows of an image: those that no bitmap has. */
@@ -124,7 +141,8 @@ record RowStream(
     RowStream append(UnaryOperator<PlanNode> step, List<ColumnReference> newLayout) {
         return new RowStream(
                 chains.stream()
-                        .map(chain -> new Chain(step.apply(chain.node), chain.placement, chain.inputRowCount))
+                        .map(chain -> new Chain(
+                                step.apply(chain.node), chain.placement, chain.inputRowCount, chain.scanProperties))
                         .toList(),
                 newLayout,
                 partitionKeys,
@@ -145,7 +163,7 @@ record RowStream(
         return new RowStream(
                 chains.stream()
                         .map(chain -> chain.placement == Placement.ROOT
-                                ? new Chain(chain.node, Placement.SINGLE, chain.inputRowCount)
+                                ? new Chain(chain.node, Placement.SINGLE, chain.inputRowCount, null)
                                 : chain)
                         .toList(),
                 layout,

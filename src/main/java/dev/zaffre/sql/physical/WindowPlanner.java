@@ -57,7 +57,9 @@ record WindowPlanner(Fragmenter fragmenter, Window window) {
         if (limit == null
                 || limit.maxRank() > MAX_FILTERED_RANK
                 || window.order().isEmpty()
-                || estimator.estimateRowCount(window) * MIN_FILTER_REDUCTION * estimator.getWorkerCount()
+                || estimator.estimateRowCount(window)
+                                * MIN_FILTER_REDUCTION
+                                * estimator.estimateWorkerCount(window.input())
                         > estimator.estimateRowCount(window.input())) {
             return input;
         }

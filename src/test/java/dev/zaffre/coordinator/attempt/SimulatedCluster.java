@@ -12,6 +12,7 @@ import dev.zaffre.dispatch.DispatchTree;
 import dev.zaffre.dispatch.FinishedAttempts;
 import dev.zaffre.dispatch.layout.BackupSpec;
 import dev.zaffre.dispatch.layout.LayoutSpec;
+import dev.zaffre.dispatch.layout.ReadUnit;
 import dev.zaffre.dispatch.layout.ScanSpec;
 import dev.zaffre.dispatch.layout.SplitAssignment;
 import dev.zaffre.dispatch.layout.TaskGroup;
@@ -22,6 +23,7 @@ import dev.zaffre.exchange.SplitSet;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.Split;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -238,7 +240,7 @@ final class SimulatedCluster implements AttemptRace.Cluster {
 
     private int chooseReader(Split split, int primary, Set<Integer> replacedWorkers) {
         return new SplitAssignment(layout.getSpec().workers(), primary, replacedWorkers)
-                .chooseReader(listHolders(split), split);
+                .chooseReader(listHolders(split), ReadUnit.of(split, FileDistribution.NO_BUCKET, false));
     }
 
     /** Returns a scan, up to two shuffles or single tasks, and a root, on a flat cluster or a tree. */

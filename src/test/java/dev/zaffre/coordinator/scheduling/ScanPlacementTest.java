@@ -85,7 +85,8 @@ class ScanPlacementTest {
                         IntStream.range(0, part.getFileCount())
                                 .mapToObj(part::getWorkerIds)
                                 .toList()),
-                new WorkerNumbering(WORKER_IDS));
+                new WorkerNumbering(WORKER_IDS),
+                false);
     }
 
     private static WorkerStates createStates(int... lostIndexes) {

@@ -1,5 +1,6 @@
 package dev.zaffre.dispatch.layout;
 
+import static dev.zaffre.table.metadata.FileDistribution.NO_BUCKET;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.columnar.Column;
@@ -113,16 +114,35 @@ class TaskLayoutTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"SINGLE", "PARTITIONED"})
+    void theConsumersOfASmallScanRunOnItsWorkers(Placement placement) {
+        WorkerStates workers = createStates(300);
+        byte[] taskCounts = new byte[300];
+        taskCounts[5] = taskCounts[200] = 1;
+        Output output = placement == Placement.SINGLE ? GATHER : new Output.Hash(List.of(0), null, 50_000);
+        for (int seed = 0; seed < 10; seed++) {
+            List<Fragment> fragments = new ArrayList<>(
+                    createSpec(output, 50_000, workers, DEFAULT_LIMITS, seed).fragments());
+            fragments.set(1, new Fragment(1, fragments.get(1).root(), placement, GATHER, 50_000, null));
+            Map<Integer, ScanSpec> scans = Map.of(0, new ScanSpec(taskCounts, List.of(), SplitSet.EMPTY));
+
+            assertThat(new TaskLayout(new LayoutSpec(fragments, scans, Map.of(), workers, DEFAULT_LIMITS, seed))
+                            .findWorkers().stream())
+                    .containsExactly(5, 200);
+        }
+    }
+
     @Test
     void aSplitGoesToAnUnresponsiveWorkerOnlyIfNoOtherHoldsIt() {
         byte[] shares = {WorkerStates.LOST, WorkerStates.UNRESPONSIVE, WorkerStates.AVOIDED, 1};
         WorkerStates workers = new WorkerStates(shares, shares, new byte[0]);
         for (int splitId = 0; splitId < 12; splitId++) {
-            Split split = new Split(splitId, 0, splitId, 1);
-            assertThat(workers.chooseHolder(List.of(0), split)).isEqualTo(WorkerStates.NO_WORKER);
-            assertThat(workers.chooseHolder(List.of(0, 1), split)).isEqualTo(1);
-            assertThat(workers.chooseHolder(List.of(0, 1, 2), split)).isEqualTo(2);
-            assertThat(new SplitAssignment(workers, 3, Set.of(3)).chooseReader(List.of(0, 1, 2, 3), split))
+            ReadUnit unit = ReadUnit.of(new Split(splitId, 0, splitId, 1), NO_BUCKET, false);
+            assertThat(workers.chooseHolder(List.of(0), unit)).isEqualTo(WorkerStates.NO_WORKER);
+            assertThat(workers.chooseHolder(List.of(0, 1), unit)).isEqualTo(1);
+            assertThat(workers.chooseHolder(List.of(0, 1, 2), unit)).isEqualTo(2);
+            assertThat(new SplitAssignment(workers, 3, Set.of(3)).chooseReader(List.of(0, 1, 2, 3), unit))
                     .isEqualTo(2);
         }
     }

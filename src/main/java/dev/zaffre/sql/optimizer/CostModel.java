@@ -1,0 +1,77 @@
+package dev.zaffre.sql.optimizer;
+
+/**
+ * The cost function of the planner, in nanoseconds of CPU over all nodes. Its coefficients are rounded measurements;
+ * journal/physical-planner.md.
+ */
+public final class CostModel {
+    /** Partitioning, encoding, sending and decoding a narrow row. */
+    private static final double EXCHANGE_ROW_COST = 60;
+
+    /** The same within one worker. */
+    private static final double LOCAL_EXCHANGE_ROW_COST = 30;
+
+    /** Starting and ending a task and its streams. */
+    private static final double TASK_COST = 50_000;
+
+    /** The round trip of one more exchange, as the CPU that would delay a query as much. */
+    private static final double STAGE_COST = 500_000;
+
+    private static final double CACHED_GROUP_ROW_COST = 5;
+    private static final double UNCACHED_GROUP_ROW_COST = 25;
+    private static final double MAX_CACHED_GROUP_COUNT = 100_000;
+    private static final double LOOKUP_HIT_COST = 25;
+
+    /** The cost of a lookup that misses its worker's cache, times the share of a worker's distinct keys that do. */
+    private static final double LOOKUP_KEY_COST = 30;
+
+    private static final double ROWS_PER_TASK = 100_000;
+    private static final int TASKS_PER_WORKER = 4;
+
+    /**
+     * Rows that are grouped or looked up.
+     *
+     * @param keyCount their distinct keys in the whole cluster
+     * @param isColocated whether the rows of a key are on one of the {@code workerCount} workers
+     */
+    record KeyedRows(double rowCount, double keyCount, int workerCount, boolean isColocated) {
+        double countTasks() {
+            return Math.clamp(
+                    rowCount / ROWS_PER_TASK,
+                    Math.clamp(rowCount, 1, workerCount),
+                    (double) workerCount * TASKS_PER_WORKER);
+        }
+
+        /** Returns the sum of the distinct keys of {@code shareCount} equal shares of the rows, of which no two span workers. */
+        double sumKeys(double shareCount) {
+            double pairCount = Math.max(1, keyCount * (isColocated ? shareCount / workerCount : shareCount));
+            return Math.clamp(pairCount * -Math.expm1(-rowCount / pairCount), Math.min(keyCount, rowCount), rowCount);
+        }
+    }
+
+    private CostModel() {}
+
+    /** Returns the cost of the partial aggregation of {@code rows}, the exchange, and the merge. */
+    static double estimateAggregationCost(KeyedRows rows) {
+        double groupsPerWorker = rows.sumKeys(rows.workerCount()) / rows.workerCount();
+        double groupCost = groupsPerWorker <= MAX_CACHED_GROUP_COUNT ? CACHED_GROUP_ROW_COST : UNCACHED_GROUP_ROW_COST;
+        double exchangeCost = rows.isColocated() ? LOCAL_EXCHANGE_ROW_COST : EXCHANGE_ROW_COST;
+        return STAGE_COST + rows.rowCount() * groupCost + rows.sumKeys(rows.countTasks()) * (exchangeCost + groupCost);
+    }
+
+    /** Returns the cost of looking up {@code rows} on the workers that have them. */
+    static double estimateLookupCost(KeyedRows rows) {
+        return rows.rowCount() * LOOKUP_HIT_COST + rows.sumKeys(rows.workerCount()) * LOOKUP_KEY_COST;
+    }
+
+    /** Returns whether grouping colocated rows in their scan tasks costs less than exchanging them. */
+    public static boolean isPartialAggregationCheaper(double rowCount, double groupCount) {
+        return rowCount * UNCACHED_GROUP_ROW_COST
+                < (rowCount - groupCount) * (LOCAL_EXCHANGE_ROW_COST + UNCACHED_GROUP_ROW_COST);
+    }
+
+    /** Returns whether merging colocated groups on each of {@code workerCount} workers costs less than gathering them. */
+    public static boolean isLocalMergeCheaper(double groupCount, int workerCount) {
+        return workerCount * TASK_COST + groupCount * LOCAL_EXCHANGE_ROW_COST < groupCount * EXCHANGE_ROW_COST;
+    }
+}

@@ -1,0 +1,122 @@
+package dev.zaffre.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.testing.DuckDb;
+import dev.zaffre.testing.QueryRows;
+import dev.zaffre.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs exchanges by the hash key of a table, whose tail and whose other inputs have no buckets, against DuckDB. */
+final class BucketExecutionTest {
+    private static final int WORKER_COUNT = 5;
+    private static final String GROUPS =
+            "SELECT code, count(*), sum(id) FROM hashed GROUP BY 1 ORDER BY 3 DESC, 1 LIMIT 20";
+    private static final String UNIQUE_GROUPS =
+            "SELECT count(*), sum(n * n), sum(total % 97) FROM (SELECT count(*) AS n, sum(id) AS total FROM %s GROUP BY code) g";
+    private static final List<String> STATEMENTS = List.of(
+            GROUPS,
+            "SELECT count(DISTINCT code) FROM hashed",
+            UNIQUE_GROUPS.replace("%s", "hashed"),
+            UNIQUE_GROUPS.replace(
+                    "%s", "(SELECT id, code FROM hashed UNION ALL SELECT id, code + 1 FROM facts WHERE id < 9000) t"),
+            "SELECT h.code, p.score, sum(h.id) FROM hashed h JOIN profile p ON p.id = h.code WHERE p.score > 9 GROUP BY 1, 2 ORDER BY 3, 1 LIMIT 30",
+            "SELECT sum(id * position) FROM (SELECT id, rank() OVER (PARTITION BY code ORDER BY id) AS position FROM hashed) t");
+
+    @TempDir
+    static Path dataDirectory;
+
+    @TempDir
+    Path stateDirectory;
+
+    @BeforeAll
+    static void writeTables() {
+        DuckDb.writeParquet(
+                dataDirectory.resolve("facts"),
+                "SELECT range AS id, nullif(range * 7919 % 30011, 5) AS code, range // 20000 AS part FROM range(120000) ORDER BY 1",
+                "PARTITION_BY (part)");
+        DuckDb.writeParquet(
+                dataDirectory.resolve("profile/0.parquet"), "SELECT range AS id, range * 3 AS score FROM range(999)");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"32, 64, off", "32, 64, always", "2, 4, always"})
+    void aBucketAndTheTailMeetInOneGroup(String fanIn, String maxPartitionCount, String hedging) throws IOException {
+        Map<String, String> settings = Map.of(
+                "query.hedging", hedging,
+                "exchange.fan_in", fanIn,
+                "exchange.max_partitions", maxPartitionCount,
+                "exchange.rows_per_task", "1000",
+                "coordinator.max_listed_splits", fanIn);
+        try (TestCluster cluster = TestCluster.start(
+                        dataDirectory, stateDirectory, WORKER_COUNT, List.of("profile:id"), settings);
+                ZaffreClient client = cluster.createClient()) {
+            QueryRows.fetchAll(
+                    client,
+                    "CREATE TABLE hashed WITH (partition_by = 'part', distribute_by = 'hash(code)') AS SELECT * FROM facts WHERE id >= 100");
+            verifyStatements(client, 100);
+
+            QueryRows.fetchAll(client, "INSERT INTO hashed SELECT * FROM facts WHERE id < 100");
+            verifyStatements(client, 0);
+
+            cluster.stopNode("worker-1");
+            verifyStatements(client, 0);
+        }
+    }
+
+    @Test
+    void onlyTheTopRowsLeaveAWorkerAlsoAfterALoss() throws IOException {
+        try (TestCluster cluster = TestCluster.start(dataDirectory, stateDirectory, WORKER_COUNT, List.of(), Map.of());
+                ZaffreClient client = cluster.createClient()) {
+            QueryRows.fetchAll(
+                    client, "CREATE TABLE hashed WITH (distribute_by = 'hash(code)') AS SELECT * FROM facts");
+            long maxByteCount =
+                    measureSentBytes(cluster, client, "SELECT code, max(id) FROM facts GROUP BY 1 ORDER BY 2 LIMIT 1")
+                            / 4;
+
+            assertThat(measureSentBytes(cluster, client, GROUPS)).isLessThan(maxByteCount);
+            cluster.stopNode("worker-2");
+            assertThat(measureSentBytes(cluster, client, GROUPS)).isLessThan(maxByteCount);
+        }
+    }
+
+    /** Returns the least of several runs, because repairs also send bytes. */
+    private static long measureSentBytes(TestCluster cluster, ZaffreClient client, String sql) throws IOException {
+        long minByteCount = Long.MAX_VALUE;
+        for (int run = 0; run < 3; run++) {
+            long startByteCount = cluster.sumMetric("zaffre_transport_sent_bytes_total");
+            QueryRows.fetchAll(client, sql);
+            minByteCount =
+                    Math.min(minByteCount, cluster.sumMetric("zaffre_transport_sent_bytes_total") - startByteCount);
+        }
+        return minByteCount;
+    }
+
+    private static void verifyStatements(ZaffreClient client, int firstId) throws IOException {
+        String tables =
+                "WITH facts AS (FROM '%1$s/facts/*/*.parquet'), profile AS (FROM '%1$s/profile/*.parquet'), hashed AS (FROM facts WHERE id >= %2$d) "
+                        .formatted(dataDirectory, firstId);
+        for (String sql : STATEMENTS) {
+            List<String> expected = DuckDb.readRows(tables + sql).stream()
+                    .map(row -> row.toString().replace(" ", ""))
+                    .toList();
+            assertThat(String.join("", QueryRows.fetchAll(client, "EXPLAIN " + sql)))
+                    .contains("bucket_local");
+            for (int run = 0; run < 3; run++) {
+                assertThat(Lists.transform(QueryRows.fetchAll(client, sql), row -> row.replace("\"", "")))
+                        .as(sql)
+                        .isEqualTo(expected);
+            }
+        }
+    }
+}

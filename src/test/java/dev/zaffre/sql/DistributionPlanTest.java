@@ -1,0 +1,77 @@
+package dev.zaffre.sql;
+
+import static dev.zaffre.sql.Plans.describeShape;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.common.Configuration;
+import dev.zaffre.plan.PlanPrinter;
+import dev.zaffre.plan.QueryPlan;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DistributionPlanTest {
+    private static final String TOP_CUSTOMERS = "SELECT s.customer_id, c.city, sum(amount) FROM sales s"
+            + " JOIN customer_profile c USING (customer_id) WHERE c.segment = 'x' GROUP BY 1, 2 ORDER BY 3 LIMIT 100000";
+
+    private final RetailCatalog catalog = new RetailCatalog();
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 6, 300})
+    void aSelectiveLookupPrecedesAShuffleOfManyGroups(int workerCount) {
+        catalog.workerCount = workerCount;
+
+        assertThat(describeShape(plan(TOP_CUSTOMERS)).getFirst())
+                .isEqualTo("SOURCE: sales, INNER lookup, Partial -> Hash");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 6, 300})
+    void profilesAreLookedUpBeforeTheRowsOfOneStoreAreExchanged(int workerCount) {
+        catalog.workerCount = workerCount;
+        String sql =
+                "SELECT segment, sum(amount) FROM sales JOIN customer_profile USING (customer_id) WHERE store_id < 9 GROUP BY 1";
+
+        assertThat(describeShape(plan(sql)))
+                .containsExactly("SOURCE: sales, INNER lookup, Partial -> Gather", "ROOT: RemoteSource, Aggregate");
+    }
+
+    @Test
+    void theGroupsOfABucketAreLookedUpOnItsWorker() {
+        catalog.hashColumns = List.of("customer_id");
+        QueryPlan plan = plan(TOP_CUSTOMERS);
+
+        assertThat(describeShape(plan))
+                .containsExactly(
+                        "SOURCE: sales, Partial -> Hash",
+                        "PARTITIONED: RemoteSource, INNER lookup, Aggregate, Project, Sort -> Merge",
+                        "ROOT: RemoteSource, Limit");
+        assertThat(PlanPrinter.print(plan)).contains("bucket_local=[customer_id]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        true  | SELECT product_id, count(*) FROM sales GROUP BY 1
+        true  | SELECT channel, product_id AS p, count(*) FROM sales GROUP BY 1, 2
+        true  | SELECT count(DISTINCT product_id) FROM sales
+        true  | SELECT p.product_id, brand, count(*) FROM sales s JOIN product p ON s.product_id = p.product_id GROUP BY 1, 2
+        true  | SELECT rank() OVER (PARTITION BY product_id ORDER BY amount) FROM sales
+        true  | SELECT k, count(*) FROM (SELECT product_id AS k FROM product UNION ALL SELECT product_id FROM sales) t GROUP BY 1
+        false | SELECT customer_id, count(*) FROM sales GROUP BY 1
+        false | SELECT product_id + 1, count(*) FROM sales GROUP BY 1
+        false | SELECT p.product_id, count(*) FROM sales s LEFT JOIN product p ON s.product_id = p.product_id GROUP BY 1
+        false | SELECT k, count(*) FROM (SELECT product_id AS k FROM product UNION ALL SELECT sale_id FROM sales) t GROUP BY 1
+        """)
+    void anExchangeIsLocalIfItsKeysIncludeTheHashColumn(boolean isLocal, String sql) {
+        catalog.hashColumns = List.of("product_id");
+        catalog.knowsUniqueKeys = false;
+
+        assertThat(PlanPrinter.print(plan(sql)).contains("bucket_local")).isEqualTo(isLocal);
+    }
+
+    private QueryPlan plan(String sql) {
+        return new QueryPlanner(catalog, Configuration.DEFAULTS).plan(sql);
+    }
+}
