@@ -15,10 +15,13 @@ import org.jspecify.annotations.Nullable;
  * its meaning does not depend on how a later release binds {@code queryText}.
  *
  * <p>An expression of a source, a filter, a key or a state reads the columns of all {@code sources}, numbered in their order.
- * One of a group filter or an output reads the keys, followed by the aggregate of each state.
+ * A group key reads the name of the reader's time zone and then the keys. A group filter or an output reads that name, the group
+ * keys, and the aggregate of each state.
  *
  * @param sources the fact table, and then the dimensions
  * @param filters the conjuncts of WHERE and of the inner joins
+ * @param keys the stored keys, none of which depends on a time zone
+ * @param groupKeys the keys of the view's query. They differ from {@code keys} where they convert one to the reader's zone
  * @param states starts with the COUNT_ROWS of the group, which is never 0
  * @param groupFilters the conjuncts of HAVING. They apply when the view is read by name, so all groups are stored
  */
@@ -28,6 +31,7 @@ public record ViewDefinition(
         List<Expression> filters,
         List<NamedValue> keys,
         List<State> states,
+        List<Expression> groupKeys,
         List<Expression> groupFilters,
         List<NamedValue> outputs) {
     /** The {@code columns} that the view reads of a stored table. {@code conditions} are those of its LEFT JOIN, if {@code isOuter}. */

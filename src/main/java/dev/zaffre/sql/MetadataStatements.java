@@ -46,14 +46,14 @@ public final class MetadataStatements {
                         .toList());
     }
 
-    /** Answers {@code EXPLAIN}. */
-    static QueryPlan explain(QueryPlan plan) {
-        return createTextPlan(PlanPrinter.print(plan));
+    /** Answers {@code EXPLAIN}. Each of {@code notes} is a line after the plan. */
+    static QueryPlan explain(QueryPlan plan, List<String> notes) {
+        return createTextPlan(PlanPrinter.print(plan) + String.join("\n", notes));
     }
 
     /** Plans {@code EXPLAIN ANALYZE}. The coordinator replaces the rows once it has run {@code plan}. */
     static QueryPlan explainAnalyze(QueryPlan plan) {
-        QueryPlan text = explain(plan);
+        QueryPlan text = explain(plan, List.of());
         return new QueryPlan(
                 text.columns(),
                 List.of(),

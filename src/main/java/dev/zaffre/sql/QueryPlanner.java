@@ -27,9 +27,9 @@ import dev.zaffre.sql.optimizer.Optimizer;
 import dev.zaffre.sql.parser.Parser;
 import dev.zaffre.sql.physical.Fragmenter;
 import dev.zaffre.sql.system.PostgresCatalog;
+import dev.zaffre.sql.view.ViewRewriter;
 import dev.zaffre.transport.codec.RecordCodec;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +98,7 @@ public final class QueryPlanner {
 
     /** Plans a {@code query} that is a part of {@code statement}, which supplies its parameters and its session. */
     public QueryPlan planQuery(Query query, SqlStatement statement) {
-        return runPhases(query, statement, new RecordingCatalog(catalog), /* isDescribed= */ false)
+        return runPhases(query, createInputs(statement, new RecordingCatalog(catalog), /* isDescribed= */ false))
                 .plan();
     }
 
@@ -134,7 +134,7 @@ public final class QueryPlanner {
         RecordingCatalog recorded = new RecordingCatalog(catalog);
         return switch (syntax) {
             case Query query -> {
-                Planning planning = runPhases(query, statement, recorded, isDescribed);
+                Planning planning = runPhases(query, createInputs(statement, recorded, isDescribed));
                 BoundQuery bound = requireNonNull(planning.bound());
                 if (!bound.query().isVolatile()
                         && (!isDescribed
@@ -145,11 +145,13 @@ public final class QueryPlanner {
                 yield planning;
             }
             case Statement.Explain(Query query, boolean isAnalyze) -> {
-                Planning planning = runPhases(query, statement, recorded, isDescribed);
+                BindInputs inputs = createInputs(statement, recorded, isDescribed);
+                Planning planning = runPhases(query, inputs);
                 yield new Planning(
                         isAnalyze
                                 ? MetadataStatements.explainAnalyze(planning.plan())
-                                : MetadataStatements.explain(planning.plan()),
+                                : MetadataStatements.explain(
+                                        planning.plan(), inputs.views().explainRejections(planning.plan())),
                         planning.bound());
             }
             case Statement.Explain explain ->
@@ -188,11 +190,7 @@ public final class QueryPlanner {
         WarmUpWorkload.generateQueries(round).forEach(WarmUpWorkload.PLANNER::plan);
     }
 
-    private Planning runPhases(Query syntax, SqlStatement statement, RecordingCatalog recorded, boolean isDescribed) {
-        BindInputs inputs = createInputs(
-                recorded,
-                statement.session(),
-                new ParameterValues(statement.parameters(), statement.arraysByIndex(), isDescribed));
+    private Planning runPhases(Query syntax, BindInputs inputs) {
         return refuseDeepNesting(() -> {
             BoundQuery bound = Binder.bindQuery(syntax, inputs, inlinesWithQueries);
             return new Planning(planLogicalQuery(bound.query(), inputs), bound);
@@ -206,25 +204,35 @@ public final class QueryPlanner {
     /** Returns the inputs for a query without parameters that no materialized view may answer. */
     BindInputs createInputsWithoutViews(Session session) {
         return createInputs(
+                new SqlStatement("").withSession(session).withoutViews(),
                 new RecordingCatalog(catalog),
-                session,
-                new ParameterValues(List.of(), Map.of(), /* isDescribed= */ false));
+                /* isDescribed= */ false);
     }
 
-    private BindInputs createInputs(RecordingCatalog recorded, Session session, ParameterValues parameters) {
+    private BindInputs createInputs(SqlStatement statement, RecordingCatalog recorded, boolean isDescribed) {
         ColumnRegistry columns = new ColumnRegistry();
+        UniqueKeys uniqueKeys = new UniqueKeys(recorded);
+        Estimator estimator =
+                new Estimator(recorded, columns, sharedImageRowLimit, fragmenterOptions.avoidsBroadcasts());
         return new BindInputs(
                 recorded,
-                new PostgresCatalog(recorded, session),
-                session,
-                parameters,
+                new PostgresCatalog(recorded, statement.session()),
+                statement.session(),
+                new ParameterValues(statement.parameters(), statement.arraysByIndex(), isDescribed),
                 columns,
-                new UniqueKeys(recorded),
-                new Estimator(recorded, columns, sharedImageRowLimit, fragmenterOptions.avoidsBroadcasts()));
+                uniqueKeys,
+                estimator,
+                new ViewRewriter(columns, estimator, uniqueKeys, statement.usesViews()));
     }
 
     QueryPlan planLogicalQuery(LogicalQuery query, BindInputs inputs) {
-        Relation optimized = Optimizer.optimize(query, inputs.columns(), inputs.estimator(), inputs.uniqueKeys());
+        LogicalQuery rewritten = new LogicalQuery(
+                inputs.views().rewrite(query.root()),
+                query.outputs(),
+                query.names(),
+                query.isVolatile(),
+                query.repeatability());
+        Relation optimized = Optimizer.optimize(rewritten, inputs.columns(), inputs.estimator(), inputs.uniqueKeys());
         return new Fragmenter(inputs.columns(), inputs.estimator(), inputs.uniqueKeys(), fragmenterOptions)
                 .createPlan(optimized, query.outputs(), query.names());
     }

@@ -25,6 +25,7 @@ final class RecordingCatalog implements Catalog {
     private final Map<UniqueKeyRequest, UniqueKeyResult> answers = new HashMap<>();
     private final Map<String, Optional<MaterializedView>> viewsByName = new HashMap<>();
     private final Map<String, ViewList> viewsByFactTable = new HashMap<>();
+    private final Map<PlanNode.Scan, Long> candidateRowCounts = new HashMap<>();
     private OptionalInt workerCount = OptionalInt.empty();
 
     RecordingCatalog(Catalog catalog) {
@@ -57,7 +58,7 @@ final class RecordingCatalog implements Catalog {
 
     @Override
     public long countCandidateRows(PlanNode.Scan scan) {
-        return catalog.countCandidateRows(scan);
+        return candidateRowCounts.computeIfAbsent(scan, catalog::countCandidateRows);
     }
 
     @Override

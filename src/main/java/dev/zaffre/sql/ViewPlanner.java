@@ -21,16 +21,19 @@ import dev.zaffre.sql.view.ViewRelations;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Defines materialized views over the tables of the catalog of {@code planner}, and plans their maintenance. */
 public record ViewPlanner(QueryPlanner planner) {
-    /** Any instant has different dates in the two zones. */
-    private static final List<ZoneId> PROBE_ZONES = List.of(ZoneId.of("Pacific/Kiritimati"), ZoneId.of("Etc/GMT+12"));
+    /** Neighbors in this list are about a day apart, so an instant has different dates in them. */
+    private static final List<String> PROBE_ZONES =
+            List.of("Pacific/Kiritimati", "US/Samoa", "NZ-CHAT", "Pacific/Niue");
 
     /** Returns the definition of {@code create}, or throws UNSUPPORTED with the reason why it cannot be maintained. */
     public ViewDefinition defineView(WriteStatement.CreateMaterializedView create, SqlStatement statement) {
@@ -94,7 +97,7 @@ public record ViewPlanner(QueryPlanner planner) {
     private ViewDefinition analyzeQuery(
             Query syntax, String queryText, List<String> leadingNames, @Nullable String factTableName) {
         Set<ViewDefinition> definitions = new HashSet<>();
-        for (ZoneId zone : PROBE_ZONES) {
+        for (ZoneId zone : chooseProbeZones(queryText)) {
             BindInputs inputs = planner.createInputsWithoutViews(Session.create("", zone, Instant.EPOCH));
             definitions.add(QueryPlanner.refuseDeepNesting(() -> {
                 LogicalQuery query = Binder.bindQuery(syntax, inputs, /* inlinesWithQueries= */ true)
@@ -104,7 +107,7 @@ public record ViewPlanner(QueryPlanner planner) {
                     throw createInvalidError("The view has %d column names, but its query has %d columns"
                             .formatted(leadingNames.size(), names.size()));
                 }
-                return new ViewAnalyzer(query)
+                return new ViewAnalyzer(query, zone)
                         .createDefinition(
                                 queryText,
                                 concatenate(leadingNames, names.subList(leadingNames.size(), names.size())),
@@ -112,8 +115,17 @@ public record ViewPlanner(QueryPlanner planner) {
             }));
         }
         if (definitions.size() > 1) {
-            throw ViewAnalyzer.createRefusal("it depends on the session's time zone. Name a zone with AT TIME ZONE");
+            throw ViewAnalyzer.createZoneRefusal();
         }
         return definitions.iterator().next();
+    }
+
+    private static List<ZoneId> chooseProbeZones(String queryText) {
+        String text = queryText.toLowerCase(Locale.ROOT);
+        return PROBE_ZONES.stream()
+                .sorted(Comparator.comparing(name -> text.contains(name.toLowerCase(Locale.ROOT))))
+                .limit(2)
+                .map(ZoneId::of)
+                .toList();
     }
 }

@@ -19,6 +19,8 @@ import dev.zaffre.sql.logical.Repeatability;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.optimizer.Estimator;
+import dev.zaffre.sql.view.ViewRewriter;
+import java.time.ZoneId;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +38,8 @@ final class BindContext {
     final ColumnRegistry columns;
     final UniqueKeys uniqueKeys;
     final Estimator estimator;
+    final ViewRewriter views;
+    final ZoneId zone;
     final Repeatability repeatability;
     final WithSnapshots withSnapshots;
     final FunctionBinder functions;
@@ -61,6 +65,8 @@ final class BindContext {
         this.columns = inputs.columns();
         this.uniqueKeys = inputs.uniqueKeys();
         this.estimator = inputs.estimator();
+        this.views = inputs.views();
+        this.zone = inputs.session().zone();
         this.repeatability = new Repeatability(columns, uniqueKeys);
         this.withSnapshots = withSnapshots;
         this.knownProperties = knownProperties;

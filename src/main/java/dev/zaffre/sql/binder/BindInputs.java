@@ -5,6 +5,7 @@ import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.optimizer.Estimator;
+import dev.zaffre.sql.view.ViewRewriter;
 
 /** All that the binding of one statement reads, and the {@code columns} in which it allocates ids. */
 public record BindInputs(
@@ -14,4 +15,5 @@ public record BindInputs(
         ParameterValues parameters,
         ColumnRegistry columns,
         UniqueKeys uniqueKeys,
-        Estimator estimator) {}
+        Estimator estimator,
+        ViewRewriter views) {}

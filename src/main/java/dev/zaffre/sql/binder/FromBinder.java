@@ -126,7 +126,7 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
         if (view != null) {
             // The definition's own aggregation is then answered from the view's states, like any other.
             ViewRelations.Rows rows =
-                    new ViewRelations(view.definition(), context.columns).createOutputRows(view.tables());
+                    new ViewRelations(view.definition(), context.columns).createOutputRows(view.tables(), context.zone);
             return new QueryResult(
                     new BoundRelation(rows.relation(), rows.outputs()),
                     view.definition().listOutputColumns().stream()

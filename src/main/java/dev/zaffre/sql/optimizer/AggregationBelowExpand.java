@@ -24,15 +24,18 @@ import java.util.stream.Stream;
  * Aggregates the input of an {@link Expand} by all the columns that any of its copies is grouped by, so that grouping
  * sets and DISTINCT aggregates copy groups instead of rows.
  */
-record AggregationBelowExpand(ColumnRegistry columns, Estimator estimator) {
-    private static final double MIN_REDUCTION = 4;
+public record AggregationBelowExpand(ColumnRegistry columns, Estimator estimator, double minReduction) {
+    AggregationBelowExpand(ColumnRegistry columns, Estimator estimator) {
+        this(columns, estimator, 4);
+    }
 
     Relation rewrite(Relation relation) {
         Relation rewritten = relation instanceof Aggregate aggregate ? pushBelowExpand(aggregate) : relation;
         return Relations.mapInputs(rewritten, this::rewrite);
     }
 
-    private Relation pushBelowExpand(Aggregate aggregate) {
+    /** Returns {@code aggregate} itself unless the early aggregation divides the rows by {@code minReduction}. */
+    public Relation pushBelowExpand(Aggregate aggregate) {
         if (aggregate.input() instanceof Expand expand) {
             return pushBelowExpand(aggregate, expand, List.of());
         }
@@ -57,7 +60,7 @@ record AggregationBelowExpand(ColumnRegistry columns, Estimator estimator) {
                 Relations.findIds(projectionLists.stream().flatMap(List::stream).toList()));
         if (earlyKeys.isEmpty()
                 || estimator.estimateRowCount(expand.input())
-                        < MIN_REDUCTION * estimator.estimateGroupCount(expand.input(), earlyKeys)
+                        < minReduction * estimator.estimateGroupCount(expand.input(), earlyKeys)
                 || !aggregate.aggregations().values().stream()
                         .allMatch(aggregation -> ignoresRows(aggregation, expand, addedRows))) {
             return aggregate;

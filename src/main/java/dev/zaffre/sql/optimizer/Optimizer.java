@@ -20,7 +20,7 @@ public final class Optimizer {
     /** Optimizes {@code root}, except for the rows of its snapshots. */
     public static Relation applyRewrites(
             Relation root, ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
-        Relation filtered = new PredicatePushdown(columns, estimator).push(root, List.of());
+        Relation filtered = pushPredicates(root, columns, estimator);
         Relation ordered = removeBarriers(new JoinOrderer(columns, estimator, uniqueKeys).order(filtered));
         Relation expanded = new AggregationBelowExpand(columns, estimator).rewrite(ordered);
         Relation aggregated = new EagerAggregation(columns, estimator).rewrite(expanded);
@@ -34,6 +34,11 @@ public final class Optimizer {
         Relation reversed =
                 estimator.avoidsBroadcasts() ? grouped : new ReversedExistenceJoins(estimator).rewrite(grouped);
         return new PartitionTotals(columns, estimator).rewrite(reversed);
+    }
+
+    /** Moves each conjunct of {@code root} to the lowest node that can evaluate it. */
+    public static Relation pushPredicates(Relation root, ColumnRegistry columns, Estimator estimator) {
+        return new PredicatePushdown(columns, estimator).push(root, List.of());
     }
 
     private static Relation removeBarriers(Relation relation) {

@@ -9,6 +9,7 @@ import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.Catalog;
+import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.TableSchema;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The objects that the system relations describe, with their OIDs. It reads the tables once, on first use. */
 final class CatalogObjects {
@@ -32,9 +34,15 @@ final class CatalogObjects {
     private static final int FIRST_PG_CATALOG_OID = 12_000;
     private static final int FIRST_TABLE_OID = 16_384;
 
-    /** A table or system relation. Its {@code columns} omit those that no query can read. */
+    /** A table or system relation. Its {@code columns} omit those that no query can read. Only a materialized view has a {@code queryText}. */
     record CatalogRelation(
-            int oid, String schemaName, String name, List<Column> columns, long rowCount, boolean isWritable) {
+            int oid,
+            String schemaName,
+            String name,
+            List<Column> columns,
+            long rowCount,
+            boolean isWritable,
+            @Nullable String queryText) {
         boolean isTable() {
             return oid >= FIRST_TABLE_OID;
         }
@@ -43,7 +51,7 @@ final class CatalogObjects {
     private final Supplier<List<CatalogRelation>> relations;
 
     CatalogObjects(Catalog catalog) {
-        relations = Suppliers.memoize(() -> assignRelationOids(catalog.listTables()));
+        relations = Suppliers.memoize(() -> assignRelationOids(catalog));
     }
 
     /** Returns the tables, and then the system relations. */
@@ -58,11 +66,12 @@ final class CatalogObjects {
     }
 
     /** A table's OID is a hash of its name, so that it stays the same between statements and coordinators. */
-    private static List<CatalogRelation> assignRelationOids(List<TableSchema> tables) {
+    private static List<CatalogRelation> assignRelationOids(Catalog catalog) {
         List<CatalogRelation> relations = new ArrayList<>();
         Set<Integer> usedOids = new HashSet<>();
-        for (TableSchema table :
-                tables.stream().sorted(Comparator.comparing(TableSchema::name)).toList()) {
+        for (TableSchema table : catalog.listTables().stream()
+                .sorted(Comparator.comparing(TableSchema::name))
+                .toList()) {
             int oid = FIRST_TABLE_OID
                     + (Hashing.murmur3_32_fixed()
                                     .hashString(table.name(), UTF_8)
@@ -74,14 +83,27 @@ final class CatalogObjects {
             List<Column> columns = table.columns().stream()
                     .flatMap(column -> Stream.ofNullable(column.type()).map(type -> new Column(column.name(), type)))
                     .toList();
+            MaterializedView view = catalog.findView(table.name());
             relations.add(new CatalogRelation(
-                    oid, PUBLIC, table.name(), columns, table.rowCount(), table.lookupKey() == null));
+                    oid,
+                    PUBLIC,
+                    table.name(),
+                    columns,
+                    table.rowCount(),
+                    table.lookupKey() == null && view == null,
+                    view == null ? null : view.definition().queryText()));
         }
         int number = 0;
         for (SystemRelation relation : SystemRelation.listRelations()) {
             int baseOid = Math.max(FIRST_PG_CATALOG_OID, requireNonNull(SCHEMA_OIDS.get(relation.schemaName())));
             relations.add(new CatalogRelation(
-                    baseOid + ++number, relation.schemaName(), relation.name(), relation.columns(), -1, false));
+                    baseOid + ++number,
+                    relation.schemaName(),
+                    relation.name(),
+                    relation.columns(),
+                    -1,
+                    /* isWritable= */ false,
+                    null));
         }
         return relations;
     }

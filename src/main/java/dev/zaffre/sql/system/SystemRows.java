@@ -58,6 +58,17 @@ record SystemRows(CatalogObjects objects, Session session) {
                 relation.createTable(
                         "schemaname tablename tableowner",
                         streamTables().map(table -> List.of(table.schemaName(), table.name(), session.user())));
+            case "pg_matviews" ->
+                relation.createTable(
+                        "schemaname matviewname matviewowner ispopulated definition",
+                        objects.listRelations().stream()
+                                .filter(view -> view.queryText() != null)
+                                .map(view -> List.of(
+                                        view.schemaName(),
+                                        view.name(),
+                                        session.user(),
+                                        true,
+                                        requireNonNull(view.queryText()))));
             case "tables" ->
                 relation.createTable(
                         "table_catalog table_schema table_name table_type is_insertable_into",
@@ -90,8 +101,9 @@ record SystemRows(CatalogObjects objects, Session session) {
         };
     }
 
+    /** As in PostgreSQL, {@code pg_tables} and {@code information_schema} have no materialized views. */
     private Stream<CatalogRelation> streamTables() {
-        return objects.listRelations().stream().filter(CatalogRelation::isTable);
+        return objects.listRelations().stream().filter(relation -> relation.isTable() && relation.queryText() == null);
     }
 
     private static Stream<Attribute> streamAttributes(CatalogRelation relation) {
@@ -113,7 +125,7 @@ record SystemRows(CatalogObjects objects, Session session) {
                 relation.oid(),
                 relation.name(),
                 requireNonNull(CatalogObjects.SCHEMA_OIDS.get(relation.schemaName())),
-                relation.isTable() ? "r" : "v",
+                relation.queryText() != null ? "m" : relation.isTable() ? "r" : "v",
                 relation.isTable() ? ACCESS_METHOD_OID : 0,
                 (double) relation.rowCount(),
                 Math.min(relation.columns().size(), Short.MAX_VALUE));

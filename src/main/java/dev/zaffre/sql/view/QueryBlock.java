@@ -12,6 +12,7 @@ import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,17 @@ record QueryBlock(List<Operand> operands, List<Expression> conjuncts, Map<Column
 
     Expression inline(Expression value) {
         return Scalars.substitute(value, assignments);
+    }
+
+    /** Returns {@code scan} with the conjuncts that read no other table. */
+    Scan addFilters(Scan scan) {
+        BitSet ids = Relations.findOutputs(scan);
+        return new Scan(
+                scan.table(),
+                scan.columns(),
+                conjuncts.stream()
+                        .filter(conjunct -> Scalars.readsOnly(conjunct, ids))
+                        .toList());
     }
 
     private void add(Relation relation) {

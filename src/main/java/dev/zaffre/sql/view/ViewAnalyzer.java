@@ -4,12 +4,15 @@ import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.TimeZones;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Expressions;
@@ -29,6 +32,7 @@ import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Values;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -51,7 +55,10 @@ public final class ViewAnalyzer {
     /** A table with more distinct join keys than this share of its rows looks like a dimension. */
     private static final double MIN_DIMENSION_KEY_RATIO = 0.5;
 
+    private static final ColumnReference ZONE_POSITION = new ColumnReference(0, Type.VARCHAR);
+
     private final LogicalQuery query;
+    private final Literal sessionZone;
     private final Decomposition result;
     private final Aggregate aggregate;
     private final QueryBlock block;
@@ -59,15 +66,18 @@ public final class ViewAnalyzer {
     /** The position among the columns of the sources, for each column of a scan that the view reads. */
     private final Map<ColumnReference, ColumnReference> sourcePositions = new HashMap<>();
 
-    /** The position among the keys and states, for each column of the aggregation. */
+    /** The position among the zone, the group keys and the states, for each column of the aggregation. */
     private final Map<ColumnReference, ColumnReference> groupPositions = new HashMap<>();
 
     private final Set<String> usedNames = new HashSet<>();
     private final List<NamedValue> keys = new ArrayList<>();
+    private final List<Expression> groupKeys = new ArrayList<>();
     private final List<State> states = new ArrayList<>();
 
-    public ViewAnalyzer(LogicalQuery query) {
+    /** {@code sessionZone} is the zone in which {@code query} is bound. The query itself must not name it. */
+    public ViewAnalyzer(LogicalQuery query, ZoneId sessionZone) {
         this.query = query;
+        this.sessionZone = Scalars.toLiteral(TimeZones.formatName(sessionZone));
         if (query.isVolatile()) {
             throw createRefusal("it reads the time, a random value, the session or a system relation");
         }
@@ -100,6 +110,10 @@ public final class ViewAnalyzer {
         return createUnsupportedError("The materialized view cannot be maintained: " + reason);
     }
 
+    public static ZaffreException createZoneRefusal() {
+        return createRefusal("it depends on the session's time zone. Name a zone with AT TIME ZONE");
+    }
+
     /**
      * Returns the definition. Call it once.
      *
@@ -125,10 +139,10 @@ public final class ViewAnalyzer {
                 filters,
                 List.copyOf(keys),
                 List.copyOf(states),
-                Scalars.substitute(result.conjuncts(), groupPositions),
+                List.copyOf(groupKeys),
+                result.conjuncts().stream().map(this::toGroupPositions).toList(),
                 IntStream.range(0, names.size())
-                        .mapToObj(index -> new NamedValue(
-                                names.get(index), Scalars.substitute(outputs.get(index), groupPositions)))
+                        .mapToObj(index -> new NamedValue(names.get(index), toGroupPositions(outputs.get(index))))
                         .toList());
     }
 
@@ -214,15 +228,65 @@ public final class ViewAnalyzer {
 
     /** A join key is stored as the column of the fact table, by which the view may be partitioned. */
     private void addKeys(EqualColumns equalColumns, Function<ColumnReference, Optional<String>> findName) {
-        List<Expression> values = new ArrayList<>();
         for (ColumnReference key : aggregate.keys()) {
             Expression value = Expressions.replaceColumns(toSourcePositions(key), equalColumns::findRoot);
-            if (!values.contains(value)) {
-                values.add(value);
-                keys.add(new NamedValue(findName.apply(key).orElseGet(() -> createName("key")), value));
+            Expression groupKey = storeKey(value, findName.apply(key));
+            if (!groupKeys.contains(groupKey)) {
+                groupKeys.add(groupKey);
             }
-            groupPositions.put(key, new ColumnReference(values.indexOf(value), key.type()));
+            groupPositions.put(key, new ColumnReference(1 + groupKeys.indexOf(groupKey), key.type()));
         }
+    }
+
+    /**
+     * Stores the largest parts of {@code value} that do not depend on the zone, such as the month of a date whose start
+     * {@code date_trunc} returns as an instant, and returns {@code value} in terms of them.
+     */
+    private Expression storeKey(Expression value, Optional<String> name) {
+        if (readsZone(value) && value instanceof Call call) {
+            List<Expression> arguments = new ArrayList<>();
+            for (Expression argument : call.arguments()) {
+                if (argument.type().equals(Type.TIMESTAMPTZ)
+                        && !readsZone(argument)
+                        && !(argument instanceof Literal)) {
+                    throw createZoneRefusal();
+                }
+                arguments.add(argument instanceof Literal ? replaceZone(argument) : storePart(argument, name));
+            }
+            return new Call(call.function(), List.copyOf(arguments), call.type());
+        }
+        int index = Lists.transform(keys, NamedValue::value).indexOf(value);
+        if (index < 0) {
+            index = keys.size();
+            Optional<String> unusedName =
+                    name.filter(text -> !Lists.transform(keys, NamedValue::name).contains(text));
+            keys.add(new NamedValue(unusedName.orElseGet(() -> createName("key")), value));
+        }
+        return new ColumnReference(1 + index, value.type());
+    }
+
+    /** In UTC, a date becomes an instant without this intermediate cast. */
+    private Expression storePart(Expression value, Optional<String> name) {
+        return Scalars.cast(storeKey(TimeKeys.removeDateCast(value), name), value.type());
+    }
+
+    private boolean readsZone(Expression value) {
+        return value.equals(sessionZone)
+                || (value instanceof Call call && call.arguments().stream().anyMatch(this::readsZone));
+    }
+
+    private Expression replaceZone(Expression value) {
+        if (value instanceof Call call) {
+            return new Call(
+                    call.function(),
+                    call.arguments().stream().map(this::replaceZone).toList(),
+                    call.type());
+        }
+        return value.equals(sessionZone) ? ZONE_POSITION : value;
+    }
+
+    private Expression toGroupPositions(Expression value) {
+        return replaceZone(Scalars.substitute(value, groupPositions));
     }
 
     /** Each sum also gets its count, so that the view answers the average. */
@@ -239,7 +303,7 @@ public final class ViewAnalyzer {
             Optional<String> name =
                     function == AggregateCall.Function.COUNT ? Optional.empty() : findName.apply(column);
             int index = addState(name, function, argument, column.type());
-            groupPositions.put(column, new ColumnReference(keys.size() + index, column.type()));
+            groupPositions.put(column, new ColumnReference(1 + groupKeys.size() + index, column.type()));
             if (function == AggregateCall.Function.SUM || function == AggregateCall.Function.NUMERIC_SUM) {
                 addState(Optional.empty(), AggregateCall.Function.COUNT, argument, Type.BIGINT);
             }

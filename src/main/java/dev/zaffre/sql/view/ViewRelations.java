@@ -6,6 +6,7 @@ import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.TimeZones;
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -14,6 +15,7 @@ import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.plan.ViewDefinition;
+import dev.zaffre.plan.ViewDefinition.NamedValue;
 import dev.zaffre.plan.ViewDefinition.Source;
 import dev.zaffre.plan.ViewDefinition.State;
 import dev.zaffre.sql.logical.ColumnRegistry;
@@ -23,6 +25,7 @@ import dev.zaffre.sql.logical.Relation.Aggregation;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,21 +36,23 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
     /** A relation, and the columns of its result. */
     public record Rows(Relation relation, List<ColumnReference> outputs) {}
 
-    /** Returns the rows that the view has by its definition. {@code tables} has the table of each source. */
-    public Rows createOutputRows(List<TableSchema> tables) {
-        Rows groups = aggregateSources(tables);
+    /** Returns the rows that the view has for a reader in {@code zone}. {@code tables} has the table of each source. */
+    public Rows createOutputRows(List<TableSchema> tables, ZoneId zone) {
+        List<Expression> zoneName = List.of(Scalars.toLiteral(TimeZones.formatName(zone)));
+        List<Expression> keys = concatenate(zoneName, listKeyValues());
+        Rows groups = aggregateSources(tables, instantiateAll(definition.groupKeys(), keys));
+        List<Expression> inputs = concatenate(zoneName, groups.outputs());
         Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
         List<ColumnReference> outputs = definition.outputs().stream()
-                .map(output -> columns.assign(instantiate(output.value(), groups.outputs()), assignments))
+                .map(output -> columns.assign(instantiate(output.value(), inputs), assignments))
                 .toList();
-        Relation filtered =
-                Relations.filter(groups.relation(), instantiateAll(definition.groupFilters(), groups.outputs()));
+        Relation filtered = Relations.filter(groups.relation(), instantiateAll(definition.groupFilters(), inputs));
         return new Rows(Relations.extend(filtered, assignments), outputs);
     }
 
     /** Returns the stored columns for the join of {@code tables}, one row for each group. */
     public Rows computeStates(List<TableSchema> tables) {
-        Rows groups = aggregateSources(tables);
+        Rows groups = aggregateSources(tables, listKeyValues());
         int keyCount = definition.keys().size();
         ColumnReference rowCount = groups.outputs().get(keyCount);
         List<ColumnReference> outputs = new ArrayList<>(groups.outputs());
@@ -81,11 +86,11 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
     }
 
     /** Returns an expression of a definition with {@code inputs} at its column positions. */
-    static Expression instantiate(Expression value, List<ColumnReference> inputs) {
+    static Expression instantiate(Expression value, List<? extends Expression> inputs) {
         return Expressions.replaceColumns(value, position -> inputs.get(position.index()));
     }
 
-    static List<Expression> instantiateAll(List<Expression> values, List<ColumnReference> inputs) {
+    static List<Expression> instantiateAll(List<Expression> values, List<? extends Expression> inputs) {
         return values.stream().map(value -> instantiate(value, inputs)).toList();
     }
 
@@ -93,15 +98,19 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
     static Scan createScan(TableSchema table, List<Column> required, ColumnRegistry columns) {
         Map<ColumnReference, TableColumn> scanColumns = new LinkedHashMap<>();
         for (Column column : required) {
-            TableColumn source = table.columns().stream()
-                    .filter(candidate -> isSameColumn(candidate, column))
-                    .findFirst()
-                    .orElseThrow(() -> createInvalidError(
-                            "The materialized view reads column '%s' of type %s, which table '%s' no longer has"
-                                    .formatted(column.name(), column.type(), table.name())));
+            TableColumn source = getColumn(table, column);
             scanColumns.put(columns.create(table, source), source);
         }
         return new Scan(table, scanColumns, List.of());
+    }
+
+    static TableColumn getColumn(TableSchema table, Column column) {
+        return table.columns().stream()
+                .filter(candidate -> isSameColumn(candidate, column))
+                .findFirst()
+                .orElseThrow(() -> createInvalidError(
+                        "The materialized view reads column '%s' of type %s, which table '%s' no longer has"
+                                .formatted(column.name(), column.type(), table.name())));
     }
 
     static boolean isSameColumn(TableColumn candidate, Column column) {
@@ -120,8 +129,12 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
                 stored);
     }
 
-    /** Returns the keys, followed by the aggregate of each state. */
-    private Rows aggregateSources(List<TableSchema> tables) {
+    private List<Expression> listKeyValues() {
+        return definition.keys().stream().map(NamedValue::value).toList();
+    }
+
+    /** Returns the groups of {@code keyValues}: those, followed by the aggregate of each state. */
+    private Rows aggregateSources(List<TableSchema> tables, List<Expression> keyValues) {
         List<ColumnReference> inputs = new ArrayList<>();
         List<QueryBlock.Operand> operands = new ArrayList<>();
         for (Source source : definition.sources()) {
@@ -133,8 +146,8 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
                             : QueryBlock.Operand.createInner(scan));
         }
         Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
-        List<ColumnReference> keys = definition.keys().stream()
-                .map(key -> columns.assign(instantiate(key.value(), inputs), assignments))
+        List<ColumnReference> keys = keyValues.stream()
+                .map(key -> columns.assign(instantiate(key, inputs), assignments))
                 .toList();
         Map<ColumnReference, Aggregation> aggregations = new LinkedHashMap<>();
         for (State state : definition.states()) {

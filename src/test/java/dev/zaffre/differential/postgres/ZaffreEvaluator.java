@@ -31,6 +31,7 @@ import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.optimizer.Estimator;
 import dev.zaffre.sql.parser.Parser;
 import dev.zaffre.sql.system.PostgresCatalog;
+import dev.zaffre.sql.view.ViewRewriter;
 import dev.zaffre.testing.OperatorHarness;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -80,6 +81,7 @@ final class ZaffreEvaluator {
                 new TableColumn("b", types.getLast(), 0, 0, null, null));
         Catalog catalog = new OperandCatalog(new TableSchema("operands", "v1", columns, 1, null));
         ColumnRegistry registry = new ColumnRegistry();
+        Estimator estimator = new Estimator(catalog, registry, 0, false);
         BindInputs inputs = new BindInputs(
                 catalog,
                 new PostgresCatalog(catalog, session),
@@ -87,7 +89,8 @@ final class ZaffreEvaluator {
                 new ParameterValues(List.of(), Map.of(), false),
                 registry,
                 new UniqueKeys(catalog),
-                new Estimator(catalog, registry, 0, false));
+                estimator,
+                new ViewRewriter(registry, estimator, new UniqueKeys(catalog), /* isEnabled= */ false));
         LogicalQuery query = Binder.bindQuery(
                         (Query) Parser.parseStatement("SELECT a, b, " + sql + " FROM operands")
                                 .syntax(),

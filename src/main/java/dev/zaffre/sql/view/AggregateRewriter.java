@@ -1,0 +1,142 @@
+package dev.zaffre.sql.view;
+
+import static dev.zaffre.sql.logical.Scalars.createCase;
+import static dev.zaffre.sql.logical.Scalars.createPredicate;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.AggregateCall;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Call;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.plan.ViewDefinition.State;
+import dev.zaffre.sql.logical.Scalars;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Expresses an aggregate of a query as a partial result for each row of a view.
+ *
+ * @param stored the columns of the scan of the states
+ */
+record AggregateRewriter(
+        SourceMapping mapping, EqualColumns equalColumns, KeyRewriter keys, List<ColumnReference> stored) {
+    /** Returns the value of {@code type} that the merge function of {@code function} takes; absent if the view lacks it. */
+    @Nullable
+    Expression createPartial(AggregateCall.Function function, @Nullable Expression argument, Type type) {
+        if (argument == null) {
+            return getRowCount();
+        }
+        Expression state = findState(function, argument);
+        if (state != null) {
+            return Scalars.cast(state, type);
+        }
+        Expression constant = keys.rewrite(argument);
+        if (constant != null) {
+            return aggregateCopies(function, constant, getRowCount(), type);
+        }
+        if (!(argument instanceof Call call)) {
+            return null;
+        }
+        return switch (call.function()) {
+            case CASE -> distributeOverBranches(function, call, type);
+            case CAST ->
+                isExactAndInfallible(call) && call.arguments().getFirst().type().isExactNumeric()
+                        ? createPartial(function, call.arguments().getFirst(), type)
+                        : null;
+            case MULTIPLY -> isExactAndInfallible(call) ? extractFactor(function, call, type) : null;
+            default -> null;
+        };
+    }
+
+    /** Returns the partial result for {@code rowCount} rows that all have {@code value}; absent if no expression gives it. */
+    static @Nullable Expression aggregateCopies(
+            AggregateCall.Function function, Expression value, Expression rowCount, Type type) {
+        return switch (function) {
+            case MIN, MAX -> Scalars.cast(value, type);
+            case COUNT -> createCase(createPredicate(ScalarFunction.IS_NOT_NULL, value), rowCount);
+            case SUM ->
+                type.isExactNumeric()
+                        ? Scalars.call(ScalarFunction.MULTIPLY, type, value, rowCount)
+                        : Scalars.call(
+                                ScalarFunction.MULTIPLY, type, Scalars.cast(value, type), Scalars.cast(rowCount, type));
+            default -> Scalars.isNull(value) ? new Literal(type, null) : null;
+        };
+    }
+
+    /** {@link Scalars#canFail} also looks at the operands, whose states have already been evaluated. */
+    private static boolean isExactAndInfallible(Call call) {
+        return call.type().isExactNumeric()
+                && !Scalars.canFail(new Call(
+                        call.function(),
+                        call.arguments().stream()
+                                .<Expression>map(operand -> new Literal(operand.type(), null))
+                                .toList(),
+                        call.type()));
+    }
+
+    private ColumnReference getRowCount() {
+        return stored.get(mapping.getDefinition().keys().size());
+    }
+
+    private @Nullable Expression findState(AggregateCall.Function function, Expression argument) {
+        Expression normalized = equalColumns.normalize(argument);
+        List<State> states = mapping.getDefinition().states();
+        for (int index = 0; index < states.size(); index++) {
+            Expression candidate = states.get(index).argument();
+            if (states.get(index).function() == function
+                    && candidate != null
+                    && equalColumns.normalize(mapping.instantiate(candidate)).equals(normalized)) {
+                ColumnReference column =
+                        stored.get(mapping.getDefinition().keys().size() + index);
+                return function == AggregateCall.Function.COUNT
+                        ? ViewRelations.complementCount(getRowCount(), column)
+                        : column;
+            }
+        }
+        return null;
+    }
+
+    /** All rows of a group take the same branch if the conditions read only keys. This is also the form of a FILTER clause. */
+    private @Nullable Expression distributeOverBranches(AggregateCall.Function function, Call choice, Type type) {
+        List<Expression> arguments = new ArrayList<>();
+        for (Expression argument : choice.arguments()) {
+            boolean isCondition = arguments.size() % 2 == 0
+                    && arguments.size() < choice.arguments().size() - 1;
+            Expression rewritten = isCondition ? keys.rewrite(argument) : createPartial(function, argument, type);
+            if (rewritten == null) {
+                return null;
+            }
+            arguments.add(rewritten);
+        }
+        return Scalars.call(ScalarFunction.CASE, type, arguments);
+    }
+
+    /** Moves a factor that is constant within a group out of an exact sum, or out of the count that goes with it. */
+    private @Nullable Expression extractFactor(AggregateCall.Function function, Call product, Type type) {
+        boolean isCount = function == AggregateCall.Function.COUNT;
+        if (!isCount && function != AggregateCall.Function.SUM) {
+            return null;
+        }
+        for (List<Expression> operands :
+                List.of(product.arguments(), product.arguments().reversed())) {
+            Expression factor = keys.rewrite(operands.getFirst());
+            Expression rest = operands.getLast();
+            Expression partial = factor == null
+                    ? null
+                    : createPartial(
+                            function,
+                            rest,
+                            isCount
+                                    ? type
+                                    : Type.decimal(
+                                            Type.MAX_PRECISION, rest.type().scale()));
+            if (factor != null && partial != null) {
+                return aggregateCopies(function, factor, partial, type);
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,229 @@
+package dev.zaffre.sql.view;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.plan.Catalog;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.MaterializedView;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.Aggregate;
+import dev.zaffre.sql.logical.Relation.Join;
+import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.UniqueKeys;
+import dev.zaffre.sql.optimizer.AggregationBelowExpand;
+import dev.zaffre.sql.optimizer.Estimator;
+import dev.zaffre.sql.optimizer.Optimizer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the aggregations of one statement from materialized views, where their structure allows it and that costs less. */
+public final class ViewRewriter {
+    /** The costs for each row that passes a scan's filter, in units of a scanned row. */
+    private static final double AGGREGATION_COST = 2;
+
+    private static final double JOIN_COST = 3;
+
+    /** The estimates are rough, and a view has fewer columns and a layout for its groups. So base rows must be clearly cheaper. */
+    private static final double VIEW_PREFERENCE = 2;
+
+    /** Below this, a view is not worth comparing with its base table, which has many more files to prune. */
+    private static final double NEGLIGIBLE_COST = 100_000;
+
+    private record Candidate(MaterializedView view, Relation rows, double cost) {}
+
+    private final Catalog catalog;
+    private final ColumnRegistry columns;
+    private final Estimator estimator;
+    private final UniqueKeys uniqueKeys;
+    private final boolean isEnabled;
+    private final Map<String, TableSchema> scannedTablesByName = new HashMap<>();
+    private final Map<String, String> reasonsByView = new HashMap<>();
+
+    public ViewRewriter(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys, boolean isEnabled) {
+        this.catalog = uniqueKeys.catalog();
+        this.columns = columns;
+        this.estimator = estimator;
+        this.uniqueKeys = uniqueKeys;
+        this.isEnabled = isEnabled;
+    }
+
+    /** Returns a relation with the rows of {@code root}, which is not yet optimized. */
+    public Relation rewrite(Relation root) {
+        collectTables(root);
+        if (!isEnabled
+                || !Relations.containsNode(root, ViewRewriter::ignoresOrCountsCopies)
+                || !Relations.containsNode(root, this::hasViews)) {
+            return root;
+        }
+        // A filter above an aggregation may decide whether a view has its rows.
+        Relation filtered = Optimizer.pushPredicates(root, columns, estimator);
+        Relation rewritten = rewriteNode(filtered);
+        return rewritten.equals(filtered) ? root : rewritten;
+    }
+
+    /** Returns a line for each view of the statement's tables that the user may read and {@code plan} does not scan. */
+    public List<String> explainRejections(QueryPlan plan) {
+        Set<String> scannedNames = plan.collectTableNames();
+        return scannedTablesByName.values().stream()
+                .flatMap(table -> catalog.listViews(table).stream())
+                .filter(view -> !scannedNames.contains(view.states().name()) && catalog.findView(view.name()) != null)
+                .map(view -> "Rejected view " + view.name() + ": " + getReason(view))
+                .sorted()
+                .toList();
+    }
+
+    private String getReason(MaterializedView view) {
+        if (!isEnabled) {
+            return "use_materialized_views is off";
+        }
+        String reason = reasonsByView.get(view.name());
+        return reason != null
+                ? "it " + reason
+                : "the query needs single rows of " + view.definition().getFactTableName() + ", not their aggregates";
+    }
+
+    private void collectTables(Relation node) {
+        if (node instanceof Scan scan && scan.table().lookupKey() == null) {
+            scannedTablesByName.put(scan.table().name(), scan.table());
+        }
+        Relations.listInputs(node).forEach(this::collectTables);
+    }
+
+    private static boolean ignoresOrCountsCopies(Relation node) {
+        return node instanceof Aggregate
+                || (node instanceof Join join && !join.kind().emitsRightColumns());
+    }
+
+    private boolean hasViews(Relation node) {
+        return node instanceof Scan scan
+                && scan.table().lookupKey() == null
+                && !catalog.listViews(scan.table()).isEmpty();
+    }
+
+    private Relation rewriteNode(Relation node) {
+        Relation current = Relations.mapInputs(node, this::rewriteNode);
+        Relation answer = switch (current) {
+            case Aggregate aggregate -> answerAggregation(aggregate);
+            case Join join when !join.kind().emitsRightColumns() -> answerExistenceTest(join);
+            default -> null;
+        };
+        return Objects.requireNonNullElse(answer, current);
+    }
+
+    /** IN and EXISTS need only the distinct values of their subquery. */
+    private @Nullable Relation answerExistenceTest(Join join) {
+        List<ColumnReference> keys = columns.list(
+                Relations.intersect(Relations.findIds(join.conditions()), Relations.findOutputs(join.right())));
+        Relation groups = OuterJoinAggregation.canGroupBy(keys)
+                ? answerAggregation(new Aggregate(join.right(), keys, Map.of()))
+                : null;
+        return groups == null ? null : join.withInputs(join.left(), groups);
+    }
+
+    private @Nullable Relation answerAggregation(Aggregate aggregate) {
+        if (!hasUnaggregatedFactTable(aggregate.input())) {
+            return null;
+        }
+        if (new AggregationBelowExpand(columns, estimator, 0).pushBelowExpand(aggregate) instanceof Aggregate merge
+                && !merge.equals(aggregate)) {
+            Relation rewritten = answerBelowExpand(merge.input());
+            return rewritten == null ? null : new Aggregate(rewritten, merge.keys(), merge.aggregations());
+        }
+        QueryBlock block = QueryBlock.flatten(aggregate.input());
+        for (QueryBlock.Operand operand : block.operands()) {
+            Relation rows = operand.kind() == JoinKind.INNER && hasViews(operand.rows())
+                    ? chooseView(aggregate, block, operand)
+                    : null;
+            if (rows != null) {
+                return rows;
+            }
+        }
+        return new OuterJoinAggregation(aggregate, block, columns, this::answerAggregation).rewrite();
+    }
+
+    private boolean hasUnaggregatedFactTable(Relation node) {
+        return hasViews(node)
+                || (!(node instanceof Aggregate)
+                        && Relations.listInputs(node).stream().anyMatch(this::hasUnaggregatedFactTable));
+    }
+
+    /** Replaces the aggregation at the end of the first inputs of {@code node}. */
+    private @Nullable Relation answerBelowExpand(Relation node) {
+        if (node instanceof Aggregate aggregate) {
+            return answerAggregation(aggregate);
+        }
+        Relation firstInput = Relations.listInputs(node).getFirst();
+        Relation answer = answerBelowExpand(firstInput);
+        return answer == null ? null : Relations.mapInputs(node, input -> input.equals(firstInput) ? answer : input);
+    }
+
+    private @Nullable Relation chooseView(Aggregate aggregate, QueryBlock block, QueryBlock.Operand fact) {
+        Scan factScan = requireNonNull(fact.findScan());
+        List<Candidate> candidates = new ArrayList<>();
+        for (MaterializedView view : catalog.listViews(factScan.table())) {
+            switch (matchView(aggregate, block, fact, view)) {
+                case ViewMatch.Rejection(String reason) -> reasonsByView.putIfAbsent(view.name(), reason);
+                case ViewMatch.Rewrite rewrite -> {
+                    Scan uncovered = rewrite.uncoveredRows();
+                    double cost = estimateCost(rewrite.states(), rewrite.joinCount())
+                            + (uncovered == null
+                                    ? 0
+                                    : estimateCost(uncovered, block.operands().size() - 1));
+                    candidates.add(new Candidate(view, rewrite.rows(), cost));
+                }
+            }
+        }
+        Candidate best = candidates.stream()
+                .min(Comparator.comparingDouble(Candidate::cost))
+                .orElse(null);
+        if (best == null) {
+            return null;
+        }
+        boolean isCheaper = best.cost() <= NEGLIGIBLE_COST
+                || best.cost()
+                        <= VIEW_PREFERENCE
+                                * estimateCost(
+                                        block.addFilters(factScan),
+                                        block.operands().size() - 1);
+        String winnerName = isCheaper ? best.view().name() : factScan.table().name();
+        for (Candidate candidate : candidates) {
+            reasonsByView.put(
+                    candidate.view().name(),
+                    candidate.equals(best) && isCheaper
+                            ? "is not needed by the final plan"
+                            : "costs more than " + winnerName);
+        }
+        return isCheaper ? best.rows() : null;
+    }
+
+    private ViewMatch.Result matchView(
+            Aggregate aggregate, QueryBlock block, QueryBlock.Operand fact, MaterializedView view) {
+        ViewMatch.Result firstRejection = null;
+        for (SourceMapping mapping : SourceMapping.listMappings(view, block, fact, columns)) {
+            ViewMatch.Result result = new ViewMatch(aggregate, block, mapping, columns, uniqueKeys).match();
+            if (result instanceof ViewMatch.Rewrite) {
+                return result;
+            }
+            firstRejection = Objects.requireNonNullElse(firstRejection, result);
+        }
+        return Objects.requireNonNullElseGet(
+                firstRejection, () -> new ViewMatch.Rejection("has an inner join that the query lacks"));
+    }
+
+    private double estimateCost(Scan scan, int joinCount) {
+        double scannedRowCount =
+                (double) Math.min(scan.table().rowCount(), catalog.countCandidateRows(scan.toPlanNode(List.of())));
+        return scannedRowCount + estimator.estimateRowCount(scan) * (AGGREGATION_COST + JOIN_COST * joinCount);
+    }
+}

@@ -1,0 +1,125 @@
+package dev.zaffre.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Json;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.MaterializedView;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.ViewDefinition;
+import dev.zaffre.sql.function.Session;
+import dev.zaffre.sql.system.PostgresCatalog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ViewDefinitionTest {
+    private static final String MONTHLY_QUERY = """
+            SELECT date_trunc('month', s.sale_date) AS month, p.product_id, t.region, count(*) AS sale_count,
+                avg(s.amount - s.quantity * p.unit_cost) AS margin, max(s.amount) AS largest
+            FROM product p JOIN sales s ON s.product_id = p.product_id LEFT JOIN store t ON s.store_id = t.store_id
+            WHERE s.channel IN ('web', 'app') GROUP BY 1, 2, 3 HAVING count(*) > 1""";
+
+    private final ViewCatalog catalog = new ViewCatalog();
+
+    @Test
+    void storedColumnsAreTheKeysAndTheMergeableStates() {
+        ViewDefinition definition = catalog.defineView("v AS " + MONTHLY_QUERY);
+        assertThat(definition.getColumnsByTable().keySet()).containsExactly("sales", "product", "store");
+        assertThat(definition.listStoredColumns())
+                .map(column -> column.name() + " " + column.type())
+                .containsExactly(
+                        "month DATE",
+                        "product_id BIGINT",
+                        "region VARCHAR",
+                        "sale_count BIGINT",
+                        "sum_1 DECIMAL(38,2)",
+                        "null_count_1 BIGINT",
+                        "largest DECIMAL(12,2)");
+        assertThat(definition.listOutputColumns())
+                .isEqualTo(catalog.planner.describe(MONTHLY_QUERY).columns());
+        assertThat(definition.keys())
+                .map(definition::findFactColumn)
+                .containsExactly(
+                        new ViewDefinition.FactColumn("sale_date", "month"),
+                        new ViewDefinition.FactColumn("product_id", null),
+                        null);
+    }
+
+    @Test
+    void maintenancePlansEmitTheStoredColumns() {
+        catalog.addView("v", 100, MONTHLY_QUERY);
+        MaterializedView view = catalog.findView("v");
+        ViewPlanner planner = new ViewPlanner(catalog.planner);
+        QueryPlan states =
+                planner.planViewStates(view.definition(), view.tables().getFirst());
+        assertThat(states.columns()).isEqualTo(view.definition().listStoredColumns());
+        assertThat(states.collectTableNames()).containsOnly("sales", "product", "store");
+        assertThat(planner.planViewMerge(view.definition(), view.states()).columns())
+                .isEqualTo(states.columns());
+        assertThat(planner.rebindView(view.definition())).isEqualTo(view.definition());
+    }
+
+    /** The names of the records, their components and the functions are a stored format. */
+    @Test
+    void storedDefinitionKeepsItsMeaning() throws IOException {
+        String stored = Files.readString(Path.of("src/test/resources/views/definition.json"));
+        assertThat(Json.parseText(stored, ViewDefinition.class)).isEqualTo(catalog.defineView("v AS " + MONTHLY_QUERY));
+    }
+
+    @Test
+    void viewsAreInTheSystemCatalogs() {
+        catalog.addView("monthly", 100, MONTHLY_QUERY);
+        PostgresCatalog system = new PostgresCatalog(catalog, Session.createDefault());
+        Function<String, List<List<String>>> findRows = name -> system.findRelation("pg_catalog", name).rows().stream()
+                .map(row -> row.stream().map(Literal::text).toList())
+                .filter(row -> row.contains("monthly"))
+                .toList();
+        assertThat(findRows.apply("pg_class").getFirst()).contains("m");
+        assertThat(findRows.apply("pg_matviews").getFirst()).contains(MONTHLY_QUERY);
+        assertThat(findRows.apply("pg_tables")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            no GROUP BY or aggregate        | SELECT sale_id FROM sales
+            lookup table 'customer_profile' | SELECT segment, count(*) FROM sales JOIN customer_profile USING (customer_id) GROUP BY 1
+            reads the time                  | SELECT count(*) FROM sales WHERE sale_date > current_date - 7
+            a random value                  | SELECT sum(amount * random()) FROM sales
+            the session                     | SELECT count(*) FROM sales WHERE channel = current_user
+            time zone                       | SELECT (sale_time AT TIME ZONE 'UTC')::date, count(*) FROM sales GROUP BY 1
+            time zone                       | SELECT count(*) FROM sales WHERE sale_time > TIMESTAMPTZ '2026-01-01 12:00+00'
+            a DISTINCT aggregate            | SELECT channel, count(DISTINCT customer_id) FROM sales GROUP BY 1
+            LIMIT                           | SELECT channel, count(*) FROM sales GROUP BY 1 ORDER BY 2 LIMIT 3
+            window function                 | SELECT channel, rank() OVER (ORDER BY count(*)) FROM sales GROUP BY 1
+            grouping sets                   | SELECT channel, count(*) FROM sales GROUP BY ROLLUP (1)
+            a FULL JOIN                     | SELECT region, count(*) FROM sales FULL JOIN store USING (store_id) GROUP BY 1
+            a subquery                      | SELECT count(*) FROM sales WHERE store_id IN (SELECT store_id FROM store)
+            with itself                     | SELECT count(*) FROM sales a JOIN sales b USING (sale_id)
+            """)
+    void definitionThatCannotBeMaintainedIsRefused(String reason, String query) {
+        assertThatThrownBy(() -> catalog.defineView("v AS " + query))
+                .isInstanceOfSatisfying(
+                        ZaffreException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNSUPPORTED))
+                .hasMessageContaining(reason);
+    }
+
+    @Test
+    void columnNamesMustBeDistinct() {
+        assertThatThrownBy(() -> catalog.defineView("v AS SELECT sum(amount), sum(quantity) FROM sales"))
+                .hasMessageContaining("Column 'sum' is specified more than once");
+        assertThat(catalog.defineView("v (revenue) AS SELECT sum(amount), sum(quantity) FROM sales")
+                        .listOutputColumns())
+                .map(Column::name)
+                .containsExactly("revenue", "sum");
+    }
+}
