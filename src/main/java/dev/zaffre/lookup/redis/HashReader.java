@@ -13,6 +13,7 @@ import dev.zaffre.lookup.source.LookupResult;
 import io.lettuce.core.RedisCommandExecutionException;
 import io.lettuce.core.RedisException;
 import io.lettuce.core.api.StatefulConnection;
+import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
 import io.lettuce.core.codec.ByteArrayCodec;
 import io.lettuce.core.output.GenericMapOutput;
 import io.lettuce.core.protocol.AsyncCommand;
@@ -32,9 +33,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads some fields of many hashes in pipelines. HMGET answers the same for a missing hash as for one without these
@@ -114,6 +117,29 @@ final class HashReader implements AutoCloseable {
                 .thenCompose(replies -> resolveEmptyReplies(keys, replies));
     }
 
+    /** Runs the script for {@code keys} on their one {@code server}, once {@code byteCount} fits its limiter. */
+    CompletableFuture<ScriptReply> runScript(
+            Supplier<CompletableFuture<? extends StatefulConnection<byte[], byte[]>>> server,
+            List<byte[]> keys,
+            long byteCount) {
+        ReplyLimiter limiter = replyLimiterOfKey.apply(keys.getFirst());
+        ScriptReply reply = new ScriptReply(fieldNameBuffers, budget);
+        CompletableFuture<ScriptReply> result = limiter.runPipeline(byteCount, () -> {
+            // A synchronous completion would recurse once for each closed reader in the limiter's queue.
+            if (isClosed) {
+                return CompletableFuture.supplyAsync(() -> reply, BlockingTasks::start);
+            }
+            AsyncCommand<byte[], byte[], Boolean> command =
+                    reply.createCommand(keys, byteCount, !(connection instanceof StatefulRedisClusterConnection));
+            return dispatchCommands(server, Map.of(limiter, List.of(command)), List.of(command))
+                    .thenCompose(_ -> command)
+                    .thenApply(_ -> reply)
+                    .whenComplete((_, failure) -> reportReply(failure));
+        });
+        trackReply(limiter, result, /* isSent= */ false);
+        return result;
+    }
+
     /** Returns the heap of the replies to the budget. Replies that arrive later keep no values, and queued pipelines are not sent. */
     @Override
     public void close() {
@@ -191,7 +217,7 @@ final class HashReader implements AutoCloseable {
     }
 
     /** Returns {@code rowCount} replies, with {@code replacements} at {@code indexes}. Any further index is UNPROCESSED. */
-    private static List<HashReply> replaceReplies(
+    static List<HashReply> replaceReplies(
             List<HashReply> replies, int rowCount, int[] indexes, List<HashReply> replacements) {
         HashReply[] rows = replies.toArray(new HashReply[rowCount]);
         for (int index = 0; index < indexes.length; index++) {
@@ -291,6 +317,19 @@ final class HashReader implements AutoCloseable {
                     .computeIfAbsent(replyLimiterOfKey.apply(keys.get(index)), _ -> new ArrayList<>())
                     .add(commands.getLast());
         }
+        return dispatchCommands(() -> CompletableFuture.completedFuture(connection), commandsByLimiter, commands)
+                .thenCompose(_ -> Futures.whenAllEnd(commands)
+                        .handle((_, _) -> IntStream.range(0, keys.size())
+                                .mapToObj(index -> getReply(commands.get(index), keys.get(index)))
+                                .toList()))
+                .whenComplete((_, failure) -> reportReply(failure));
+    }
+
+    /** The future completes after the role check, if any, and may do so before {@code commands}. */
+    private CompletableFuture<?> dispatchCommands(
+            Supplier<CompletableFuture<? extends StatefulConnection<byte[], byte[]>>> target,
+            Map<ReplyLimiter, List<CompletableFuture<?>>> commandsByLimiter,
+            List<AsyncCommand<byte[], byte[], Boolean>> commands) {
         long sendNanos = System.nanoTime();
         commandsByLimiter.forEach((limiter, serverCommands) -> {
             var _ = serverCommands.getLast().whenComplete((_, _) -> limiter.recordReply(sendNanos));
@@ -301,17 +340,16 @@ final class HashReader implements AutoCloseable {
         CompletableFuture<?> roleCheck =
                 checksRole ? appendRoleCheck(pipeline) : CompletableFuture.completedFuture(null);
         // A cluster's client blocks here while it connects to a node, which on its own event loop is a deadlock.
-        return CompletableFuture.runAsync(() -> connection.dispatch(pipeline), BlockingTasks::start)
-                .thenCompose(_ -> roleCheck)
-                .thenCompose(_ -> Futures.whenAllEnd(commands)
-                        .handle((_, _) -> IntStream.range(0, keys.size())
-                                .mapToObj(index -> getReply(commands.get(index), keys.get(index)))
-                                .toList()))
-                .whenComplete((_, failure) -> {
-                    if (failure == null || isErrorReply(failure, "NOPERM")) {
-                        replyListener.run();
-                    }
-                });
+        return CompletableFuture.supplyAsync(
+                        () -> target.get().thenAccept(open -> open.dispatch(pipeline)), BlockingTasks::start)
+                .thenCompose(dispatch -> dispatch)
+                .thenCompose(_ -> roleCheck);
+    }
+
+    private void reportReply(@Nullable Throwable failure) {
+        if (failure == null || isErrorReply(failure, "NOPERM")) {
+            replyListener.run();
+        }
     }
 
     /** A demoted primary keeps its connections and its old rows. Unlike ROLE and INFO, HELLO needs no permission. */

@@ -6,10 +6,16 @@ import io.lettuce.core.output.CommandOutput;
 import io.lettuce.core.protocol.CommandType;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The reply to HMGET, HLEN, HSTRLEN or HKEYS for one key. It keeps only the requested fields, within a budget. */
 final class HashReply extends CommandOutput<byte[], byte[], Boolean> {
+    static final long NO_TTL = -1;
+
+    /** Covers a step of the server's clock that is too small to end an epoch. */
+    private static final long TTL_MARGIN_NANOS = 2 * TrackedServer.MAX_CLOCK_STEP_NANOS;
+
     private final CommandType type;
     private final List<ByteBuffer> fieldNames;
     private final ReplyBudget budget;
@@ -20,6 +26,11 @@ final class HashReply extends CommandOutput<byte[], byte[], Boolean> {
 
     private boolean hasRequestedField;
     private boolean isIncomplete;
+
+    // Only a script sets these.
+    private String runId = "";
+    private boolean isExisting;
+    private long ttlMillis;
 
     HashReply(CommandType type, List<ByteBuffer> fieldNames, ReplyBudget budget) {
         super(ByteArrayCodec.INSTANCE, true);
@@ -64,13 +75,31 @@ final class HashReply extends CommandOutput<byte[], byte[], Boolean> {
         elementCount++;
     }
 
-    /** Returns a status of {@link LookupResult}. To HMGET, a hash without any requested field is ABSENT too. */
+    /** Returns a status of {@link LookupResult}. To a plain HMGET, a hash without any requested field is ABSENT too. */
     int getStatus() {
         if (isIncomplete) {
             return LookupResult.UNPROCESSED;
         }
-        boolean exists = type == CommandType.HMGET ? hasRequestedField : elementCount > 0;
+        boolean exists = type == CommandType.HMGET ? hasRequestedField || isExisting : elementCount > 0;
         return exists ? LookupResult.FOUND : LookupResult.ABSENT;
+    }
+
+    /** Records the server that has answered, whether the hash exists, and when it or a requested field expires. */
+    void setOrigin(String serverRunId, boolean exists, long remainingMillis) {
+        runId = serverRunId;
+        isExisting = exists;
+        ttlMillis = remainingMillis;
+    }
+
+    /** Returns for how long after its request was sent the stream of {@code serverSetId} reports every change of this row. */
+    long getTrackedNanos(String serverSetId) {
+        if (!TrackingSession.isTracked(serverSetId, runId)) {
+            return 0;
+        }
+        return ttlMillis == NO_TTL
+                ? LookupResult.UNLIMITED_NANOS
+                : Math.clamp(
+                        TimeUnit.MILLISECONDS.toNanos(ttlMillis) - TTL_MARGIN_NANOS, 0, LookupResult.UNLIMITED_NANOS);
     }
 
     boolean hasRequestedField() {

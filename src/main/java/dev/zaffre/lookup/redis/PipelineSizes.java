@@ -10,14 +10,27 @@ final class PipelineSizes {
     private static final int MAX_PROJECTION_COUNT = 1024;
     private static final int INITIAL_KEY_COUNT = 4;
     private static final int GROWTH_FACTOR = 8;
+    private static final int FRAMING_BYTE_COUNT = 16;
 
-    private final Map<Projection, Integer> keyCounts = CacheBuilder.newBuilder()
+    private record Sizes(int keyCount, long rowByteCount) {}
+
+    private final Map<Projection, Sizes> sizesByProjection = CacheBuilder.newBuilder()
             .maximumSize(MAX_PROJECTION_COUNT)
-            .<Projection, Integer>build()
+            .<Projection, Sizes>build()
             .asMap();
 
     int getKeyCount(Projection projection) {
-        return keyCounts.getOrDefault(projection, INITIAL_KEY_COUNT);
+        return getSizes(projection).keyCount();
+    }
+
+    /** Returns the mean size of a row in the last reply, with its framing. */
+    long getRowByteCount(Projection projection) {
+        return getSizes(projection).rowByteCount()
+                + FRAMING_BYTE_COUNT * (1L + projection.columns().size());
+    }
+
+    private Sizes getSizes(Projection projection) {
+        return sizesByProjection.getOrDefault(projection, new Sizes(INITIAL_KEY_COUNT, 0));
     }
 
     /** Replies without values say nothing about the size of rows, so they are ignored. */
@@ -29,6 +42,6 @@ final class PipelineSizes {
         long byteCount = replies.stream().mapToLong(HashReply::getByteCount).sum();
         long fittingCount = ReplyBudget.REQUEST_BYTE_COUNT / 2L * rowCount / Math.max(1, byteCount);
         int maxCount = Math.max(getKeyCount(projection), GROWTH_FACTOR * (int) rowCount);
-        keyCounts.put(projection, Math.clamp(fittingCount, 1, maxCount));
+        sizesByProjection.put(projection, new Sizes(Math.clamp(fittingCount, 1, maxCount), byteCount / rowCount));
     }
 }

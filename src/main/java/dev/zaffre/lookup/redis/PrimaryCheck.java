@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,12 +63,28 @@ final class PrimaryCheck {
      * handshake gets at most half of the time until {@code deadlineNanos}.
      */
     CompletableFuture<Void> confirmPrimaries(List<byte[]> keys, long freshNanos, long deadlineNanos) {
+        return confirmNodes(
+                node -> keys.stream().anyMatch(key -> node.hasSlot(SlotHash.getSlot(key))), freshNanos, deadlineNanos);
+    }
+
+    /** Does what {@link #confirmPrimaries} does for the keys of all slots. */
+    CompletableFuture<Void> confirmAllPrimaries(long freshNanos, long deadlineNanos) {
+        return confirmNodes(_ -> true, freshNanos, deadlineNanos);
+    }
+
+    List<RedisURI> listPrimaryAddresses() {
+        return streamAddressableNodes(connection.getPartitions())
+                .filter(node -> primaryIds.contains(node.getNodeId()))
+                .map(PrimaryCheck::getAddress)
+                .toList();
+    }
+
+    private CompletableFuture<Void> confirmNodes(
+            Predicate<RedisClusterNode> isNeeded, long freshNanos, long deadlineNanos) {
         return findFailedNodes(freshNanos, deadlineNanos).thenAccept(failedIds -> {
             for (RedisClusterNode node : connection.getPartitions()) {
                 boolean isConfirmed = primaryIds.contains(node.getNodeId()) && !failedIds.contains(node.getNodeId());
-                if (!isConfirmed
-                        && !node.hasNoSlots()
-                        && keys.stream().anyMatch(key -> node.hasSlot(SlotHash.getSlot(key)))) {
+                if (!isConfirmed && !node.hasNoSlots() && isNeeded.test(node)) {
                     throw new RedisException("the cluster lists the primary %s:%d as failed or replaced"
                             .formatted(node.getUri().getHost(), node.getUri().getPort()));
                 }

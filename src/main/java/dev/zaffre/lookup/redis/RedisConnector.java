@@ -16,6 +16,7 @@ import io.lettuce.core.cluster.SlotHash;
 import io.lettuce.core.cluster.models.partitions.Partitions;
 import io.lettuce.core.cluster.models.partitions.RedisClusterNode;
 import io.lettuce.core.codec.ByteArrayCodec;
+import io.lettuce.core.pubsub.StatefulRedisPubSubConnection;
 import io.lettuce.core.resource.ClientResources;
 import java.time.Duration;
 import java.util.List;
@@ -61,6 +62,7 @@ final class RedisConnector implements AutoCloseable {
     /** They outlive a session, whose replacement must not interrupt a check for a takeover. */
     private final Map<RedisURI, ReplicaConnection> replicaConnectionsByAddress = new ConcurrentHashMap<>();
 
+    private final RedisConfiguration configuration;
     private final AbstractRedisClient client;
     private final Supplier<CompletionStage<Session>> opener;
 
@@ -77,6 +79,7 @@ final class RedisConnector implements AutoCloseable {
     private volatile Partitions topology = new Partitions();
 
     RedisConnector(RedisConfiguration configuration, long maxInFlightByteCount) {
+        this.configuration = configuration;
         SslOptions.Builder sslOptions = SslOptions.builder().jdkSslProvider();
         if (configuration.caFile() != null) {
             sslOptions.trustManager(configuration.caFile().toFile());
@@ -110,10 +113,7 @@ final class RedisConnector implements AutoCloseable {
                         return new Session(
                                 open,
                                 createReplyLimiters(open.getPartitions(), maxInFlightByteCount),
-                                new PrimaryCheck(
-                                        open,
-                                        address -> getReplicaConnection(configuration, address),
-                                        this::retainReplicaConnections));
+                                new PrimaryCheck(open, this::getReplicaConnection, this::retainReplicaConnections));
                     });
         } else {
             RedisURI endpoint = RedisURI.builder(configuration.endpoints().getFirst())
@@ -157,16 +157,25 @@ final class RedisConnector implements AutoCloseable {
         };
     }
 
-    private ReplicaConnection getReplicaConnection(RedisConfiguration configuration, RedisURI address) {
+    private ReplicaConnection getReplicaConnection(RedisURI address) {
         return replicaConnectionsByAddress.computeIfAbsent(
-                address,
-                _ -> new ReplicaConnection(
-                        serverClient,
-                        RedisURI.builder(configuration.endpoints().getFirst())
-                                .withHost(address.getHost())
-                                .withPort(address.getPort())
-                                .withTimeout(REPLICA_PROBE_TIMEOUT)
-                                .build()));
+                address, _ -> new ReplicaConnection(serverClient, createServerUri(address, REPLICA_PROBE_TIMEOUT)));
+    }
+
+    /** Opens a further connection to one server. The caller closes it. */
+    CompletableFuture<StatefulRedisPubSubConnection<byte[], byte[]>> connectSubscriber(RedisURI address) {
+        return serverClient
+                .connectPubSubAsync(ByteArrayCodec.INSTANCE, createServerUri(address, SILENCE_TIMEOUT))
+                .toCompletableFuture();
+    }
+
+    /** Adds the credentials and options of the first endpoint to {@code address}. */
+    private RedisURI createServerUri(RedisURI address, Duration timeout) {
+        return RedisURI.builder(configuration.endpoints().getFirst())
+                .withHost(address.getHost())
+                .withPort(address.getPort())
+                .withTimeout(timeout)
+                .build();
     }
 
     /** Closes the connections to replicas whose address is not in {@code addresses}. */

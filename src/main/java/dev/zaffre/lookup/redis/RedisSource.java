@@ -6,6 +6,8 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.redis.RedisConnector.Session;
+import dev.zaffre.lookup.source.ChangeRequest;
+import dev.zaffre.lookup.source.Changes;
 import dev.zaffre.lookup.source.LookupRequest;
 import dev.zaffre.lookup.source.LookupResult;
 import dev.zaffre.lookup.source.LookupSource;
@@ -17,6 +19,7 @@ import io.lettuce.core.RedisException;
 import io.lettuce.core.protocol.CommandType;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -28,10 +31,10 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Lookup tables in the hashes of Redis or Valkey. The server has no schema and no data version, so the schema is
- * declared and every version is unknown. A cluster counts as one shard, because its client routes each key.
+ * Lookup tables in the hashes of Redis or Valkey. The server has no schema, so that is declared. A cluster counts as one shard, because its client routes each key.
  */
 public final class RedisSource implements LookupSource {
     /** Each key is a command on the heap, and {@code lookup.max_in_flight_requests} multiplies this. */
@@ -46,6 +49,8 @@ public final class RedisSource implements LookupSource {
 
     private final RedisConfiguration configuration;
     private final RedisConnector connector;
+    private final ChangeTracker changeTracker;
+    private final ScriptReader scriptReader = new ScriptReader();
     private final List<TableSchema> schemas;
     private final PipelineSizes pipelineSizes = new PipelineSizes();
     /** False from one replacement for silence until the next reply, so that a server that is merely slow can answer. */
@@ -56,6 +61,7 @@ public final class RedisSource implements LookupSource {
     public RedisSource(RedisConfiguration configuration, long maxInFlightByteCount) {
         this.configuration = configuration;
         connector = new RedisConnector(configuration, maxInFlightByteCount);
+        changeTracker = new ChangeTracker(configuration);
         schemas = configuration.tables().stream()
                 .map(table -> table.createSchema(UNKNOWN_VERSION))
                 .toList();
@@ -99,7 +105,8 @@ public final class RedisSource implements LookupSource {
     @Override
     public CompletableFuture<LookupResult> fetchRows(
             LookupRequest request, Batch keys, MemoryContext memory, Duration timeout) {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        long startNanos = System.nanoTime();
+        long deadlineNanos = startNanos + timeout.toNanos();
         Projection projection = request.projection();
         RedisTable table = findTable(projection);
         boolean isProbe = !table.name().equals(projection.tableName());
@@ -121,7 +128,12 @@ public final class RedisSource implements LookupSource {
                     ? probeTable(session, reader, table, request.freshNanos(), deadlineNanos)
                     : readCurrentHashes(
                             session,
-                            redisKeys -> reader.readHashes(redisKeys, maxRowCount),
+                            redisKeys -> scriptReader.readHashes(
+                                    session,
+                                    reader,
+                                    redisKeys,
+                                    pipelineSizes.getRowByteCount(projection),
+                                    remainingKeys -> reader.readHashes(remainingKeys, maxRowCount)),
                             decoder.getRedisKeys(),
                             request.freshNanos(),
                             deadlineNanos);
@@ -144,7 +156,14 @@ public final class RedisSource implements LookupSource {
                 })
                 .thenApply(replies -> {
                     pipelineSizes.recordReplies(projection, replies);
-                    return new LookupResult(UNKNOWN_VERSION, decoder.decodeRows(replies));
+                    return new LookupResult(
+                            UNKNOWN_VERSION,
+                            decoder.decodeRows(replies),
+                            computeExpiryNanos(
+                                    request.serverSetId(),
+                                    replies,
+                                    decoder.getRedisKeys().size(),
+                                    startNanos));
                 })
                 .whenComplete((_, _) -> {
                     var _ = openedReader.thenAccept(HashReader::close);
@@ -152,8 +171,45 @@ public final class RedisSource implements LookupSource {
     }
 
     @Override
+    public CompletableFuture<Changes> fetchChanges(ChangeRequest request, MemoryContext memory, Duration timeout) {
+        return findTable(request.getProjection()).name().equals(request.tableName())
+                ? changeTracker.fetchChanges(request, memory, timeout)
+                : CompletableFuture.completedFuture(Changes.UNAVAILABLE);
+    }
+
+    @Override
     public void close() {
+        changeTracker.close();
         connector.close();
+    }
+
+    static boolean isTransient(String errorReply) {
+        return TRANSIENT_ERROR.matcher(errorReply).lookingAt();
+    }
+
+    static String describeCause(Throwable cause) {
+        // The client masks a password with one asterisk for each character.
+        return cause instanceof TimeoutException
+                ? "no response"
+                : String.valueOf(cause.getMessage()).replaceAll("\\*+@", "***@");
+    }
+
+    /** Returns {@link LookupResult#expiryNanos}. A row with no reply is UNPROCESSED, so its time does not matter. */
+    private static long @Nullable [] computeExpiryNanos(
+            @Nullable String serverSetId, List<HashReply> replies, int rowCount, long startNanos) {
+        if (serverSetId == null) {
+            return null;
+        }
+        long[] expiryNanos = new long[rowCount];
+        Arrays.setAll(
+                expiryNanos,
+                row -> startNanos
+                        + (row < replies.size() && replies.get(row).getStatus() != LookupResult.UNPROCESSED
+                                ? replies.get(row).getTrackedNanos(serverSetId)
+                                : LookupResult.UNLIMITED_NANOS));
+        return Arrays.stream(expiryNanos).allMatch(nanos -> nanos - startNanos == LookupResult.UNLIMITED_NANOS)
+                ? null
+                : expiryNanos;
     }
 
     private static CompletableFuture<List<HashReply>> readCurrentHashes(
@@ -276,11 +332,7 @@ public final class RedisSource implements LookupSource {
                                 .map(Throwables::getRootCause))
                 .filter(this::isPermanent)
                 .findFirst();
-        Throwable reason = refusal.orElse(cause);
-        // The client masks a password with one asterisk for each character.
-        String message = reason instanceof TimeoutException
-                ? "no response"
-                : String.valueOf(reason.getMessage()).replaceAll("\\*+@", "***@");
+        String message = describeCause(refusal.orElse(cause));
         String advice = message.startsWith("NOPERM") || message.startsWith("ERR unknown command")
                 ? ". Lookups need the commands HMGET, HSTRLEN, HLEN and HKEYS on the table's keys"
                 : "";
@@ -298,8 +350,6 @@ public final class RedisSource implements LookupSource {
         String message = String.valueOf(cause.getMessage());
         boolean isRedirection = configuration.cluster() && (message.startsWith("MOVED") || message.startsWith("ASK"));
         return cause instanceof GeneralSecurityException
-                || (cause instanceof RedisCommandExecutionException
-                        && !isRedirection
-                        && !TRANSIENT_ERROR.matcher(message).lookingAt());
+                || (cause instanceof RedisCommandExecutionException && !isRedirection && !isTransient(message));
     }
 }

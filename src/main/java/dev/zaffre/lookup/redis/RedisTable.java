@@ -2,6 +2,7 @@ package dev.zaffre.lookup.redis;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import java.util.List;
@@ -14,6 +15,14 @@ import java.util.List;
  */
 public record RedisTable(String name, String keyColumn, String keyPrefix, List<Column> columns, long rowCount) {
     private static final int ASSUMED_STRING_SIZE = 16;
+
+    Type getKeyType() {
+        return columns.stream()
+                .filter(column -> column.name().equals(keyColumn))
+                .findFirst()
+                .orElseThrow()
+                .type();
+    }
 
     TableSchema createSchema(String version) {
         List<TableColumn> tableColumns = columns.stream()

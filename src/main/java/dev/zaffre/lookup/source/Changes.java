@@ -13,15 +13,19 @@ import org.jspecify.annotations.Nullable;
  *     start, or one of another epoch, or one that is no longer retained, so any key may have changed before the barrier.
  * @param rows if the store sends them, one for each key as in {@link LookupResult#rows}, read at the barrier or later. A row
  *     that an earlier response to the same subscriber had is UNPROCESSED.
+ * @param serverSetId identifies the servers whose changes the stream reports, equally on every client. It is constant within an
+ *     epoch, and empty without a barrier.
  */
 public record Changes(
         @Nullable StreamPosition barrier,
         @Nullable Batch keys,
-        @Nullable Batch rows) {
+        @Nullable Batch rows,
+        String serverSetId) {
     public static final Changes UNAVAILABLE = new Changes(null, null);
 
+    /** Creates changes without rows, of a store whose epochs are the same on every client. */
     public Changes(@Nullable StreamPosition barrier, @Nullable Batch keys) {
-        this(barrier, keys, null);
+        this(barrier, keys, null, barrier == null ? "" : barrier.epoch());
     }
 
     public boolean isGap() {

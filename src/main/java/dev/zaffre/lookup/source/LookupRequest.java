@@ -7,14 +7,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param interactive whether a query that has used little CPU waits for it
  * @param freshNanos the rows must have been current at this System.nanoTime or later
- * @param epoch of the change stream that is to invalidate the rows, from any client of the store; null if there is none
+ * @param serverSetId the {@link Changes#serverSetId} of the stream that is to invalidate the rows; null if there is none
  */
 public record LookupRequest(
         Projection projection,
         int shardIndex,
         boolean interactive,
         long freshNanos,
-        @Nullable String epoch) {
+        @Nullable String serverSetId) {
     public LookupRequest(Projection projection, int shardIndex, boolean interactive) {
         this(projection, shardIndex, interactive, System.nanoTime(), null);
     }

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param version the data version that the rows were read from
  * @param rows one row for each key, in the order of the keys: the projected columns, which are NULL unless the key was
  *     found, and then an INTEGER status
- * @param expiryNanos for each row, the System.nanoTime until which the stream of {@link LookupRequest#epoch} reports its
- *     changes. It is null if no row has such a limit, or the request has no epoch.
+ * @param expiryNanos for each row, the System.nanoTime until which the stream of {@link LookupRequest#serverSetId} reports its
+ *     changes. It is null if no row has such a limit, or the request has no stream.
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record LookupResult(String version, Batch rows, long @Nullable [] expiryNanos) {

@@ -121,7 +121,8 @@ public final class SimulatorSource implements LookupSource {
         return new Changes(
                 barrier.position(),
                 new Batch(frame.rowCount(), List.of(frame.getColumn(0))),
-                barrier.hasRows() ? new Batch(frame.rowCount(), frame.columns().subList(1, types.size())) : null);
+                barrier.hasRows() ? new Batch(frame.rowCount(), frame.columns().subList(1, types.size())) : null,
+                barrier.position().epoch());
     }
 
     private static List<Type> listRowTypes(Projection projection) {

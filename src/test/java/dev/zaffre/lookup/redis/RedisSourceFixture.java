@@ -81,6 +81,35 @@ abstract class RedisSourceFixture {
         return server;
     }
 
+    RedisServer startReplica() throws IOException {
+        RedisServer primary = servers.getFirst();
+        RedisServer replica = startClusterNode();
+        String replication = "CLUSTER REPLICATE " + primary.runCommands("CLUSTER MYID");
+        waitUntil(
+                "the replica knows its primary",
+                () -> replica.runCommands(replication).contains("OK"));
+        waitUntil(
+                "the primary knows its replica",
+                () -> primary.runCommands("CLUSTER NODES").contains("slave"));
+        return replica;
+    }
+
+    /** The fifth field of CLUSTER NODES is the time of an unanswered PING, or 0. */
+    static boolean isAwaitingPong(String nodes) {
+        return nodes.lines().anyMatch(line -> !line.contains("myself") && line.matches("(\\S+ ){4}[1-9].*"));
+    }
+
+    /** Promotes {@code replica} without the knowledge of its primary. */
+    void takeOverUnnoticed(RedisServer replica) {
+        // Both nodes drop PONG messages, which announce a takeover. A node sends no PING while one is unanswered.
+        servers.forEach(server ->
+                server.runCommands("CONFIG SET cluster-node-timeout 600000\nDEBUG DROP-CLUSTER-PACKET-FILTER 1"));
+        waitUntil(
+                "both nodes await a PONG",
+                () -> servers.stream().allMatch(server -> isAwaitingPong(server.runCommands("CLUSTER NODES"))));
+        replica.runCommands("CLUSTER FAILOVER TAKEOVER");
+    }
+
     RedisServer startServer(String... options) throws IOException {
         servers.add(new RedisServer(directory, options));
         return servers.getLast();

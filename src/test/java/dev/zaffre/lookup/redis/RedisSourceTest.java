@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs a worker's lookup joins against real servers. */
 @EnabledIf(value = RedisServer.IS_INSTALLED, disabledReason = "redis-server must be on PATH")
@@ -377,9 +378,12 @@ class RedisSourceTest extends RedisSourceFixture {
         assertLookupFails(List.of(1L), "age", "lookup.timeout");
     }
 
-    @Test
-    void absentKeysDoNotEnlargeThePipelinesOfWideRows() throws IOException {
-        assertWideRowsAreSentOnce(startServerAndService());
+    @ParameterizedTest
+    @ValueSource(strings = {"+eval_ro", "-eval_ro"})
+    void absentKeysDoNotEnlargeThePipelinesOfWideRows(String scriptPermission) throws IOException {
+        RedisServer server = startServerAndService();
+        server.runCommands("ACL SETUSER default " + scriptPermission);
+        assertWideRowsAreSentOnce(server);
     }
 
     @Test
@@ -399,25 +403,30 @@ class RedisSourceTest extends RedisSourceFixture {
         assertThat(server.runCommands("INFO commandstats")).contains("hmget").doesNotContain("hkeys", "hgetall");
     }
 
-    @Test
-    void wideHashesWithoutTheRequestedFieldsAreNotEvicted() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"+eval_ro", "-eval_ro"})
+    void wideHashesWithoutTheRequestedFieldsAreNotEvicted(String scriptPermission) throws IOException {
         assertRowsAreNotEvicted(
-                200, "for field = 1, 500 do redis.call('HSET', key, string.rep('x', 200) .. field, 1) end");
+                scriptPermission,
+                200,
+                "for field = 1, 500 do redis.call('HSET', key, string.rep('x', 200) .. field, 1) end");
     }
 
-    @Test
-    void wideRowsAfterNarrowOnesAreNotEvicted() throws IOException {
-        assertRowsAreNotEvicted(24, "redis.call('HSET', key, 'name', string.rep('x', 1.5e6))");
+    @ParameterizedTest
+    @ValueSource(strings = {"+eval_ro", "-eval_ro"})
+    void wideRowsAfterNarrowOnesAreNotEvicted(String scriptPermission) throws IOException {
+        assertRowsAreNotEvicted(scriptPermission, 24, "redis.call('HSET', key, 'name', string.rep('x', 1.5e6))");
     }
 
     /** After narrow rows, reads {@code rowCount} hashes that {@code luaStatement} fills, with 4 MB in flight and 10 MB free. */
-    private void assertRowsAreNotEvicted(int rowCount, String luaStatement) throws IOException {
+    private void assertRowsAreNotEvicted(String scriptPermission, int rowCount, String luaStatement)
+            throws IOException {
         RedisServer server = startServer("--maxmemory-policy", "allkeys-random");
         server.runCommands("""
-                ACL SETUSER reader on >reader ~* +hmget +hstrlen +hlen +hkeys
+                ACL SETUSER reader on >reader ~* +hmget +hstrlen +hlen +hkeys %s
                 EVAL "for id = -1000, -1 do redis.call('HSET', 'p:' .. id, 'name', 'x') end" 0
                 EVAL "for id = 1, %d do local key = 'p:' .. id; %s end" 0
-                """.formatted(rowCount, luaStatement));
+                """.formatted(scriptPermission, rowCount, luaStatement));
         startService(
                 "\"endpoints\": [\"redis://reader:reader@127.0.0.1:" + server.port + "\"]",
                 Map.of("lookup.max_in_flight_bytes", "4MB"));

@@ -215,19 +215,6 @@ class RedisTakeoverTest extends RedisSourceFixture {
         return server.runCommands("CLIENT LIST").contains("cmd=cluster|nodes");
     }
 
-    private RedisServer startReplica() throws IOException {
-        RedisServer primary = servers.getFirst();
-        RedisServer replica = startClusterNode();
-        String replication = "CLUSTER REPLICATE " + primary.runCommands("CLUSTER MYID");
-        waitUntil(
-                "the replica knows its primary",
-                () -> replica.runCommands(replication).contains("OK"));
-        waitUntil(
-                "the primary knows its replica",
-                () -> primary.runCommands("CLUSTER NODES").contains("slave"));
-        return replica;
-    }
-
     private void connectToPrimary() throws IOException {
         connectToPrimary(Duration.ofSeconds(1));
     }
@@ -239,20 +226,9 @@ class RedisTakeoverTest extends RedisSourceFixture {
         waitUntil("a lookup succeeds", this::canLookUp);
     }
 
-    /** The fifth field of CLUSTER NODES is the time of an unanswered PING, or 0. */
-    private static boolean isAwaitingPong(String nodes) {
-        return nodes.lines().anyMatch(line -> !line.contains("myself") && line.matches("(\\S+ ){4}[1-9].*"));
-    }
-
     private void assertTakeoverIsNoticed(RedisServer replica) {
         RedisServer former = servers.getFirst();
-        // Both nodes drop PONG messages, which announce a takeover. A node sends no PING while one is unanswered.
-        servers.forEach(server ->
-                server.runCommands("CONFIG SET cluster-node-timeout 600000\nDEBUG DROP-CLUSTER-PACKET-FILTER 1"));
-        waitUntil(
-                "both nodes await a PONG",
-                () -> servers.stream().allMatch(server -> isAwaitingPong(server.runCommands("CLUSTER NODES"))));
-        replica.runCommands("CLUSTER FAILOVER TAKEOVER");
+        takeOverUnnoticed(replica);
 
         assertThat(servers).allMatch(server -> server.runCommands("ROLE").startsWith("master"));
         former.runCommands("HSET p:1 age 1");
