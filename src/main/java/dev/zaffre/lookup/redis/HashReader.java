@@ -340,9 +340,9 @@ final class HashReader implements AutoCloseable {
         CompletableFuture<?> roleCheck =
                 checksRole ? appendRoleCheck(pipeline) : CompletableFuture.completedFuture(null);
         // A cluster's client blocks here while it connects to a node, which on its own event loop is a deadlock.
-        return CompletableFuture.supplyAsync(
-                        () -> target.get().thenAccept(open -> open.dispatch(pipeline)), BlockingTasks::start)
-                .thenCompose(dispatch -> dispatch)
+        return CompletableFuture.completedFuture(target)
+                .thenComposeAsync(
+                        connector -> connector.get().thenAccept(open -> open.dispatch(pipeline)), BlockingTasks::start)
                 .thenCompose(_ -> roleCheck);
     }
 
@@ -359,8 +359,11 @@ final class HashReader implements AutoCloseable {
                 new GenericMapOutput<>(ByteArrayCodec.INSTANCE),
                 new CommandArgs<>(ByteArrayCodec.INSTANCE).add(PROTOCOL_VERSION)));
         pipeline.add(hello);
-        return hello.thenAccept(properties -> properties.forEach((name, value) -> {
-            if (new String(name, UTF_8).equals("role") && !new String((byte[]) value, UTF_8).equals("master")) {
+        // The client flattens the list of modules into this map, so a name may be a number.
+        return hello.thenAccept(properties -> ((Map<?, ?>) properties).forEach((name, value) -> {
+            if (name instanceof byte[] text
+                    && new String(text, UTF_8).equals("role")
+                    && !new String((byte[]) value, UTF_8).equals("master")) {
                 throw new RedisException(
                         "the server is a replica, whose rows may be outdated; expected the primary, or \"allow_replica\": true");
             }
