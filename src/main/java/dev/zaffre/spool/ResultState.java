@@ -52,6 +52,10 @@ final class ResultState {
         return lastFetchNanos;
     }
 
+    ResultProgress getProgress() {
+        return new ResultProgress(log.getAppendedRowCount(), log.getAppendedBytes(), deliveredRowCount);
+    }
+
     ResultStatus getStatus() {
         return new ResultStatus(log.getRowCount(), log.getAppendedBytes(), log.getUsedBytes(), isSpooled(), failure);
     }

@@ -23,6 +23,8 @@ public interface ResultWriter {
     /** Returns the number of rows that have been appended, less those that were truncated. */
     long getAppendedRowCount();
 
+    ResultProgress getProgress();
+
     /** Returns whether a fetch is waiting for rows that the spool does not have yet. */
     boolean isAwaited();
 

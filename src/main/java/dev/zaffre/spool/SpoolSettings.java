@@ -1,5 +1,6 @@
 package dev.zaffre.spool;
 
+import com.google.common.base.Preconditions;
 import dev.zaffre.common.NodeSettings;
 import dev.zaffre.common.Setting;
 import dev.zaffre.common.Units;
@@ -23,7 +24,20 @@ public final class SpoolSettings {
             "How long a page may wait for space that other queries hold before it is PAGE_TOO_LARGE.",
             "10s");
 
-    public static final List<Setting<?>> ALL = List.of(MEMORY_LIMIT, DISK_LIMIT, PAGE_TIMEOUT);
+    public static final Setting<Long> BACKGROUND_RATE = new Setting<>(
+            "spool.background_rate",
+            "Bytes that a coordinator spools each second for the ranges of large sorted results that no client needs yet. Set it to a third of the lower of its network and disk bandwidth.",
+            SpoolSettings::parseRate,
+            _ -> Units.parseSize("400MB"));
+
+    public static final List<Setting<?>> ALL = List.of(MEMORY_LIMIT, DISK_LIMIT, PAGE_TIMEOUT, BACKGROUND_RATE);
 
     private SpoolSettings() {}
+
+    /** Without a positive rate, a result that is not fetched would never be spooled. */
+    private static long parseRate(String text) {
+        long bytesPerSecond = Units.parseSize(text);
+        Preconditions.checkArgument(bytesPerSecond > 0, "expected a size above 0");
+        return bytesPerSecond;
+    }
 }

@@ -74,6 +74,11 @@ public final class SpooledResult implements ResultWriter {
     }
 
     @Override
+    public ResultProgress getProgress() {
+        return lock.read(state::getProgress);
+    }
+
+    @Override
     public boolean isAwaited() {
         return lock.read(() -> state.findNearestFetch() != null);
     }

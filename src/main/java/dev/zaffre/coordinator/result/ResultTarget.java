@@ -27,7 +27,7 @@ public interface ResultTarget {
     /** Opens the sink of an attempt's root task. */
     FrameSink openSink(OperatorContext context, DeliveryMarker marker);
 
-    /** Returns whether an attempt has written the whole result. */
+    /** Returns whether an attempt has written all rows of its plan. */
     boolean isComplete();
 
     /** Returns whether the last attempt has added rows that the next one keeps, or has waited for its client. */
@@ -42,16 +42,6 @@ public interface ResultTarget {
 
     /** Prepares for another attempt, after the root task of the last one has ended. It throws if none can continue the result. */
     void prepareRetry();
-
-    /** Asks the target to take two results in turn, a prefix and the remainder, and returns whether it will. */
-    default boolean tryExpectPrefix() {
-        return false;
-    }
-
-    /** Returns whether the prefix is complete, so that attempts must produce the remainder. */
-    default boolean hasPrefix() {
-        return false;
-    }
 
     /** Returns whether a row could be written now. */
     default boolean hasSpace() {

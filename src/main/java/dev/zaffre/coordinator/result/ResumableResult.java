@@ -25,11 +25,13 @@ final class ResumableResult {
     private final ResultWriter writer;
     private final RowHasher hasher;
 
-    /** Covers the rows after the prefix. */
+    /** Covers the rows after the complete ranges. */
     private RowLedger ledger = new RowLedger();
 
     private TrailingTie tie = TrailingTie.EMPTY;
-    private long prefixRowCount;
+
+    /** The rows of the complete ranges. */
+    private long earlierRowCount;
 
     ResumableResult(List<Type> types, ResultSequences sequences, ResultWriter writer) {
         this.types = types;
@@ -40,7 +42,7 @@ final class ResumableResult {
 
     /** Returns the number of rows that the spool has received. */
     long getRowCount() {
-        return prefixRowCount
+        return earlierRowCount
                 + Math.clamp(ledger.getRowCount(), sequences.getStartOffset(), sequences.getEndOffset())
                 - sequences.getStartOffset();
     }
@@ -49,7 +51,7 @@ final class ResumableResult {
         return switch (sequences.getMode()) {
             case STREAMED -> getRowCount();
             case STREAMED_BY_TIE -> getRowCount() - tie.rowCount();
-            case DEFERRED -> prefixRowCount;
+            case DEFERRED -> earlierRowCount;
         };
     }
 
@@ -89,8 +91,8 @@ final class ResumableResult {
     }
 
     /** Records that the rows so far are a complete range of a sort, which no later attempt produces. */
-    void completePrefix() {
-        prefixRowCount = getRowCount();
+    void completeRange() {
+        earlierRowCount = getRowCount();
         ledger = new RowLedger();
         tie = TrailingTie.EMPTY;
     }

@@ -11,6 +11,7 @@ import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.spool.ResultProgress;
 import dev.zaffre.spool.ResultWriter;
 import java.time.Duration;
 import java.util.BitSet;
@@ -27,7 +28,7 @@ public final class SpoolTarget implements ResultTarget {
     /** A client that has freed no spool space for this long is idle. */
     private static final Duration IDLE_TIME = Duration.ofSeconds(2);
 
-    /** The last row leads from any state to COMPLETE. A retry leads to RESUMABLE if it can roll back, and otherwise to OVERFLOWING. */
+    /** The last row of a range leads from any state to COMPLETE. A retry leads to RESUMABLE if it can roll back, and otherwise to OVERFLOWING. */
     private enum State {
         /** The client sees no row after the checkpoint of the {@link ResumableResult}. Next: OVERFLOWING or ABANDONED. */
         RESUMABLE,
@@ -40,20 +41,13 @@ public final class SpoolTarget implements ResultTarget {
         COMPLETE
     }
 
-    /** The rows that attempts produce. It only advances. */
-    private enum Part {
-        WHOLE,
-        PREFIX,
-        REMAINDER
-    }
-
     private final ResultWriter writer;
     private final MemoryPressure memoryPressure;
     private final LongSupplier clock;
     private final ResultSequences sequences;
     private final ResumableResult result;
     private final AtomicReference<State> state = new AtomicReference<>(State.RESUMABLE);
-    private volatile Part part = Part.WHOLE;
+    private volatile boolean isLastRange = true;
     private volatile BooleanSupplier delaysDrain = () -> false;
     private volatile boolean hasProgressed;
 
@@ -113,17 +107,15 @@ public final class SpoolTarget implements ResultTarget {
         result.beginResume();
     }
 
-    @Override
-    public boolean tryExpectPrefix() {
-        if (part == Part.WHOLE) {
-            part = Part.PREFIX;
-        }
-        return true;
+    /** Makes the next attempts produce one range of a sorted result, whose earlier ranges are complete. */
+    public void beginRange(boolean isLast) {
+        isLastRange = isLast;
+        hasProgressed = false;
+        state.set(State.RESUMABLE);
     }
 
-    @Override
-    public boolean hasPrefix() {
-        return part == Part.REMAINDER;
+    public ResultProgress getProgress() {
+        return writer.getProgress();
     }
 
     @Override
@@ -193,10 +185,11 @@ public final class SpoolTarget implements ResultTarget {
                 writer.fail(new ZaffreException(
                         ErrorCode.INTERNAL_ERROR,
                         "The spool received %d rows instead of %d".formatted(appendedCount, result.getRowCount())));
-            } else if (part == Part.PREFIX) {
-                part = Part.REMAINDER;
-                result.completePrefix();
-                handleCheckpoint();
+            }
+            if (!isLastRange) {
+                result.completeRange();
+                withholdRows();
+                state.set(State.COMPLETE);
                 return;
             }
             state.set(State.COMPLETE);

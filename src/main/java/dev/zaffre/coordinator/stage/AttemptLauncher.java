@@ -9,6 +9,7 @@ import dev.zaffre.coordinator.attempt.AttemptGroup;
 import dev.zaffre.coordinator.attempt.AttemptOutcome;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.coordinator.result.ResultTarget;
+import dev.zaffre.coordinator.routing.RangeSample;
 import dev.zaffre.coordinator.scheduling.AttemptPlacement;
 import dev.zaffre.coordinator.scheduling.LayoutRequest;
 import dev.zaffre.dispatch.ControlMessages.AttemptSpec;

@@ -6,6 +6,7 @@ import dev.zaffre.broadcast.LiveWorker;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.coordinator.access.User;
+import dev.zaffre.coordinator.admission.BandwidthBudget;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.attempt.AttemptRunner;
 import dev.zaffre.coordinator.attempt.Hedging;
@@ -21,6 +22,7 @@ import dev.zaffre.lookup.LookupCatalog;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.spool.SpoolSettings;
 import dev.zaffre.sql.QueryPlanner;
 import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.StatementDescription;
@@ -59,7 +61,8 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
                 new AttemptRunner(transport, host, membership),
                 new Hedging(configuration, metrics),
                 memoryPressure,
-                new AdmissionController(configuration, memoryPressure));
+                new AdmissionController(configuration, memoryPressure),
+                new BandwidthBudget(configuration.get(SpoolSettings.BACKGROUND_RATE), System::nanoTime));
         storage.setVersionPreparer(this::prepareImages);
         storage.setLookupTables(lookups::hasTable);
         catalog = new ClusterCatalog(lookups, images, membership, storage.getReplicaLocations());

@@ -1,6 +1,7 @@
 package dev.zaffre.coordinator.stage;
 
 import dev.zaffre.broadcast.ImageDirectory;
+import dev.zaffre.coordinator.admission.BandwidthBudget;
 import dev.zaffre.coordinator.attempt.AttemptRunner;
 import dev.zaffre.coordinator.attempt.Hedging;
 import dev.zaffre.coordinator.cluster.Membership;
@@ -20,4 +21,5 @@ public record ExecutionServices(
         AttemptRunner attempts,
         Hedging hedging,
         MemoryPressure memoryPressure,
-        AdmissionController admission) {}
+        AdmissionController admission,
+        BandwidthBudget rangeBudget) {}

@@ -11,10 +11,17 @@ import dev.zaffre.common.WorkerFailure;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
+import dev.zaffre.coordinator.admission.BandwidthBudget;
 import dev.zaffre.coordinator.attempt.AttemptOutcome;
 import dev.zaffre.coordinator.attempt.RootSpillFailure;
 import dev.zaffre.coordinator.result.CollectingTarget;
 import dev.zaffre.coordinator.result.ResultTarget;
+import dev.zaffre.coordinator.result.SpoolTarget;
+import dev.zaffre.coordinator.result.TrialTarget;
+import dev.zaffre.coordinator.routing.LimitTrials;
+import dev.zaffre.coordinator.routing.RangeSample;
+import dev.zaffre.coordinator.routing.RangeSchedule;
+import dev.zaffre.coordinator.routing.SortRanges;
 import dev.zaffre.coordinator.scheduling.LayoutRequest;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.ImageSpec;
@@ -25,10 +32,11 @@ import dev.zaffre.table.metadata.TableSnapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +55,11 @@ final class PlanExecution {
         AWAITING_IMAGES,
         /** An attempt samples the keys of a range output. Next: SAMPLING, RUNNING or BACKING_OFF. */
         SAMPLING,
-        /** Next: FINISHED, BACKING_OFF, SUSPENDED, or RUNNING after a {@link SortPrefix}. */
+        /** Next: FINISHED, BACKING_OFF, SUSPENDED, BETWEEN_RANGES, or RUNNING after one of {@link LimitTrials}. */
         RUNNING,
+
+        /** It holds no worker until its {@link RangeSchedule} starts the next range. Next: AWAITING_IMAGES. */
+        BETWEEN_RANGES,
         /** Next: AWAITING_IMAGES. */
         BACKING_OFF,
         /** It holds no worker until its client needs rows. Next: AWAITING_IMAGES. */
@@ -67,6 +78,10 @@ final class PlanExecution {
     private final RangeSample samples = new RangeSample();
     private final AttemptPlacer placer;
     private final AttemptLauncher launcher;
+    private final LimitTrials trials;
+
+    /** Present once a result that is produced in ranges has started. */
+    private @Nullable RangeSchedule schedule;
     /** Runs from the first of consecutive rejections. */
     private final Stopwatch memoryWait = Stopwatch.createUnstarted();
 
@@ -87,6 +102,7 @@ final class PlanExecution {
         retries = stage.retries();
         admission = stage.admission();
         placer = new AttemptPlacer(stage);
+        trials = new LimitTrials(tables);
         images = new PlanImages(
                 plan.images(),
                 inheritedImages,
@@ -143,12 +159,16 @@ final class PlanExecution {
                     case AWAITING_IMAGES -> awaitImages();
                     case SAMPLING -> sampleNextRange();
                     case RUNNING -> runPlan(target);
+                    case BETWEEN_RANGES -> awaitNextRange(requireNonNull(schedule));
                     case BACKING_OFF -> backOff(target);
                     case SUSPENDED -> suspendUntilAwaited(target);
                     case FINISHED -> State.FINISHED;
                 };
             }
         } finally {
+            if (schedule != null) {
+                schedule.close();
+            }
             acknowledgement.complete(null);
             images.releaseLease();
         }
@@ -169,7 +189,7 @@ final class PlanExecution {
     private State sampleNextRange() {
         for (Fragment fragment : plan.fragments()) {
             if (fragment.output() instanceof Output.Range range && !samples.hasKeys(fragment.id())) {
-                LayoutRequest request = RangeSample.createRequest(fragment, range.order(), tables);
+                LayoutRequest request = RangeSample.createRequest(plan, fragment, range.order(), tables);
                 List<Type> keyTypes = request.plan().getRoot().root().getOutputTypes();
                 CollectingTarget sample = new CollectingTarget(keyTypes);
                 State next = runAttempts(request, sample, new PlanMonitor(false));
@@ -184,20 +204,60 @@ final class PlanExecution {
     }
 
     private State runPlan(ResultTarget target) {
+        if (schedule == null && target instanceof SpoolTarget spool) {
+            BandwidthBudget budget = stage.services().rangeBudget();
+            schedule = SortRanges.dividePlan(plan, samples.getKeys(0), tables, budget.getBytesPerSecond())
+                    .map(ranges -> new RangeSchedule(ranges, spool, budget, scope.getOwner(), System::nanoTime))
+                    .orElse(null);
+        }
+        if (schedule != null) {
+            return runRange(schedule.getRange(), target);
+        }
         Map<Integer, ImageDescriptor> descriptors = images.acquireDescriptors();
-        QueryPlan narrowedPlan = new SubqueryBounds(
-                        imageId ->
-                                Objects.requireNonNull(descriptors.get(imageId)).bounds(),
-                        tables::countCandidateRows)
-                .narrowScans(plan);
-        Optional<SortPrefix> parts = SortPrefix.dividePlan(narrowedPlan, samples.getKeys(0), tables::countCandidateRows)
-                .filter(_ -> target.tryExpectPrefix());
-        boolean runsPrefix = parts.isPresent() && !target.hasPrefix();
-        QueryPlan attemptPlan = parts.map(runsPrefix ? SortPrefix::prefix : SortPrefix::remainder)
-                .orElse(narrowedPlan);
+        IntFunction<ImageDescriptor> getImage = imageId -> requireNonNull(descriptors.get(imageId));
+        QueryPlan attemptPlan = target.adaptPlan(
+                new SubqueryBounds(imageId -> getImage.apply(imageId).bounds(), tables::countCandidateRows)
+                        .narrowScans(plan));
+        Optional<LimitTrials.Trial> trial = trials.planTrial(
+                attemptPlan,
+                imageId -> getImage.apply(imageId).index().id().index().uniqueKeys());
+        if (trial.isPresent()) {
+            return runTrial(trial.get(), target);
+        }
+        LayoutRequest request = placer.createRequest(attemptPlan, target.getCompleteSplits());
+        return runAttempts(
+                new LayoutRequest(attemptPlan, tables, request.splitsByFragment(), trials.limitsFewSplits(attemptPlan)),
+                target,
+                monitor);
+    }
+
+    private State runTrial(LimitTrials.Trial trial, ResultTarget target) {
+        TrialTarget trialTarget = new TrialTarget(target, trial.expectedRowCount());
         State next = runAttempts(
-                placer.createRequest(target.adaptPlan(attemptPlan), target.getCompleteSplits()), target, monitor);
-        return next == State.FINISHED && runsPrefix ? State.RUNNING : next;
+                new LayoutRequest(trial.plan(), tables, Map.of(0, trial.splits()), /* keepsFilesWhole= */ true),
+                trialTarget,
+                monitor);
+        if (next != State.FINISHED || target.isComplete()) {
+            return next;
+        }
+        if (trialTarget.isTooLarge()) {
+            trials.stopTrials();
+        } else {
+            trials.recordShortfall(trial);
+        }
+        return State.RUNNING;
+    }
+
+    private State runRange(SortRanges.Range range, ResultTarget target) {
+        samples.restrictKeys(0, range.sample());
+        State next = runAttempts(placer.createRequest(target.adaptPlan(range.plan()), Map.of()), target, monitor);
+        return next == State.FINISHED && !range.isLast() ? State.BETWEEN_RANGES : next;
+    }
+
+    private State awaitNextRange(RangeSchedule ranges) {
+        ranges.beginNextRange();
+        waitWithoutWorkers(ranges::tryStartRange);
+        return State.AWAITING_IMAGES;
     }
 
     private State backOff(ResultTarget target) {
@@ -235,7 +295,15 @@ final class PlanExecution {
         scope.countRetry();
         target.prepareRetry();
         long startNanos = System.nanoTime();
-        while (!target.isAwaited() && (getTimeSince(startNanos).compareTo(MAX_SUSPENSION) < 0 || !target.hasSpace())) {
+        waitWithoutWorkers(() ->
+                target.isAwaited() || (getTimeSince(startNanos).compareTo(MAX_SUSPENSION) >= 0 && target.hasSpace()));
+        return State.AWAITING_IMAGES;
+    }
+
+    /** Polls {@code mayContinue}. Meanwhile, the stage holds no image and delays no drain. */
+    private void waitWithoutWorkers(BooleanSupplier mayContinue) {
+        while (!mayContinue.getAsBoolean()) {
+            images.releaseLease();
             Set<String> drainedIds = findAvoidableDrainedWorkers();
             tables.releaseWorkers(drainedIds);
             if (!drainedIds.isEmpty()) {
@@ -244,7 +312,6 @@ final class PlanExecution {
             scope.sleep(FETCH_POLL_INTERVAL);
         }
         memoryWait.reset();
-        return State.AWAITING_IMAGES;
     }
 
     private Set<String> findAvoidableDrainedWorkers() {

@@ -3,6 +3,8 @@ package dev.zaffre.table.metadata;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.storage.parquet.ChunkStatistics;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.Collections;
@@ -101,6 +103,17 @@ public final class PartIndex {
 
     public boolean isParquet(int fileIndex) {
         return files.parquetFileIndexes().contains(fileIndex);
+    }
+
+    /** Returns the statistics of {@code column} in all files together. */
+    public ChunkStatistics getStatistics(Column column) {
+        return files.statistics().getOrDefault(column.name(), ChunkStatistics.ALL_NULL);
+    }
+
+    public ChunkStatistics getStatistics(int fileIndex, Column column) {
+        return isParquet(fileIndex)
+                ? ChunkStatistics.UNKNOWN
+                : pruner.listFileStatistics(column).get(fileIndex);
     }
 
     public AssignedFile getAssignedFile(int fileIndex) {

@@ -1,6 +1,8 @@
 package dev.zaffre.table.metadata;
 
 import com.google.common.collect.Maps;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.storage.file.MetadataCache;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.storage.statistics.BoundsFilter;
 import dev.zaffre.storage.statistics.SplitPruner;
@@ -8,9 +10,17 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** Prunes the splits of one {@link PartFiles} by the bounds of its files, and of its sampled splits. Thread-safe. */
 final class PartPruner {
+    private static final MetadataCache<List<ChunkStatistics>> FILE_STATISTICS = new MetadataCache<>(
+            Runtime.getRuntime().maxMemory() / 64,
+            statistics -> statistics.stream()
+                    .mapToLong(ChunkStatistics::estimateHeapBytes)
+                    .sum());
+
     /** The rows of a scan's candidates, summed over the parts of a table. Not thread-safe. */
     static final class RowEstimate {
         private long sampledRowCount;
@@ -39,6 +49,7 @@ final class PartPruner {
     private final SplitPruner filePruner;
     private final List<SampledSplit> sampledSplits = new ArrayList<>();
     private final SplitPruner samplePruner;
+    private final Map<Column, Supplier<List<ChunkStatistics>>> fileStatisticsByColumn = new ConcurrentHashMap<>(2);
 
     PartPruner(PartFiles files) {
         this.files = files;
@@ -56,6 +67,16 @@ final class PartPruner {
                     statistics.add(split.statistics());
                 }));
         samplePruner = SplitPruner.of(statistics);
+    }
+
+    /** Returns the statistics of {@code column} in each file, which it decodes unless they are cached. */
+    List<ChunkStatistics> listFileStatistics(Column column) {
+        return fileStatisticsByColumn
+                .computeIfAbsent(
+                        column,
+                        _ -> FILE_STATISTICS.register(
+                                () -> files.fileStatistics().unpackColumn(column)))
+                .get();
     }
 
     /** Returns the indexes of the splits that {@code filter} does not exclude, and adds their rows to {@code estimate}. */

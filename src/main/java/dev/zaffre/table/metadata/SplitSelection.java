@@ -1,5 +1,6 @@
 package dev.zaffre.table.metadata;
 
+import dev.zaffre.columnar.Column;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -11,7 +12,26 @@ import java.util.stream.IntStream;
 /** Some splits of a table version, in table order. A large table has millions, so each is created on request. Immutable. */
 public final class SplitSelection extends AbstractList<Split> implements RandomAccess {
     /** The selected {@code splitIndexes} of a part, whose first split has {@code firstSplitId}. They are not empty. */
-    public record PartSplits(PartIndex part, int firstSplitId, BitSet splitIndexes) {}
+    public record PartSplits(PartIndex part, int firstSplitId, BitSet splitIndexes) {
+        /** Returns the indexes of the files that have a selected split. */
+        public List<Integer> listFileIndexes() {
+            List<Integer> fileIndexes = new ArrayList<>();
+            int splitIndex = splitIndexes.nextSetBit(0);
+            while (splitIndex >= 0) {
+                fileIndexes.add(part.findFileOfSplit(splitIndex));
+                splitIndex = splitIndexes.nextSetBit(part.getFirstSplitIndex(fileIndexes.getLast() + 1));
+            }
+            return fileIndexes;
+        }
+
+        /** Returns the selected splits of one file. */
+        public List<Split> listSplits(int fileIndex) {
+            return IntStream.range(part.getFirstSplitIndex(fileIndex), part.getFirstSplitIndex(fileIndex + 1))
+                    .filter(splitIndexes::get)
+                    .mapToObj(index -> part.createSplit(firstSplitId, fileIndex, index))
+                    .toList();
+        }
+    }
 
     private record Range(PartSplits splits, int firstSplitIndex) {}
 
@@ -46,6 +66,12 @@ public final class SplitSelection extends AbstractList<Split> implements RandomA
     /** Returns false if the other splits are those that a filter excludes, so that reading them too would add no row. */
     public boolean isExplicit() {
         return isExplicit;
+    }
+
+    /** Returns false if the statistics of the parts show that {@code column} has no NULL. */
+    public boolean mayHaveNulls(Column column) {
+        return parts.stream()
+                .anyMatch(splits -> splits.part().getStatistics(column).mayHaveNulls());
     }
 
     /** Returns the number of runs of consecutive splits. */

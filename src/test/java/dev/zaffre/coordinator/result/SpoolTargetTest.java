@@ -317,11 +317,13 @@ class SpoolTargetTest {
     }
 
     @Property(tries = 3)
-    void aCompletePrefixIsDeliveredAndKeptInEveryMode(@ForAll @IntRange(max = 2) int sqlIndex) {
+    void aCompleteRangeIsDeliveredAndKeptInEveryMode(@ForAll @IntRange(max = 2) int sqlIndex) {
         createTarget(List.of(SORT, LOOKUP_SORT, LOOKUP + " WHERE birth_year > 0 ORDER BY 1")
                 .get(sqlIndex));
-        assertThat(target.tryExpectPrefix()).isTrue();
+        target.beginRange(/* isLast= */ false);
         finishRetry(listRows(0, 5));
+        assertThat(result.getStatus().spooled()).isFalse();
+        target.beginRange(/* isLast= */ true);
         writeRows(openSink(), listRows(5, 2));
         assertThat(tryFetchPage(4)).isTrue();
 

@@ -1,5 +1,6 @@
-package dev.zaffre.coordinator.stage;
+package dev.zaffre.coordinator.routing;
 
+import dev.zaffre.columnar.Hashing;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.coordinator.scheduling.LayoutRequest;
@@ -8,12 +9,14 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Fragment.Placement;
+import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.SortKey;
 import dev.zaffre.table.metadata.Split;
+import dev.zaffre.table.metadata.SplitSelection;
 import dev.zaffre.table.metadata.TableSnapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,10 +26,17 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Samples the sort keys of the range outputs of a plan by running their fragments on a few evenly spaced splits. A poor sample costs only time. */
-final class RangeSample {
+/** Samples the sort keys of the range outputs of a plan by running their fragments on a few splits. A poor sample costs only time. */
+public final class RangeSample {
     private static final int MIN_SPLIT_COUNT = 4;
-    private static final int MAX_SPLIT_COUNT = 64;
+    /** The most splits of a fragment that keeps every row. A selective one has more, because its rows may be in few of them. */
+    private static final int MAX_DENSE_SPLIT_COUNT = 64;
+
+    private static final int MAX_SPLIT_COUNT = 1_024;
+
+    /** A fragment may keep this multiple of its estimated rows before the sample is larger than intended. */
+    private static final double SELECTIVITY_MARGIN = 4;
+
     private static final int SPLITS_PER_SAMPLED_SPLIT = 16;
     private static final int ROW_COUNT = 4_096;
 
@@ -37,22 +47,27 @@ final class RangeSample {
 
     private final Map<Integer, List<List<Literal>>> keysByFragment = new HashMap<>();
 
-    boolean hasKeys(int fragmentId) {
+    public boolean hasKeys(int fragmentId) {
         return keysByFragment.containsKey(fragmentId);
     }
 
     /** Returns the sorted sample of a fragment; empty if it has none. */
-    List<List<Literal>> getKeys(int fragmentId) {
+    public List<List<Literal>> getKeys(int fragmentId) {
         return keysByFragment.getOrDefault(fragmentId, List.of());
     }
 
     /** Records the result of {@link #createRequest}. */
-    void addKeys(int fragmentId, List<Type> types, List<List<@Nullable Object>> rows) {
+    public void addKeys(int fragmentId, List<Type> types, List<List<@Nullable Object>> rows) {
         keysByFragment.put(fragmentId, toLiterals(types, rows));
     }
 
+    /** Replaces the sample of a fragment by the {@code keys} of the range of its rows that the next attempts produce. */
+    public void restrictKeys(int fragmentId, List<List<Literal>> keys) {
+        keysByFragment.put(fragmentId, keys);
+    }
+
     /** Returns the bounds between the partitions of each range output, by fragment id. */
-    Map<Integer, List<List<Literal>>> chooseBounds(TaskLayout layout) {
+    public Map<Integer, List<List<Literal>>> chooseBounds(TaskLayout layout) {
         return layout.getSpec().fragments().stream()
                 .filter(fragment -> fragment.output() instanceof Output.Range)
                 .collect(Collectors.toMap(
@@ -60,19 +75,22 @@ final class RangeSample {
                         fragment -> selectQuantiles(getKeys(fragment.id()), layout.countPartitions(fragment))));
     }
 
-    /** Returns a plan whose result is sorted sample keys of {@code fragment}. */
-    static LayoutRequest createRequest(Fragment fragment, List<SortKey> order, TableSnapshot tables) {
-        List<Split> splits = tables.listSplits((PlanNode.Scan) fragment.getSource());
-        int sampledCount = Math.min(
-                splits.size(), Math.clamp(splits.size() / SPLITS_PER_SAMPLED_SPLIT, MIN_SPLIT_COUNT, MAX_SPLIT_COUNT));
-        List<Split> sampledSplits = IntStream.range(0, sampledCount)
-                .mapToObj(index -> splits.get((int) ((2L * index + 1) * splits.size() / (2L * sampledCount))))
-                .toList();
+    /** Returns a plan whose result is sorted sample keys of {@code fragment} of {@code plan}. */
+    public static LayoutRequest createRequest(
+            QueryPlan plan, Fragment fragment, List<SortKey> order, TableSnapshot tables) {
+        SplitSelection splits = tables.listSplits((PlanNode.Scan) fragment.getSource());
+        double selectivity = Math.min(
+                1,
+                SELECTIVITY_MARGIN
+                        * (double) Math.max(1, estimateOutputRows(plan, fragment))
+                        / (double) Math.max(1, splits.getEstimatedRowCount()));
+        List<Split> sampledSplits =
+                chooseSplits(splits, (int) Math.min(MAX_SPLIT_COUNT, MAX_DENSE_SPLIT_COUNT / selectivity));
         long rowCount = sampledSplits.stream().mapToLong(Split::rowCount).sum();
         int sampleRowCount = Math.min(ROW_COUNT, Math.ceilDiv(MAX_VALUE_COUNT, order.size()));
-        PlanNode sample = truncateStrings(new PlanNode.Sample(
+        PlanNode sample = truncateStrings(sampleColumns(
                 fragment.root(),
-                Math.clamp(rowCount / sampleRowCount, 1, Integer.MAX_VALUE),
+                Math.clamp((long) (selectivity * (double) rowCount / sampleRowCount), 1, Integer.MAX_VALUE),
                 order.stream().map(SortKey::columnIndex).toList()));
         List<SortKey> sampleOrder = IntStream.range(0, order.size())
                 .mapToObj(index -> new SortKey(
@@ -93,6 +111,40 @@ final class RangeSample {
                         null));
         return new LayoutRequest(
                 new QueryPlan(List.of(), List.of(), fragments, true, ROW_COUNT, 0), tables, Map.of(0, sampledSplits));
+    }
+
+    private static long estimateOutputRows(QueryPlan plan, Fragment fragment) {
+        return plan.fragments().stream()
+                .filter(consumer -> consumer.getSource() instanceof PlanNode.RemoteSource source
+                        && source.fragmentIds().contains(fragment.id()))
+                .mapToLong(Fragment::estimatedInputRowCount)
+                .sum();
+    }
+
+    /** Takes one of each run of consecutive splits, at an irregular offset, because a file's splits may differ by their position. */
+    private static List<Split> chooseSplits(List<Split> splits, int maxCount) {
+        int count = Math.min(
+                splits.size(), Math.clamp(splits.size() / SPLITS_PER_SAMPLED_SPLIT, MIN_SPLIT_COUNT, maxCount));
+        return IntStream.range(0, count)
+                .mapToObj(index -> splits.get((int) ((long) index * splits.size() / count)
+                        + Math.floorMod(Hashing.mix(index + 1), splits.size() / count)))
+                .toList();
+    }
+
+    /** Samples {@code columns} of {@code chain} below its last steps that copy them and drop no row. */
+    private static PlanNode sampleColumns(PlanNode chain, int stride, List<Integer> columns) {
+        List<Integer> inputColumns = columns.stream()
+                .map(column -> ScannedOrder.findInputColumn(chain, column))
+                .toList();
+        PlanNode input = switch (chain) {
+            case PlanNode.Project project when project.filter() == null -> project.input();
+            case PlanNode.LookupJoin join when join.joinType() == JoinType.LEFT -> join.input();
+            case PlanNode.BroadcastJoin join when join.joinType() == JoinType.LEFT -> join.input();
+            default -> null;
+        };
+        return input == null || inputColumns.contains(ScannedOrder.NO_COLUMN)
+                ? new PlanNode.Sample(chain, stride, columns)
+                : sampleColumns(input, stride, inputColumns);
     }
 
     private static PlanNode truncateStrings(PlanNode keys) {

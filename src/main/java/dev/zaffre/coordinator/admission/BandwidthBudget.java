@@ -1,0 +1,97 @@
+package dev.zaffre.coordinator.admission;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/** Admits transfers at an average rate, in the order of a {@link FairQueue}. Their owners poll for their turn. Thread-safe. */
+public final class BandwidthBudget {
+    /** The budget of this much idle time is kept. */
+    private static final Duration MAX_BURST = Duration.ofSeconds(2);
+
+    private static final double NANOS_PER_SECOND = 1e9;
+
+    private final long bytesPerSecond;
+    private final LongSupplier clock;
+
+    @GuardedBy("this")
+    private final FairQueue<Request> waitingRequests = new FairQueue<>();
+
+    /** Negative while the admitted transfers are ahead of the rate. */
+    @GuardedBy("this")
+    private double availableBytes;
+
+    @GuardedBy("this")
+    private long lastRefillNanos;
+
+    /** {@code clock} gives System.nanoTime. */
+    public BandwidthBudget(long bytesPerSecond, LongSupplier clock) {
+        this.bytesPerSecond = bytesPerSecond;
+        this.clock = clock;
+        lastRefillNanos = clock.getAsLong();
+        availableBytes = getMaxAvailableBytes();
+    }
+
+    public long getBytesPerSecond() {
+        return bytesPerSecond;
+    }
+
+    /** Queues a transfer of about {@code byteCount} bytes. */
+    public synchronized Request requestTransfer(QueryOwner owner, long byteCount) {
+        return new Request(owner, byteCount);
+    }
+
+    /** Corrects the estimate of an admitted transfer by {@code byteCount}, which may be negative. */
+    public synchronized void chargeBytes(long byteCount) {
+        availableBytes = Math.min(getMaxAvailableBytes(), availableBytes - (double) byteCount);
+    }
+
+    private double getMaxAvailableBytes() {
+        return (double) bytesPerSecond * (double) MAX_BURST.toSeconds();
+    }
+
+    @GuardedBy("this")
+    private void admitRequests() {
+        long nowNanos = clock.getAsLong();
+        double refill = (double) bytesPerSecond * (double) (nowNanos - lastRefillNanos) / NANOS_PER_SECOND;
+        availableBytes = Math.min(getMaxAvailableBytes(), availableBytes + refill);
+        lastRefillNanos = nowNanos;
+        while (availableBytes > 0 && !waitingRequests.isEmpty()) {
+            Request request = waitingRequests.removeFirst();
+            request.isWaiting = false;
+            availableBytes -= request.entry.cost();
+        }
+    }
+
+    /** A transfer that waits for its turn. Closing it withdraws it, unless it has been admitted. */
+    public final class Request implements AutoCloseable {
+        private final FairQueue.Entry<Request> entry;
+
+        /** Guarded by the budget. */
+        private boolean isWaiting = true;
+
+        private Request(QueryOwner owner, long byteCount) {
+            synchronized (BandwidthBudget.this) {
+                entry = waitingRequests.add(this, owner, (double) Math.max(1, byteCount));
+            }
+        }
+
+        /** Returns whether the transfer may start. It must not be closed. */
+        public boolean isAdmitted() {
+            synchronized (BandwidthBudget.this) {
+                admitRequests();
+                return !isWaiting;
+            }
+        }
+
+        @Override
+        public void close() {
+            synchronized (BandwidthBudget.this) {
+                if (isWaiting) {
+                    isWaiting = false;
+                    waitingRequests.remove(entry);
+                }
+            }
+        }
+    }
+}
