@@ -19,7 +19,9 @@ public record JoinDefinition(BroadcastJoin node, List<Integer> imageKeys) {
     /** Returns the image columns that the join reads. Only these travel to the worker. */
     public BitSet findImageColumns() {
         BitSet columnIndexes = new BitSet();
-        if (node.joinType() == JoinType.INNER || node.joinType() == JoinType.LEFT) {
+        if (node.joinType() == JoinType.INNER
+                || node.joinType() == JoinType.LEFT
+                || node.joinType() == JoinType.LEFT_ANY) {
             node.buildOutputs().stream()
                     .filter(column -> !isEqualToProbeKey(column))
                     .forEach(columnIndexes::set);

@@ -27,7 +27,7 @@ public record JoinOperatorFactory(
     private Operator createJoinOperator(Image image, OperatorContext context) {
         MatchFinder finder = new MatchFinder(join, image, buildFilter, context);
         return switch (join.node().joinType()) {
-            case INNER, LEFT -> new PairJoinOperator(join, image, finder, context);
+            case INNER, LEFT, LEFT_ANY -> new PairJoinOperator(join, image, finder, context);
             case SEMI, ANTI, MARK, NULL_AWARE_MARK ->
                 new ExistenceJoinOperator(join.node(), image.index(), finder, context);
             case MATCHED_ROWS ->

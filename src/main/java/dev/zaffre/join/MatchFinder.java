@@ -1,5 +1,7 @@
 package dev.zaffre.join;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.execution.OperatorContext;
@@ -32,6 +34,7 @@ final class MatchFinder {
     private final PairFilter imageFilter;
     private final PairFilter residual;
     private final int maxPairCount;
+    private final boolean ignoresDuplicates;
     private RowSelection selection = RowSelection.NONE;
     private @Nullable RowGroups groups;
     private int matchCount;
@@ -42,6 +45,7 @@ final class MatchFinder {
         this.buildFilter = buildFilter;
         BroadcastJoin node = join.node();
         index = image.index();
+        ignoresDuplicates = node.joinType() == JoinType.LEFT_ANY;
         // The probe, the cursors and the join's operator each have at most two int arrays.
         int arrayCount = 2 + (index.getGroups() == null ? 0 : 2) + (node.joinType() == JoinType.INNER ? 0 : 2);
         maxPairCount = context.getMemory()
@@ -64,7 +68,7 @@ final class MatchFinder {
         boolean isSelectionPending =
                 buildFilter != null && !buildFilter.whenSelected().isDone();
         selection = buildFilter == null || isSelectionPending ? RowSelection.NONE : buildFilter.getSelection();
-        groups = selection.groups() != null ? selection.groups() : index.getGroups();
+        groups = isUnique() ? null : requireNonNullElse(selection.groups(), index.getGroups());
         matchCount = probe.findMatches(batch, index, selection.keyFilter());
         completedRowCount = 0;
         long pairCount = groups == null
@@ -84,7 +88,7 @@ final class MatchFinder {
 
     /** Returns whether each probe row has at most one match. */
     boolean isUnique() {
-        return index.getGroups() == null;
+        return ignoresDuplicates || index.getGroups() == null;
     }
 
     /** Returns the number of leading rows of the batch whose pairs have all been found. */

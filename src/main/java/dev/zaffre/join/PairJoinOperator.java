@@ -37,7 +37,7 @@ final class PairJoinOperator extends ProbeOperator {
                     join.isEqualToProbeKey(columnIndex) ? null : image.getColumn(columnIndex),
                     new ScratchVector(node.imageTypes().get(columnIndex), context.getMemory())));
         }
-        int outerCapacity = node.joinType() == JoinType.LEFT ? finder.getMaxPairCount() : 0;
+        int outerCapacity = node.joinType() == JoinType.INNER ? 0 : finder.getMaxPairCount();
         outerProbeRows = new int[outerCapacity];
         outerImageRows = new int[outerCapacity];
         unmatchedFlags = context.getMemory().allocate(outerCapacity);

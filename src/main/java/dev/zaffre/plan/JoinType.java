@@ -6,6 +6,8 @@ public enum JoinType {
     INNER,
     /** One row for each match, or one with NULL build columns. */
     LEFT,
+    /** As LEFT, with at most one match, which is arbitrary. Keys that are not exact may miss it, so it serves only hints. */
+    LEFT_ANY,
     /** The probe row, if it has a match. */
     SEMI,
     /** The probe row, if it has no match. */

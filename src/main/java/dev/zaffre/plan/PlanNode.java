@@ -129,7 +129,7 @@ public sealed interface PlanNode {
         public List<Type> getOutputTypes() {
             List<Type> probeTypes = select(input.getOutputTypes(), probeOutputs);
             return switch (joinType) {
-                case INNER, LEFT -> concatenate(probeTypes, select(imageTypes, buildOutputs));
+                case INNER, LEFT, LEFT_ANY -> concatenate(probeTypes, select(imageTypes, buildOutputs));
                 case SEMI, ANTI -> probeTypes;
                 case MARK, NULL_AWARE_MARK -> concatenate(probeTypes, List.of(Type.BOOLEAN));
                 case MATCHED_ROWS -> List.of(Type.BIGINT, Type.BIGINT);

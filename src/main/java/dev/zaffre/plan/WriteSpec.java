@@ -9,6 +9,7 @@ import java.util.stream.Stream;
  *
  * @param fileName the name of the files in error messages
  * @param columns the leading input columns, which are stored
+ * @param rangeColumnIndexes those of {@code columns} by whose ranges the table is distributed
  * @param plannedSplitRowCounts the rows of the first splits; the source of a batch does not end these
  * @param minSplitRowCount any other split ends where the source of the batches changes, once it has this many rows
  * @param samplingRate the share of the splits whose statistics the manifest gets
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 public record WriteSpec(
         String fileName,
         List<Column> columns,
+        List<Integer> rangeColumnIndexes,
         FileKeys fileKeys,
         long maxFileRowCount,
         List<Integer> plannedSplitRowCounts,
@@ -30,12 +32,17 @@ public record WriteSpec(
     /** A manifest has each column's statistics for each file, so very wide files may exceed the chunk count. */
     private static final int MIN_FILE_SPLIT_LIMIT = 16;
 
-    /** The input columns, or {@link #NO_COLUMN}, that have one value in each file. The input is sorted by them. */
-    public record FileKeys(int rangeColumn, int partitionColumn, int bucketColumn) {
-        public static final FileKeys NONE = new FileKeys(NO_COLUMN, NO_COLUMN, NO_COLUMN);
+    /**
+     * The input columns, or {@link #NO_COLUMN}, by which the input is sorted first.
+     *
+     * @param rangeColumn has one value in each file
+     * @param partitionColumn ends a split where it changes, unless the split is very small
+     */
+    public record FileKeys(int rangeColumn, int partitionColumn) {
+        public static final FileKeys NONE = new FileKeys(NO_COLUMN, NO_COLUMN);
 
         public List<Integer> listColumns() {
-            return Stream.of(rangeColumn, partitionColumn, bucketColumn)
+            return Stream.of(rangeColumn, partitionColumn)
                     .filter(column -> column != NO_COLUMN)
                     .toList();
         }

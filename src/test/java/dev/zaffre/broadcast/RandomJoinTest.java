@@ -63,7 +63,11 @@ class RandomJoinTest {
             this.cluster = cluster;
             this.seed = seed;
             random = new Random(seed * 0x9E3779B97F4A7C15L);
-            joinType = JoinType.values()[random.nextInt(JoinType.values().length)];
+            // The match of LEFT_ANY is arbitrary.
+            List<JoinType> joinTypes = Stream.of(JoinType.values())
+                    .filter(type -> type != JoinType.LEFT_ANY)
+                    .toList();
+            joinType = joinTypes.get(random.nextInt(joinTypes.size()));
             boolean isNullAware = joinType == JoinType.NULL_AWARE_MARK;
             keyCount = isNullAware || random.nextBoolean() ? 1 : random.nextInt(4);
             IntStream.range(0, keyCount).forEach(_ -> types.add(chooseType()));
@@ -157,6 +161,7 @@ class RandomJoinTest {
                     imageRows.stream().filter(row -> matches(probeRow, row)).toList();
             return switch (joinType) {
                 case INNER, MATCHED_ROWS -> matches;
+                case LEFT_ANY -> throw new IllegalStateException("LEFT_ANY has no single expected result");
                 case LEFT -> matches.isEmpty() ? List.of(Collections.nCopies(types.size(), null)) : matches;
                 case SEMI, ANTI -> matches.isEmpty() == (joinType == JoinType.ANTI) ? List.of(List.of()) : List.of();
                 case MARK -> List.of(List.of(!matches.isEmpty()));

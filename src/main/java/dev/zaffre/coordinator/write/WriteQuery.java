@@ -19,12 +19,15 @@ import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.WriteSpec;
 import dev.zaffre.spool.ResultWriter;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.write.WriteExecutor;
 import dev.zaffre.table.write.WriteJob;
+import dev.zaffre.table.write.WriteProgress;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -124,6 +127,13 @@ final class WriteQuery implements PreparedQuery, WriteExecutor {
     /** The first execution is that of the statement's query. */
     @Override
     public CompletableFuture<QueryProgress> fetchProgress() {
+        if (plan instanceof WritePlan.LayoutChange) {
+            WriteProgress rows = job.getProgress();
+            return CompletableFuture.completedFuture(new QueryProgress(
+                    Math.ceilDiv(rows.completedRowCount(), WriteSpec.MAX_SPLIT_ROW_COUNT),
+                    Math.ceilDiv(rows.rowCount(), WriteSpec.MAX_SPLIT_ROW_COUNT),
+                    Map.of()));
+        }
         return executions.isEmpty()
                 ? CompletableFuture.completedFuture(QueryProgress.NONE)
                 : executions.getFirst().fetchProgress();
@@ -140,6 +150,10 @@ final class WriteQuery implements PreparedQuery, WriteExecutor {
     }
 
     private void runStatement(String queryId, ResultWriter writer) {
+        if (plan instanceof WritePlan.LayoutChange) {
+            // The files that each batch replaces must not outlive it.
+            tables.close();
+        }
         try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
             long rowCount = executor.storage()
                     .getStatementWriter()

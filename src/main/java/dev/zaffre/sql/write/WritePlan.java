@@ -35,6 +35,8 @@ public sealed interface WritePlan {
     /** {@code columns} are those of a supported type that the table had when the statement was planned. */
     record Insertion(String tableName, List<Column> columns, NewRows rows) implements WritePlan {}
 
+    record LayoutChange(String tableName, Map<String, String> propertyValues) implements WritePlan {}
+
     /** Drops tables, or else materialized views. With {@code isCascade}, it also drops the views that read them. */
     record TableRemoval(List<String> tableNames, boolean dropsViews, boolean ifExists, boolean isCascade)
             implements WritePlan {}
@@ -43,6 +45,6 @@ public sealed interface WritePlan {
             String viewName, boolean ifNotExists, ViewDefinition definition, Map<String, String> propertyValues)
             implements WritePlan {}
 
-    /** REFRESH MATERIALIZED VIEW, because a view is always current. */
+    /** REFRESH MATERIALIZED VIEW, because a view is always current, or ALTER TABLE IF EXISTS without the table. */
     record NoChange() implements WritePlan {}
 }

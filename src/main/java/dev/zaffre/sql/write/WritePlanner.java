@@ -8,6 +8,7 @@ import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.QueryPlanner;
 import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.StatementDescription;
@@ -57,6 +58,8 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
                         null);
             case WriteStatement.CreateTableAs create -> planCreationFromQuery(create);
             case WriteStatement.Insert insert -> new InsertPlanner(insert, catalog).planInsertion(planner, statement);
+            case WriteStatement.AlterTable(QualifiedName name, boolean ifExists, WriteStatement.SetProperties change) ->
+                planLayoutChange(name, ifExists, change.properties());
             case WriteStatement.Drop drop
             when drop.kind() == WriteStatement.ObjectKind.TABLE
                     || drop.kind() == WriteStatement.ObjectKind.MATERIALIZED_VIEW ->
@@ -145,6 +148,23 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
         }
         return new WritePlan.TableCreation(
                 getTableName(name), ifNotExists, columns, collectProperties(properties), rows);
+    }
+
+    private WritePlan planLayoutChange(QualifiedName name, boolean ifExists, List<Option> properties) {
+        if (ifExists && catalog.findTables(getTableName(name)).isEmpty()) {
+            return new WritePlan.NoChange();
+        }
+        TableSchema table = TableResolver.resolveTable(catalog, name);
+        if (table.lookupKey() != null
+                || catalog.findView(table.name()) != null
+                || !TableResolver.isInPublicSchema(name)) {
+            throw name.position()
+                    .createError(
+                            ErrorCode.UNSUPPORTED,
+                            "Only a stored table's layout can be changed, and '" + name
+                                    + "' is a lookup table or a view");
+        }
+        return new WritePlan.LayoutChange(table.name(), collectProperties(properties));
     }
 
     private WritePlan planRefresh(QualifiedName name) {

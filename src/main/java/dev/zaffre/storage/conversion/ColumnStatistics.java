@@ -58,16 +58,6 @@ public final class ColumnStatistics {
                 true);
     }
 
-    /** Returns the whole value at {@code row} in the form of a bound; absent for NULL. */
-    public static @Nullable String formatValue(Vector vector, int row) {
-        Type boundType = ChunkStatistics.getBoundType(vector.type());
-        return Literal.of(
-                        boundType,
-                        JavaValues.get(
-                                new Vector(boundType, vector.values(), vector.nulls(), vector.dictionary()), row))
-                .text();
-    }
-
     /** Returns SQL's order of two rows of {@code vector} that are not NULL. */
     private static IntBinaryOperator createComparator(Vector vector) {
         return switch (vector.getLayout()) {

@@ -99,11 +99,12 @@ public final class ManifestRevision {
         }
         Manifest previous = base.getManifest();
         MergedSchema merged = new MergedSchema(sources, List.of(" (stored)", " (appended)"));
-        List<Manifest.Entry> appended = sources.stream()
-                .skip(1)
-                .flatMap(files -> files.entries().stream())
-                .map(merged::renameColumns)
-                .toList();
+        List<Manifest.Entry> appended = MergeNeighbors.of(base)
+                .classifyFiles(sources.stream()
+                        .skip(1)
+                        .flatMap(files -> files.entries().stream())
+                        .map(merged::renameColumns)
+                        .toList());
         List<ManifestPart> parts = createParts(appended, merged.getColumns());
         long rowCount = previous.schema().rowCount() - removedRowCount + Manifest.countRows(appended);
         return new Manifest(

@@ -12,6 +12,7 @@ import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.storage.parquet.ChunkStatistics;
+import dev.zaffre.storage.statistics.Boundary;
 import dev.zaffre.storage.statistics.ValueOrder;
 import dev.zaffre.table.load.SchemaMerger;
 import java.util.ArrayList;
@@ -142,7 +143,8 @@ public final class MergedSchema {
 
     private Map<String, ChunkStatistics> renameKeys(Map<String, ChunkStatistics> statistics) {
         Map<String, ChunkStatistics> renamed = new LinkedHashMap<>();
-        statistics.forEach((name, value) -> renamed.put(resolveName(name), value));
+        statistics.forEach(
+                (name, value) -> renamed.put(Boundary.isBoundaryColumn(name) ? name : resolveName(name), value));
         return renamed;
     }
 

@@ -6,13 +6,18 @@ import java.util.List;
 
 /** The properties of a table that decide how its new files are written. Files for one layout must not be committed to another. */
 public record TableLayout(
-        List<Column> columns, List<Column> partitionColumns, List<String> clusteringKey, int replicaCount) {
+        List<Column> columns,
+        List<Column> partitionColumns,
+        List<String> clusteringKey,
+        int layoutId,
+        int replicaCount) {
     public static TableLayout of(Manifest table) {
         List<Column> columns = Manifest.listStoredColumns(table.schema().columns());
         return new TableLayout(
                 columns,
                 PartitionPaths.listPartitionColumns(columns, table),
                 table.clusteringKey(),
+                table.properties().layoutId(),
                 table.replicaCount());
     }
 }

@@ -57,8 +57,9 @@ public record TableProperties(
      * because the dimension may have changed since a file was written.
      *
      * @param keys the join's columns, which both tables have
+     * @param version that of the dimension when the layout was declared; declaring it for another one sorts the files again
      */
-    public record ClusterJoin(String tableName, List<String> keys, List<OrderColumn> order) {}
+    public record ClusterJoin(String tableName, List<String> keys, List<OrderColumn> order, String version) {}
 
     /** A column of the dimension if {@code isJoined}, and otherwise of the table itself. */
     public record OrderColumn(String name, boolean isJoined) {}
@@ -66,6 +67,24 @@ public record TableProperties(
     /** Returns whether rows must move between workers to reach their files. */
     public boolean requiresShuffle() {
         return partitioning != null || distribution != null;
+    }
+
+    public boolean usesRanges() {
+        return !listRangeColumns().isEmpty();
+    }
+
+    public List<String> listRangeColumns() {
+        return distribution == null || distribution.usesHash() ? List.of() : distribution.columns();
+    }
+
+    /** Returns 0 without a hash distribution. */
+    public int getBucketCount() {
+        return distribution == null ? 0 : distribution.bucketCount();
+    }
+
+    /** Returns whether a distributed file of {@code rowCount} rows should be joined with those of neighboring partitions. */
+    public boolean isSmallFile(long rowCount) {
+        return rowCount < fileRowCount / 8;
     }
 
     /** Returns whether {@code file} has this layout: it is not in the tail, and was not written for an earlier one. */

@@ -7,6 +7,7 @@ import dev.zaffre.columnar.Hashing;
 import dev.zaffre.table.metadata.AssignedFile;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -54,6 +55,13 @@ public final class CopySets {
     /** Returns the workers in the order of the ring. */
     public List<String> getWorkerIds() {
         return workerIds;
+    }
+
+    /** Returns the ring from a worker on that depends on {@code tableName}, so that tables with few files spread. */
+    public List<String> listWorkersFromOffset(String tableName) {
+        List<String> rotatedIds = new ArrayList<>(workerIds);
+        Collections.rotate(rotatedIds, -(tableName.hashCode() & 0xFFFF));
+        return rotatedIds;
     }
 
     public boolean containsWorker(String workerId) {

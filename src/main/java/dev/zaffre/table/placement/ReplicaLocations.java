@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -56,12 +57,22 @@ public final class ReplicaLocations implements TablePins.Listener {
     /** The workers whose surplus copies an open snapshot may still read. */
     private final Set<String> waitingWorkerIds = ConcurrentHashMap.newKeySet();
 
+    private final TablePins pins;
+    private final List<PendingTables> pendingTables = new CopyOnWriteArrayList<>();
     private volatile Supplier<Set<String>> unresponsiveWorkerIds = Set::of;
 
     /** Follows the tables of {@code pins}, which has none yet. */
     public ReplicaLocations(TablePins pins) {
         blobs = new BlobLocations(pins.getBlobIds());
+        this.pins = pins;
         pins.setListener(this);
+    }
+
+    /** Returns a new list of the tables to visit, which follows every later change. */
+    public PendingTables followTables() {
+        PendingTables tables = new PendingTables(pins);
+        pendingTables.add(tables);
+        return tables;
     }
 
     /** Returns the disk space for a file of {@code fileSize} bytes and its index, each with a partly used block. */
@@ -188,6 +199,7 @@ public final class ReplicaLocations implements TablePins.Listener {
         added.forEach(replicas::activateTable);
         removed.forEach(replicas::deactivateTable);
         blobs.classifyBlobs(changedBlobIds);
+        pendingTables.forEach(tables -> tables.replaceTables(added, removed));
     }
 
     @Override

@@ -26,6 +26,10 @@ final class ColumnEstimates {
     @GuardedBy("this")
     private final long[] valueByteCounts;
 
+    /** Counts a row once for each pass that has written it. */
+    @GuardedBy("this")
+    private long writtenRowCount;
+
     ColumnEstimates(List<Column> columns) {
         this.columns = columns;
         sketches = ColumnSketch.createAll(columns.size());
@@ -33,6 +37,7 @@ final class ColumnEstimates {
     }
 
     synchronized void addResult(WriteResult result) {
+        writtenRowCount += Manifest.countRows(Lists.transform(result.files(), WriteResult.WrittenFile::entry));
         for (int index = 0; index < columns.size(); index++) {
             sketches.get(index).addSketch(result.sketches().get(index));
             valueByteCounts[index] += result.valueByteCounts().get(index);
@@ -48,7 +53,7 @@ final class ColumnEstimates {
             Column column = columns.get(index);
             ChunkStatistics bounds =
                     StatisticsUnion.computeColumn(column, Lists.transform(entries, Manifest.Entry::statistics));
-            int averageSize = (int) Math.ceilDiv(valueByteCounts[index], Math.max(1, rowCount));
+            int averageSize = (int) Math.ceilDiv(valueByteCounts[index], Math.max(1, writtenRowCount));
             columnsByName.put(
                     column.name(),
                     MergedSchema.createColumn(

@@ -4,7 +4,9 @@ import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestIndex;
 import dev.zaffre.table.metadata.TableProperties;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,32 +26,62 @@ public final class Compaction {
     /** The tail of a table with a layout is distributed when it would fill this many files. */
     private static final long TAIL_FILE_COUNT = 4;
 
+    private static final long MAX_TAIL_FILE_COUNT = 4 * TAIL_FILE_COUNT;
+    private static final int MAX_TAIL_DIVISOR = 8;
     private static final long SMALL_FILE_SIZE = 32 << 20;
 
     private Compaction() {}
 
-    /** Returns the tail of {@code table}, and its Parquet files. */
+    /** Returns the tail of {@code table}, and its Parquet files, except the files that a change of its layout has yet to rewrite. */
     static List<Manifest.Entry> listCandidates(ManifestIndex table) {
+        int layoutId = table.getManifest().properties().layoutId();
         return table.getParts().stream()
                 .flatMap(part -> part.getCompactionCandidates().stream())
+                .filter(file -> file.distribution().layoutId() == layoutId)
                 .toList();
+    }
+
+    /** Returns whether the distribution of the tail lags so far that each append must be distributed itself. */
+    static boolean isTailAtLimit(ManifestIndex table) {
+        TableProperties properties = table.getManifest().properties();
+        return properties.requiresShuffle()
+                && Manifest.countRows(listCandidates(table)) >= MAX_TAIL_FILE_COUNT * properties.fileRowCount();
+    }
+
+    /** Returns {@code files} in groups of consecutive ones with the same first worker, of which each fits in one file. */
+    static List<List<Manifest.Entry>> groupSmallFiles(List<Manifest.Entry> files, TableProperties properties) {
+        List<List<Manifest.Entry>> groups = new ArrayList<>();
+        Map<String, List<Manifest.Entry>> lastGroupsByWorkerId = new HashMap<>();
+        for (Manifest.Entry file : files) {
+            String workerId = file.workerIds().getFirst();
+            List<Manifest.Entry> group = lastGroupsByWorkerId.get(workerId);
+            if (group == null || Manifest.countRows(group) + file.countRows() > properties.fileRowCount()) {
+                group = new ArrayList<>();
+                groups.add(group);
+                lastGroupsByWorkerId.put(workerId, group);
+            }
+            group.add(file);
+        }
+        return groups;
     }
 
     /** Marks those of the appended {@code files} that a later rewrite will merge or distribute. */
     static List<Manifest.Entry> markAsTail(List<Manifest.Entry> files, TableProperties properties) {
         return files.stream()
                 .map(file -> properties.requiresShuffle() || isSmall(file, properties)
-                        ? file.withDistribution(FileDistribution.TAIL)
+                        ? file.withDistribution(FileDistribution.TAIL.withLayoutId(properties.layoutId()))
                         : file)
                 .toList();
     }
 
-    /** Returns {@code candidates} if they are a tail that is due for distribution, and otherwise none. */
-    static List<Manifest.Entry> selectFullTail(List<Manifest.Entry> candidates, TableProperties properties) {
+    /** Returns whether {@code tail} is due for distribution: it would fill a few files, or is much of a smaller table. */
+    static boolean isTailDue(List<Manifest.Entry> tail, Manifest table) {
+        TableProperties properties = table.properties();
+        long rowCount = Manifest.countRows(tail);
         return properties.requiresShuffle()
-                        && Manifest.countRows(candidates) >= TAIL_FILE_COUNT * properties.fileRowCount()
-                ? candidates
-                : List.of();
+                && (rowCount >= TAIL_FILE_COUNT * properties.fileRowCount()
+                        || (!properties.isSmallFile(rowCount)
+                                && rowCount >= table.schema().rowCount() / MAX_TAIL_DIVISOR));
     }
 
     /** Returns the inputs of at most one rewrite for each worker: small files, or else a Parquet file to convert. */

@@ -1,84 +1,73 @@
 package dev.zaffre.table.write;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import dev.zaffre.columnar.Hashing;
+import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
-import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.FinalFailure;
-import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
-import dev.zaffre.table.metadata.Lineage;
+import dev.zaffre.table.metadata.FileDistribution;
+import dev.zaffre.table.metadata.KeyRange;
+import dev.zaffre.table.metadata.LeadingKey;
 import dev.zaffre.table.metadata.Manifest;
-import dev.zaffre.table.placement.CopySets;
-import dev.zaffre.table.placement.ReplicaLocations;
-import dev.zaffre.table.placement.ReplicaLocations.Worker;
+import dev.zaffre.table.metadata.TableProperties;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts one write into units, runs their plans and replicates their files. Only the files of a unit's one successful attempt
- * are returned; the garbage collector deletes all others when the change has ended. Its methods block. Thread-safe.
+ * Cuts one write into units. Only the files of a unit's one successful attempt are returned; the garbage collector deletes all
+ * others when the change has ended. Its methods block. Thread-safe.
  */
 final class DistributedWrite {
     /** The rows that each worker sorts in one shuffle, in files. A lost worker makes the cluster repeat that much. */
     private static final int SHUFFLED_FILES_PER_WORKER = 16;
-
     /** Every worker receives the whole plan of a shuffle, in which each reader has all range bounds. */
     private static final int MAX_SHUFFLED_FILE_COUNT = 1_024;
-
-    private static final int MAX_READER_COUNT = 64;
+    /** Each unit of a batch reads all of its rows. With more units, a second pass costs less. */
+    private static final int MAX_BATCH_UNIT_COUNT = 3;
 
     private final WriteJob job;
     private final WriteSteps steps;
     private final WriteTarget target;
-    private final ReplicaLocations locations;
-    private final WorkerCalls workerCalls;
-    private final ColumnEstimates estimates;
+    private final UnitRunner runner;
 
     DistributedWrite(WriteJob job, WriteSteps steps, WriteServices services) {
         this.job = job;
-        this.steps = steps;
-        locations = services.locations();
-        workerCalls = services.workerCalls();
-        target = steps.target();
-        estimates = new ColumnEstimates(steps.rows().storedColumns());
+        target = services.placeBuckets(steps.target());
+        this.steps = new WriteSteps(target, steps.rows(), steps.rowCount());
+        runner = new UnitRunner(
+                job, target, services, new ColumnEstimates(steps.rows().storedColumns()));
     }
 
     ColumnEstimates getEstimates() {
-        return estimates;
+        return runner.estimates();
     }
 
     /** Writes each of {@code slices} to a file of its own. */
     List<Manifest.Entry> convertSlices(List<InputSlice> slices, FilePlacement placement) {
-        List<List<String>> placements = placement.placeSlices(target, createRing(), slices);
+        List<List<String>> placements = placement.placeSlices(target, runner.createRing(), slices);
         List<List<Manifest.Entry>> files = job.runUnits(
                 IntStream.range(0, slices.size()).boxed().toList(),
                 index -> placements.get(index).getFirst(),
-                index -> writeFile(List.of(slices.get(index)), placements.get(index), /* removesRows= */ false));
+                index -> writeTask(
+                        List.of(slices.get(index)),
+                        placements.get(index),
+                        false,
+                        target.joinsDimension(steps.rowCount())));
         return ImmutableList.copyOf(Iterables.concat(files));
     }
 
     /** Runs one unit that writes {@code slices} to one file for {@code workerIds}, or to none if no row remains. */
     List<Manifest.Entry> writeFile(List<InputSlice> slices, List<String> workerIds, boolean removesRows) {
-        PlanNode chain = steps.writeSlices(slices, removesRows);
-        UnitRetries retries = new UnitRetries(job, locations);
-        return completeUnit(slices, retries.runAttempts(() -> {
-            var _ = listReceivers();
-            List<WriteResult> results = WriteResult.decodeRows(runTask(retries, slices, workerIds, chain));
-            return storeResults(results, files -> Collections.nCopies(files.size(), workerIds), retries);
-        }));
+        return writeTask(slices, workerIds, removesRows, /* joinsDimension= */ !removesRows);
     }
 
     /** Returns whether the filter of {@code scan} is true for any row of {@code file}. It reads only the filter's columns. */
@@ -87,140 +76,114 @@ final class DistributedWrite {
                 InputSlice.createScan(List.of(file), scan.columns()),
                 scan.filter(),
                 List.of(Literal.of(Type.BOOLEAN, true)));
-        UnitRetries retries = new UnitRetries(job, locations);
-        return !retries.runAttempts(() ->
-                        runTask(retries, List.of(file), file.preferredWorkerIds(), new PlanNode.Limit(matches, 0, 1)))
-                .isEmpty();
+        return !readSlice(file, new PlanNode.Limit(matches, 0, 1)).isEmpty();
     }
 
-    /** Writes {@code slices} in the table's layout. Each unit shuffles consecutive slices, over all workers. */
+    /** Writes {@code slices} in the table's layout, in batches of consecutive partitions. */
     List<Manifest.Entry> distributeSlices(List<InputSlice> slices) {
-        long maxRowCount = (long) target.properties().fileRowCount()
-                * Math.min(
-                        MAX_SHUFFLED_FILE_COUNT,
-                        SHUFFLED_FILES_PER_WORKER * listReceivers().size());
-        long totalRowCount = InputSlice.sumRowCounts(slices);
-        long unitRowCount = Math.ceilDiv(totalRowCount, 1 + totalRowCount / maxRowCount);
+        LayoutSweep.BatchLimits limits = getBatchLimits();
+        if (InputSlice.sumRowCounts(slices) <= limits.minRowCount()) {
+            return distributeBatch(slices);
+        }
+        LeadingKey key = LeadingKey.of(target.properties(), steps.rows().storedColumns());
+        LayoutSweep<InputSlice> sweep = new LayoutSweep<>(target.properties(), key);
+        List<String> workerIds = runner.createRing().getWorkerIds();
+        job.runUnits(
+                        slices,
+                        slice -> Iterables.getFirst(
+                                slice.preferredWorkerIds(),
+                                workerIds.get(Math.floorMod(slice.name().hashCode(), workerIds.size()))),
+                        slice -> new LayoutSweep.Input<>(slice, slice.countRows(), readRange(slice, key), 0))
+                .forEach(sweep::addInput);
         List<Manifest.Entry> files = new ArrayList<>();
-        long rowCount = 0;
-        for (int start = 0, end = 1; end <= slices.size(); end++) {
-            rowCount += slices.get(end - 1).countRows();
-            if (rowCount >= unitRowCount || end == slices.size()) {
-                files.addAll(shuffleSlices(slices.subList(start, end)));
-                start = end;
-                rowCount = 0;
-            }
+        while (!sweep.isEmpty()) {
+            List<LayoutSweep.Input<InputSlice>> batch = sweep.takeBatch(limits);
+            List<Manifest.Entry> outputs = distributeBatch(Lists.transform(batch, LayoutSweep.Input::value));
+            List<Manifest.Entry> finalFiles = sweep.repeatOverlappingFiles(
+                    batch, outputs, file -> InputSlice.ofEntries(List.of(file)).getFirst());
+            job.addPendingRows(Manifest.countRows(outputs) - Manifest.countRows(finalFiles));
+            files.addAll(finalFiles);
         }
         return files;
     }
 
+    /** Writes {@code slices}, which are within the {@link #getBatchLimits}, in the table's layout. */
+    List<Manifest.Entry> distributeBatch(List<InputSlice> slices) {
+        return new ShuffleBatch(runner, steps, slices).writeFiles(getUnitRowCount());
+    }
+
+    /** Only ranges gain from a batch that has a whole partition. */
+    LayoutSweep.BatchLimits getBatchLimits() {
+        long unitRowCount = getUnitRowCount();
+        TableProperties properties = target.properties();
+        return new LayoutSweep.BatchLimits(
+                Math.clamp(
+                        (long) properties.getBucketCount() * properties.fileRowCount(), unitRowCount / 2, unitRowCount),
+                (properties.usesRanges() ? MAX_BATCH_UNIT_COUNT : 1) * unitRowCount);
+    }
+
     /** Runs a result of {@link QueryWritePlanner} as one unit. */
     List<Manifest.Entry> writeQuery(QueryPlan plan) {
-        UnitRetries retries = new UnitRetries(job, locations);
+        UnitRetries retries = runner.createRetries();
         return retries.runAttempts(() -> {
-            var _ = listReceivers();
+            var _ = runner.listReceivers();
             // The executor has repeated the plan as far as that is useful, so only the loss of its files remains.
-            return storeResults(WriteResult.decodeRows(runPlan(plan, _ -> true)), this::placeFiles, retries);
+            return runner.storeFiles(
+                    runner.runPlan(plan, _ -> true), _ -> describeUnshuffledFile(), runner::placeFiles, retries);
         });
     }
 
-    private List<Manifest.Entry> shuffleSlices(List<InputSlice> slices) {
-        UnitRetries retries = new UnitRetries(job, locations);
-        return completeUnit(slices, retries.runAttempts(() -> {
-            ShufflePlanner planner = new ShufflePlanner(steps, assignReaders(slices, retries));
-            if (target.properties().partitioning() != null
-                    && InputSlice.sumRowCounts(slices) > ShufflePlanner.MAX_PARTITION_COUNT
-                    && !readSlices(planner.planPartitionCheck(), slices).isEmpty()) {
-                throw new ZaffreException(
-                        ErrorCode.INVALID_REQUEST,
-                        "The new rows of table %s have more than %d values of partition_by. Partition by a coarser column, or by its date_trunc"
-                                .formatted(target.tableName(), ShufflePlanner.MAX_PARTITION_COUNT));
-            }
-            QueryPlan plan = planner.planWrite(readSlices(planner.planSample(), slices));
-            return storeResults(WriteResult.decodeRows(readSlices(plan, slices)), this::placeFiles, retries);
-        }));
-    }
-
-    /** Gives each slice to the least loaded of its preferred workers, and divides each worker's slices among a few tasks. */
-    private List<ShufflePlanner.Reader> assignReaders(List<InputSlice> slices, UnitRetries retries) {
-        ListMultimap<String, InputSlice> slicesByWorkerId = ArrayListMultimap.create();
-        for (InputSlice slice : slices) {
-            Comparator<String> preference = Comparator.comparing(
-                            (String id) -> !slice.preferredWorkerIds().contains(id))
-                    .thenComparingInt(id -> slicesByWorkerId.get(id).size());
-            slicesByWorkerId.put(retries.selectReader(List.of(slice), preference), slice);
-        }
-        int maxTaskCount = Math.ceilDiv(MAX_READER_COUNT, listReceivers().size());
-        List<ShufflePlanner.Reader> readers = new ArrayList<>();
-        for (String workerId : slicesByWorkerId.keySet()) {
-            List<InputSlice> ownSlices = slicesByWorkerId.get(workerId);
-            int taskCount = Math.min(maxTaskCount, job.getTaskLimit(workerId));
-            Lists.partition(ownSlices, Math.ceilDiv(ownSlices.size(), taskCount))
-                    .forEach(taskSlices -> readers.add(new ShufflePlanner.Reader(workerId, taskSlices)));
-        }
-        return readers;
-    }
-
-    /** Runs {@code chain}, which reads {@code slices}, on the first of {@code preferredIds} that is usable, or on another worker. */
-    private List<List<@Nullable Object>> runTask(
-            UnitRetries retries, List<InputSlice> slices, List<String> preferredIds, PlanNode chain) {
-        // The hash spreads the units of a lost worker.
-        Comparator<String> preference = Comparator.comparing(
-                        (String id) -> target.drainedWorkerIds().contains(id))
-                .thenComparingLong(id -> Integer.toUnsignedLong(preferredIds.indexOf(id)))
-                .thenComparingLong(
-                        id -> Hashing.combine(slices.getFirst().name().hashCode(), id.hashCode()));
-        String workerId = retries.selectReader(slices, preference);
-        return readSlices(FragmentList.createSingleTaskPlan(chain, InputSlice.sumRowCounts(slices), workerId), slices);
-    }
-
-    /** Another worker has another copy of a stored file, but would read the same corrupt source file. */
-    private List<List<@Nullable Object>> readSlices(QueryPlan plan, List<InputSlice> slices) {
-        return runPlan(
-                plan, code -> code == ErrorCode.DATA_CORRUPT && slices.getFirst() instanceof InputSlice.External);
-    }
-
-    private List<List<@Nullable Object>> runPlan(QueryPlan plan, Predicate<ErrorCode> isFinal) {
-        try {
-            return job.runPlan(plan);
-        } catch (ZaffreException e) {
-            throw e.getCode() != ErrorCode.INTERNAL_ERROR && isFinal.test(e.getCode())
-                    ? new FinalFailure(e.getCode(), e.getMessage())
-                    : e;
-        }
-    }
-
-    private List<Manifest.Entry> storeResults(
-            List<WriteResult> results,
-            Function<List<Manifest.Entry>, List<List<String>>> placeFiles,
-            UnitRetries retries) {
-        List<Manifest.Entry> files = WriteResult.listEntries(results);
-        List<Manifest.Entry> stored = workerCalls.repeatAfterWorkerLoss(
-                target.drainedWorkerIds(),
-                _ -> new FileReplicator(locations, workerCalls)
-                        .replicateFiles(target, files, placeFiles.apply(files), retries.getSuspectedIds()));
-        results.forEach(estimates::addResult);
-        return stored;
-    }
-
-    private List<Manifest.Entry> completeUnit(List<InputSlice> slices, List<Manifest.Entry> files) {
+    private List<Manifest.Entry> writeTask(
+            List<InputSlice> slices, List<String> workerIds, boolean removesRows, boolean joinsDimension) {
+        UnitRetries retries = runner.createRetries();
+        Function<WriteSteps, QueryPlan> createPlan =
+                joined -> runner.planTask(retries, slices, workerIds, joined.writeSlices(slices, removesRows));
+        List<Manifest.Entry> files = retries.runAttempts(() -> {
+            var _ = runner.listReceivers();
+            return runner.storeFiles(
+                    joinsDimension
+                            ? runner.runJoinedPlan(steps, slices, createPlan)
+                            : runner.readSlices(createPlan.apply(steps), slices),
+                    _ -> describeUnshuffledFile(),
+                    written -> Collections.nCopies(written.size(), workerIds),
+                    retries);
+        });
         job.addCompletedRows(InputSlice.sumRowCounts(slices));
-        Lineage lineage = Lineage.union(Lists.transform(slices, InputSlice::lineage));
-        return files.stream().map(file -> file.withLineage(lineage)).toList();
+        return InputSlice.inheritLineage(slices, files);
     }
 
-    private List<List<String>> placeFiles(List<Manifest.Entry> files) {
-        return FilePlacement.placeFiles(target, createRing(), files);
+    private FileDistribution describeUnshuffledFile() {
+        TableProperties properties = target.properties();
+        return (properties.requiresShuffle() ? FileDistribution.TAIL : FileDistribution.NONE)
+                .withLayoutId(properties.layoutId());
     }
 
-    private CopySets createRing() {
-        return ReplicaLocations.createRing(listReceivers());
+    /** Reads the column, because a source file's own statistics may be absent or incorrect. */
+    private KeyRange readRange(InputSlice slice, LeadingKey key) {
+        Column column = key.column();
+        if (column == null) {
+            return KeyRange.ALL;
+        }
+        List<AggregateCall> calls = Stream.of(AggregateCall.Function.MIN, AggregateCall.Function.MAX)
+                .map(function -> new AggregateCall(function, 0, column.type()))
+                .toList();
+        PlanNode scan = InputSlice.createScan(List.of(slice), List.of(column));
+        List<@Nullable Object> bounds = readSlice(
+                        slice, new PlanNode.Aggregate(scan, List.of(), calls, /* partial= */ false))
+                .getFirst();
+        return key.createRange(bounds.getFirst(), bounds.getLast());
     }
 
-    /** Ends the write if fewer workers than replicas remain. */
-    private List<Worker> listReceivers() {
-        List<Worker> workers = workerCalls.listEligibleWorkers(target.drainedWorkerIds());
-        WorkerCalls.requireWorkers(target.replicaCount(), workers.size());
-        return workers;
+    private List<List<@Nullable Object>> readSlice(InputSlice slice, PlanNode chain) {
+        UnitRetries retries = runner.createRetries();
+        return retries.runAttempts(() -> runner.readSlices(
+                runner.planTask(retries, List.of(slice), slice.preferredWorkerIds(), chain), List.of(slice)));
+    }
+
+    private long getUnitRowCount() {
+        return (long) target.properties().fileRowCount()
+                * Math.min(
+                        MAX_SHUFFLED_FILE_COUNT,
+                        SHUFFLED_FILES_PER_WORKER * runner.listReceivers().size());
     }
 }

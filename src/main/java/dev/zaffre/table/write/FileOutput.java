@@ -12,14 +12,16 @@ import dev.zaffre.storage.file.FileStore;
 import dev.zaffre.storage.file.IoErrors;
 import dev.zaffre.storage.file.StagingDirectory;
 import dev.zaffre.storage.file.StorageDirectory;
-import dev.zaffre.table.metadata.FileDistribution;
+import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.table.metadata.FileSample;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestEntries;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,7 +66,7 @@ final class FileOutput {
     }
 
     /** Makes the current file a durable copy that the worker holds. */
-    void finishFile(long rangeIndex, FileDistribution distribution) {
+    void finishFile(int rangeIndex, Map<String, ChunkStatistics> boundaryStatistics) {
         try (SegmentFileWriter completed = requireNonNull(writer)) {
             writer = null;
             FileIndex index = completed.finishFile(FILE_IDS.nextLong(), spec.fileName());
@@ -73,8 +75,10 @@ final class FileOutput {
                     ManifestEntries.createEntry(index, spec.columns()),
                     spec.samplingRate(),
                     key -> ManifestEntries.sampleSplit(index, key, spec.columns()));
+            Map<String, ChunkStatistics> statistics = new LinkedHashMap<>(entry.statistics());
+            statistics.putAll(boundaryStatistics);
             files.add(new WriteResult.WrittenFile(
-                    entry.withWorkerIds(List.of(workerId)).withDistribution(distribution), rangeIndex));
+                    entry.withStatistics(statistics, entry.sample()).withWorkerIds(List.of(workerId)), rangeIndex));
         } catch (IOException e) {
             throw createDiskError(e);
         }

@@ -35,7 +35,7 @@ final class FilePlacement {
      * consecutive files go to consecutive workers, or in an append each goes to the worker that has received the fewest rows.
      */
     synchronized List<List<String>> placeSlices(WriteTarget target, CopySets ring, List<InputSlice> slices) {
-        List<String> workerIds = listWorkersFromOffset(target, ring);
+        List<String> workerIds = ring.listWorkersFromOffset(target.tableName());
         Map<String, Long> rowCounts =
                 target.isNewTable() ? new HashMap<>() : appendedRowCounts.getUnchecked(target.tableName());
         // A worker that was absent does not catch up.
@@ -65,7 +65,7 @@ final class FilePlacement {
      * Any other file stays with its writer, unless that has written too many.
      */
     static List<List<String>> placeFiles(WriteTarget target, CopySets ring, List<Manifest.Entry> files) {
-        List<String> workerIds = listWorkersFromOffset(target, ring);
+        List<String> workerIds = ring.listWorkersFromOffset(target.tableName());
         double maxRowCount = MAX_SHARE_FACTOR * (double) Manifest.countRows(files) / workerIds.size();
         Map<String, Long> rowCounts = new HashMap<>();
         Set<Long> keptFileIds = new HashSet<>();
@@ -76,28 +76,22 @@ final class FilePlacement {
                 keptFileIds.add(file.fileId());
             }
         }
+        List<List<String>> bucketWorkers = target.properties().listBucketWorkers();
         List<List<String>> placements = new ArrayList<>();
         for (Manifest.Entry file : files) {
             int bucket = file.distribution().bucket();
-            String firstId = file.workerIds().getFirst();
-            long rotation = file.fileId() >>> 2;
             if (bucket != FileDistribution.NO_BUCKET) {
-                firstId = workerIds.get(bucket % workerIds.size());
-                rotation = bucket / workerIds.size();
-            } else if (!keptFileIds.contains(file.fileId())) {
+                placements.add(bucketWorkers.get(bucket));
+                continue;
+            }
+            String firstId = file.workerIds().getFirst();
+            if (!keptFileIds.contains(file.fileId())) {
                 firstId = findLeastLoaded(workerIds, rowCounts);
                 rowCounts.merge(firstId, file.countRows(), Long::sum);
             }
-            placements.add(ring.selectWorkers(firstId, rotation, target.replicaCount()));
+            placements.add(ring.selectWorkers(firstId, file.fileId() >>> 2, target.replicaCount()));
         }
         return placements;
-    }
-
-    /** Each table starts at another worker, so that tables with few files spread. */
-    private static List<String> listWorkersFromOffset(WriteTarget target, CopySets ring) {
-        List<String> workerIds = new ArrayList<>(ring.getWorkerIds());
-        Collections.rotate(workerIds, -(target.tableName().hashCode() & 0xFFFF));
-        return workerIds;
     }
 
     private static String findLeastLoaded(List<String> workerIds, Map<String, Long> rowCounts) {

@@ -68,12 +68,6 @@ public final class FileRewrites {
         });
     }
 
-    /** Brings the rows of {@code files} into the table's layout. */
-    List<Rewrite> distributeFiles(TableSet tables, TableVersion table, List<Manifest.Entry> files) {
-        DistributedWrite write = createWrite(tables, table, keepAllRows(table));
-        return runRewrites(List.of(files), inputs -> write.distributeSlices(InputSlice.ofEntries(inputs)));
-    }
-
     private List<Rewrite> runRewrites(
             List<List<Manifest.Entry>> inputGroups, UnaryOperator<List<Manifest.Entry>> rewriteGroup) {
         inputGroups.forEach(inputs -> job.addPendingRows(Manifest.countRows(inputs)));

@@ -1,5 +1,6 @@
 package dev.zaffre.table.write;
 
+import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.ExternalSlice;
 import dev.zaffre.plan.PlanNode;
@@ -57,6 +58,12 @@ sealed interface InputSlice {
                 .<InputSlice>map(entry -> new Stored(
                         entry.fileId(), entry.name(), entry.splitRowCounts(), entry.lineage(), entry.workerIds()))
                 .toList();
+    }
+
+    /** Returns {@code files}, which were written from {@code slices}, with the lineage of all of those. */
+    static List<Manifest.Entry> inheritLineage(List<InputSlice> slices, List<Manifest.Entry> files) {
+        Lineage lineage = Lineage.union(Lists.transform(slices, InputSlice::lineage));
+        return files.stream().map(file -> file.withLineage(lineage)).toList();
     }
 
     static long sumRowCounts(List<InputSlice> slices) {

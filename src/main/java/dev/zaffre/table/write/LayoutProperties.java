@@ -10,6 +10,7 @@ import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableProperties.Distribution;
 import dev.zaffre.table.metadata.TableProperties.Partitioning;
+import dev.zaffre.table.metadata.TableSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -19,18 +20,21 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Parses the layout properties of a table with {@code columns}. Its methods throw INVALID_REQUEST or UNSUPPORTED. */
-public record LayoutProperties(String tableName, List<Column> columns) {
+/** Parses the layout properties of a table with {@code columns}, whose dimension is among {@code tables}. Its methods throw INVALID_REQUEST. */
+public record LayoutProperties(String tableName, List<Column> columns, TableSet tables) {
     private static final String PARTITION_BY = "partition_by";
     private static final String DISTRIBUTE_BY = "distribute_by";
     private static final String BUCKET_COUNT = "bucket_count";
     private static final String CLUSTER_BY = "cluster_by";
+    private static final String CLUSTER_JOIN = "cluster_join";
     private static final String FILE_ROWS = "file_rows";
-    private static final List<String> KEYS = List.of(PARTITION_BY, DISTRIBUTE_BY, BUCKET_COUNT, CLUSTER_BY, FILE_ROWS);
+    private static final List<String> KEYS =
+            List.of(PARTITION_BY, DISTRIBUTE_BY, BUCKET_COUNT, CLUSTER_BY, CLUSTER_JOIN, FILE_ROWS);
 
     private static final Pattern TRUNCATION = Pattern.compile("(?is)date_trunc\\s*\\(\\s*'(\\w*)'\\s*,(.+)\\)");
     private static final Pattern DISTRIBUTION = Pattern.compile("(?is)(hash|range)\\s*\\((.+)\\)");
-    private static final Pattern NAME = Pattern.compile("\\s*\"((?:[^\"]++|\"\")*+)\"\\s*(?=,|$)|[^,]+");
+    private static final String QUOTED_NAME = "\"(?:[^\"]++|\"\")*+\"";
+    private static final Pattern LIST_ITEM = Pattern.compile("(?:" + QUOTED_NAME + "|[^,])++");
     private static final List<String> TRUNCATION_UNITS = List.of("hour", "day", "week", "month", "quarter", "year");
 
     private static final int MIN_DEFAULT_BUCKET_COUNT = 8;
@@ -49,22 +53,29 @@ public record LayoutProperties(String tableName, List<Column> columns) {
     public TableProperties parseProperties(Map<String, String> values, TableProperties inherited, int workerCount) {
         values.keySet().forEach(LayoutProperties::requireKnownKey);
         String partitionText = values.get(PARTITION_BY);
-        String clusterText = values.get(CLUSTER_BY);
+        ClusterByParser clustering = new ClusterByParser(this, inherited);
+        TableProperties.ClusterJoin join = clustering.parseJoin(values.get(CLUSTER_JOIN));
+        List<TableProperties.OrderColumn> order = clustering.parseOrder(values.get(CLUSTER_BY), join);
         return new TableProperties(
                 partitionText != null
                         ? parsePartitioning(partitionText.strip())
                         : inheritPartitioning(inherited.partitioning()),
                 parseDistribution(values, inherited.distribution(), Math.max(1, workerCount)),
-                clusterText != null ? parseNames("cluster", clusterText) : retainNames(inherited.clusteringKey()),
+                join == null
+                        ? order.stream().map(TableProperties.OrderColumn::name).toList()
+                        : List.of(),
                 values.containsKey(FILE_ROWS)
                         ? parseNumber(values, FILE_ROWS, MIN_FILE_ROW_COUNT, MAX_FILE_ROW_COUNT)
                                 .orElse(TableProperties.DEFAULT_FILE_ROW_COUNT)
                         : inherited.fileRowCount(),
                 inherited.constraints().stream()
-                        .filter(constraint -> findColumn(constraint.column()).isPresent())
+                        .filter(constraint -> ColumnNames.findColumn(columns, constraint.column())
+                                .isPresent())
                         .toList(),
                 inherited.owner(),
-                null,
+                join == null
+                        ? null
+                        : new TableProperties.ClusterJoin(join.tableName(), join.keys(), order, join.version()),
                 inherited.layoutId());
     }
 
@@ -76,14 +87,12 @@ public record LayoutProperties(String tableName, List<Column> columns) {
             String difference = named.clusteringKey().equals(unchanged.clusteringKey())
                     ? "other properties than " + new TreeMap<>(values)
                     : "--cluster-by '" + String.join(",", current.clusteringKey()) + "'";
-            throw createError("Table %s has %s, which only `table replace` changes".formatted(tableName, difference));
+            throw createError("Table %s has %s, which only `table replace` or ALTER TABLE changes"
+                    .formatted(tableName, difference));
         }
     }
 
     private static void requireKnownKey(String key) {
-        if (key.equals("cluster_join")) {
-            throw new ZaffreException(ErrorCode.UNSUPPORTED, "The table property cluster_join is not supported");
-        }
         if (!KEYS.contains(key)) {
             throw createError("Unknown table property '" + key + "': expected one of " + KEYS);
         }
@@ -108,7 +117,7 @@ public record LayoutProperties(String tableName, List<Column> columns) {
     private @Nullable Partitioning inheritPartitioning(@Nullable Partitioning inherited) {
         return inherited == null
                 ? null
-                : findColumn(inherited.column())
+                : ColumnNames.findColumn(columns, inherited.column())
                         .filter(column -> inherited.truncationUnit() == null || isTruncatable(column.type()))
                         .map(column -> new Partitioning(column.name(), inherited.truncationUnit()))
                         .orElse(null);
@@ -147,37 +156,46 @@ public record LayoutProperties(String tableName, List<Column> columns) {
     }
 
     /** Returns the comma-separated names of {@code text}, which may be quoted, in the spelling of the columns. */
-    private List<String> parseNames(String verb, String text) {
-        return NAME.matcher(text)
-                .results()
-                .map(match -> match.group(1) != null
-                        ? match.group(1).replace("\"\"", "\"")
-                        : match.group().strip())
+    List<String> parseNames(String verb, String text) {
+        return splitList(text).stream()
+                .map(LayoutProperties::unquoteName)
                 .filter(name -> !name.isEmpty())
-                .map(name -> findColumn(name)
-                        .orElseThrow(() ->
-                                createError("Cannot %s table %s by '%s': its columns of a supported type are %s"
-                                        .formatted(verb, tableName, name, Lists.transform(columns, Column::name))))
+                .map(name -> ColumnNames.findColumn(columns, name)
+                        .orElseThrow(() -> createError(describeUnknownColumn(verb, name)))
                         .name())
                 .distinct()
                 .toList();
     }
 
-    private List<String> retainNames(List<String> names) {
+    String describeUnknownColumn(String verb, String name) {
+        return "Cannot %s table %s by '%s': its columns of a supported type are %s"
+                .formatted(verb, tableName, name, Lists.transform(columns, Column::name));
+    }
+
+    List<String> retainNames(List<String> names) {
         return names.stream()
-                .flatMap(name -> findColumn(name).stream())
+                .flatMap(name -> ColumnNames.findColumn(columns, name).stream())
                 .map(Column::name)
                 .distinct()
                 .toList();
     }
 
-    private Optional<Column> findColumn(String name) {
-        List<String> names = Lists.transform(columns, Column::name);
-        return ColumnNames.findName(names, name).map(names::indexOf).map(columns::get);
+    Type getType(String name) {
+        return ColumnNames.findColumn(columns, name).orElseThrow().type();
     }
 
-    private Type getType(String name) {
-        return findColumn(name).orElseThrow().type();
+    /** Returns the items of {@code text} that commas outside quotes separate. */
+    static List<String> splitList(String text) {
+        return LIST_ITEM
+                .matcher(text)
+                .results()
+                .map(match -> match.group().strip())
+                .filter(item -> !item.isEmpty())
+                .toList();
+    }
+
+    static String unquoteName(String text) {
+        return text.matches(QUOTED_NAME) ? text.substring(1, text.length() - 1).replace("\"\"", "\"") : text;
     }
 
     private static Optional<Integer> parseNumber(Map<String, String> values, String key, int minimum, int maximum) {
@@ -190,7 +208,7 @@ public record LayoutProperties(String tableName, List<Column> columns) {
         return Optional.ofNullable(number);
     }
 
-    private static ZaffreException createError(String message) {
+    static ZaffreException createError(String message) {
         return new ZaffreException(ErrorCode.INVALID_REQUEST, message);
     }
 }

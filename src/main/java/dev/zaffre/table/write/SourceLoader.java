@@ -87,7 +87,7 @@ record SourceLoader(WriteJob job, WriteServices services) implements SourceWrite
         List<ColumnUnit> durationUnits = DurationUnits.mergeUnits(
                 Lists.transform(sources, source -> source.getSummary().durationUnits()));
 
-        WriteTarget target = createTarget(request, columns, workerCount);
+        WriteTarget target = services.placeBuckets(createTarget(request, columns, workerCount));
         RowFilter rows = RowFilter.keepAllRows(columns).enforceConstraints(target);
         if (predicate != null) {
             rows = rows.requireRows(
@@ -149,18 +149,22 @@ record SourceLoader(WriteJob job, WriteServices services) implements SourceWrite
         return SchemaMerger.mergeSchemas(schemas);
     }
 
-    private static WriteTarget createTarget(ImportTarget request, List<Column> columns, int workerCount) {
+    private WriteTarget createTarget(ImportTarget request, List<Column> columns, int workerCount) {
         TableVersion table = request.table();
         TableProperties properties =
                 table == null ? TableProperties.NONE : table.getManifest().properties();
         if (table != null && request.isAppend()) {
-            new LayoutProperties(request.tableName(), request.listKnownColumns())
+            new LayoutProperties(
+                            request.tableName(),
+                            request.listKnownColumns(),
+                            services.pins().getCurrent())
                     .requireUnchanged(request.propertyValues(), properties);
             return WriteTarget.forExistingTable(table, request.drainedWorkerIds());
         }
         return WriteTarget.forNewTable(
                 request.tableName(),
-                new LayoutProperties(request.tableName(), columns)
+                new LayoutProperties(
+                                request.tableName(), columns, services.pins().getCurrent())
                         .parseProperties(request.propertyValues(), properties, workerCount),
                 request.replicaCount(),
                 request.drainedWorkerIds());

@@ -28,7 +28,8 @@ public final class StateWriter {
         int workerCount = services.workerCalls()
                 .listEligibleWorkers(tables.getState().drainedWorkerIds())
                 .size();
-        return new LayoutProperties(viewName, columns).parseProperties(values, TableProperties.NONE, workerCount);
+        return new LayoutProperties(viewName, columns, tables)
+                .parseProperties(values, TableProperties.NONE, workerCount);
     }
 
     /** Returns a manifest without files. */
@@ -50,6 +51,7 @@ public final class StateWriter {
                 view.schema().name(),
                 view.properties(),
                 /* isNewTable= */ true,
+                /* allowsTail= */ false,
                 existingSplitCount,
                 view.replicaCount(),
                 drainedWorkerIds);

@@ -43,6 +43,11 @@ public final class StatementWriter {
 
     /** Returns the number of stored rows, once every later statement on every coordinator sees the change. */
     public long runStatement(WritePlan plan, String userName, WriteJob job) {
+        if (plan instanceof WritePlan.LayoutChange layout) {
+            new TableAlteration(job, services, new TableCommits(committer, () -> beginChange.apply(job)))
+                    .runStatement(layout);
+            return 0;
+        }
         try (CatalogChange change = beginChange.apply(job)) {
             change.setPrecondition(job::beginCommit);
             return switch (plan) {
@@ -56,6 +61,8 @@ public final class StatementWriter {
                             .createView(change, committer);
                 }
                 case WritePlan.NoChange _ -> 0;
+                case WritePlan.LayoutChange _ ->
+                    throw new IllegalArgumentException("A change of a layout has several commits");
             };
         } catch (IOException e) {
             throw new ZaffreException(
@@ -104,7 +111,7 @@ public final class StatementWriter {
             WritePlan.TableCreation creation, List<Column> columns, String userName, TableSet tables) {
         Set<String> drainedIds = tables.getState().drainedWorkerIds();
         int workerCount = services.workerCalls().listEligibleWorkers(drainedIds).size();
-        TableProperties properties = new LayoutProperties(creation.tableName(), columns)
+        TableProperties properties = new LayoutProperties(creation.tableName(), columns, tables)
                 .parseProperties(creation.propertyValues(), TableProperties.NONE.withOwner(userName), workerCount)
                 .withConstraints(creation.columns().stream()
                         .filter(column -> column.isNotNull() || column.maxLength() > 0)
@@ -132,13 +139,13 @@ public final class StatementWriter {
                         WriteTarget.forExistingTable(table, base.getState().drainedWorkerIds()),
                         insertion.columns(),
                         insertion.rows());
-        if (files.schema().rowCount() > 0) {
-            var _ = committer.commitAppend(change, base, name, (_, latest) -> {
-                ManifestRevision revision = new ManifestRevision(latest.getIndex());
+        var _ = committer.commitAppend(change, base, name, (_, latest) -> {
+            ManifestRevision revision = new ManifestRevision(latest.getIndex());
+            if (files.schema().rowCount() > 0) {
                 revision.appendFiles(files);
-                return revision;
-            });
-        }
+            }
+            return revision;
+        });
         return files.schema().rowCount();
     }
 

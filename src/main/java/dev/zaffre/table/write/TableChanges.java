@@ -65,10 +65,9 @@ public final class TableChanges {
         this.pins = pins;
         this.beginPlainChange = beginPlainChange;
         WorkerCalls workerCalls = new WorkerCalls(replicaLocations);
-        services = new WriteServices(transport, replicaLocations, workerCalls, new FilePlacement());
+        services = new WriteServices(transport, pins, replicaLocations, workerCalls, new FilePlacement());
         committer = new RevisionCommitter(workerCalls);
-        maintenance = new TableMaintenance(
-                pins, replicaLocations, () -> new FileRewrites(createJob(), services), committer, this::beginChange);
+        maintenance = new TableMaintenance(services, this::createJob, new TableCommits(committer, this::beginChange));
         viewMaintenance =
                 new ViewMaintenance(pins, replicaLocations, beginPlainChange, () -> createViewUpdater(this::createJob));
         placement = new PlacementWriter(pins, replicaLocations, workerCalls, committer, beginPlainChange);

@@ -3,28 +3,27 @@ package dev.zaffre.table.write;
 import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestIndex;
 import dev.zaffre.table.metadata.ManifestRevision;
-import dev.zaffre.table.metadata.TablePins;
 import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableVersion;
+import dev.zaffre.table.placement.PendingTables;
 import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.placement.ReplicaLocations.Worker;
 import dev.zaffre.table.transaction.CatalogChange;
-import dev.zaffre.table.transaction.RevisionCommitter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the {@link Compaction} of every table in the background. A new version has the same rows as the previous one. */
+/** Runs the {@link Compaction} and the {@link DeltaMerge} of the changed tables in the background. A new version has the same rows as the previous one. */
 public final class TableMaintenance {
     private static final Logger LOGGER = LoggerFactory.getLogger(TableMaintenance.class);
 
@@ -35,34 +34,27 @@ public final class TableMaintenance {
     private final Cache<Long, Boolean> failedFileIds =
             CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build();
 
-    private final TablePins pins;
+    private final WriteServices services;
     private final ReplicaLocations replicaLocations;
-    private final Supplier<FileRewrites> createRewrites;
-    private final RevisionCommitter committer;
-    private final Supplier<CatalogChange> beginChange;
+    private final Supplier<WriteJob> createJob;
+    private final TableCommits commits;
 
-    TableMaintenance(
-            TablePins pins,
-            ReplicaLocations replicaLocations,
-            Supplier<FileRewrites> createRewrites,
-            RevisionCommitter committer,
-            Supplier<CatalogChange> beginChange) {
-        this.pins = pins;
-        this.replicaLocations = replicaLocations;
-        this.createRewrites = createRewrites;
-        this.committer = committer;
-        this.beginChange = beginChange;
+    TableMaintenance(WriteServices services, Supplier<WriteJob> createJob, TableCommits commits) {
+        this.services = services;
+        this.createJob = createJob;
+        this.commits = commits;
+        replicaLocations = services.locations();
     }
 
     /** Runs a round at most every {@code interval} while {@code isResponsible}, until the thread is interrupted. */
     public void runRounds(Duration interval, BooleanSupplier isResponsible) {
+        PendingTables pendingTables = replicaLocations.followTables();
         try {
             while (true) {
                 Thread.sleep(interval);
                 Stopwatch stopwatch = Stopwatch.createStarted();
                 if (isResponsible.getAsBoolean()) {
-                    TableSet tables = pins.getCurrent();
-                    tables.listTables().forEach(table -> compactTable(tables, table));
+                    pendingTables.visitTables(this::maintainTable);
                 }
                 Thread.sleep(stopwatch.elapsed().multipliedBy(IDLE_FACTOR).minus(interval));
             }
@@ -71,33 +63,81 @@ public final class TableMaintenance {
         }
     }
 
-    private void compactTable(TableSet tables, TableVersion table) {
-        List<Manifest.Entry> candidates = Compaction.listCandidates(table.getIndex());
-        if (candidates.isEmpty()) {
-            return;
+    /** Returns whether the table needs nothing more until it changes. */
+    private boolean maintainTable(TableSet tables, TableVersion table) {
+        if (table.getView() != null) {
+            return true;
         }
-        Set<String> drainedWorkerIds = tables.getState().drainedWorkerIds();
-        String name = table.getManifest().schema().name();
-        boolean hasOneRack = isOneRack(replicaLocations.listWorkers().stream()
-                .filter(worker -> !drainedWorkerIds.contains(worker.id()))
-                .toList());
-        List<Manifest.Entry> files = candidates.stream()
+        try {
+            List<Manifest.Entry> candidates = Compaction.listCandidates(table.getIndex());
+            List<Manifest.Entry> files = retainRewritable(tables, candidates);
+            TableProperties properties = table.getManifest().properties();
+            if (Compaction.isTailDue(files, table.getManifest())) {
+                distributeFiles(tables, table, files);
+                return false;
+            }
+            List<Manifest.Entry> merged =
+                    properties.requiresShuffle() ? DeltaMerge.selectFiles(table.getIndex()) : List.of();
+            if (!merged.isEmpty() && retainRewritable(tables, merged).size() == merged.size()) {
+                distributeFiles(tables, table, merged);
+                return false;
+            }
+            List<List<Manifest.Entry>> inputGroups = Compaction.selectInputs(files, properties);
+            if (!inputGroups.isEmpty()) {
+                mergeFiles(tables, table, inputGroups);
+            }
+            return inputGroups.isEmpty() && merged.isEmpty() && files.size() == candidates.size();
+        } catch (IOException | RuntimeException e) {
+            LOGGER.warn(
+                    "Cannot compact table {} now: {}",
+                    table.getManifest().schema().name(),
+                    e.toString());
+            return false;
+        }
+    }
+
+    /** Ends at a conflict with another change, so that the next round selects the files again. */
+    private void distributeFiles(TableSet tables, TableVersion table, List<Manifest.Entry> files) throws IOException {
+        LayoutRewrite rewrite = new LayoutRewrite(
+                createJob.get(),
+                services,
+                commits,
+                tables,
+                table,
+                table.getManifest().properties());
+        files.forEach(rewrite::addFile);
+        try {
+            boolean isCommitted;
+            do {
+                isCommitted = rewrite.rewriteBatch();
+            } while (isCommitted && !rewrite.isComplete());
+        } catch (ZaffreException e) {
+            files.forEach(file -> failedFileIds.put(file.fileId(), true));
+            throw e;
+        }
+    }
+
+    private void mergeFiles(TableSet tables, TableVersion table, List<List<Manifest.Entry>> inputGroups)
+            throws IOException {
+        try (CatalogChange change = commits.beginChange().get()) {
+            List<FileRewrites.Rewrite> rewrites =
+                    new FileRewrites(createJob.get(), services).mergeFiles(tables, table, inputGroups);
+            commits.committer()
+                    .commitRevision(
+                            change,
+                            table.getManifest().schema().name(),
+                            (_, latest) -> replaceInputs(latest.getIndex(), rewrites));
+        }
+    }
+
+    private List<Manifest.Entry> retainRewritable(TableSet tables, List<Manifest.Entry> files) {
+        boolean hasOneRack = !files.isEmpty()
+                && isOneRack(replicaLocations.listWorkers().stream()
+                        .filter(worker -> !tables.getState().drainedWorkerIds().contains(worker.id()))
+                        .toList());
+        return files.stream()
                 .filter(entry -> isReadable(entry) && !(hasOneRack && maySpanRacks(entry)))
                 .toList();
-        TableProperties properties = table.getManifest().properties();
-        List<Manifest.Entry> tail = Compaction.selectFullTail(files, properties);
-        List<List<Manifest.Entry>> inputGroups = Compaction.selectInputs(files, properties);
-        if (tail.isEmpty() && inputGroups.isEmpty()) {
-            return;
-        }
-        try (CatalogChange change = beginChange.get()) {
-            List<FileRewrites.Rewrite> rewrites = tail.isEmpty()
-                    ? createRewrites.get().mergeFiles(tables, table, inputGroups)
-                    : createRewrites.get().distributeFiles(tables, table, tail);
-            committer.commitRevision(change, name, (_, latest) -> replaceInputs(latest.getIndex(), rewrites));
-        } catch (IOException | RuntimeException e) {
-            LOGGER.warn("Cannot compact table {} now: {}", name, e.toString());
-        }
     }
 
     /** Discards a rewrite if another change has meanwhile removed or moved one of its inputs, or if it would lose a rack. */

@@ -18,13 +18,14 @@ import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.SortKey;
 import dev.zaffre.plan.WriteSpec;
+import dev.zaffre.storage.conversion.BoundaryCollector;
 import dev.zaffre.storage.conversion.ColumnSketch;
-import dev.zaffre.storage.conversion.ColumnStatistics;
 import dev.zaffre.storage.conversion.SplitEncoder;
-import dev.zaffre.table.metadata.FileDistribution;
+import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.transport.codec.RecordCodec;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,9 @@ final class TableWriteOperator implements Operator {
 
     private static final long MAX_FILE_VALUE_SIZE = 4L << 30;
 
+    /** A split with this many rows ends with its partition. */
+    private static final int MIN_PARTITION_SPLIT_ROW_COUNT = 8_192;
+
     private final WriteSpec spec;
     private final FileOutput output;
     private final OperatorContext context;
@@ -49,10 +53,11 @@ final class TableWriteOperator implements Operator {
     private final RowOrder keyOrder;
     private final BatchBuilder buffer;
 
-    /** The first input row of the current file, if that has one. */
-    private final BatchBuilder firstRow;
+    /** An input row with the file keys of the last buffered one, if the current file has rows. */
+    private final BatchBuilder keyRow;
 
     private final List<ColumnSketch> sketches;
+    private final BoundaryCollector boundaries;
     private final long[] valueByteCounts;
     private final long[] hashes;
     private final Iterator<Integer> plannedRowCounts;
@@ -62,6 +67,7 @@ final class TableWriteOperator implements Operator {
     private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(true);
     private int remainingPlannedRowCount;
     private int sourceId = Batch.NO_SOURCE;
+    private long rangeIndex;
     private long splitSize;
     private long fileValueSize;
     private long fileRowCount;
@@ -78,8 +84,9 @@ final class TableWriteOperator implements Operator {
         maxSplitSize = Math.min(MAX_SPLIT_SIZE, memory.getPool().getLimit() / MEMORY_DIVISOR);
         keyOrder = new RowOrder(SortKey.listAscending(spec.fileKeys().listColumns()));
         buffer = new BatchBuilder(Lists.transform(spec.columns(), Column::type), memory);
-        firstRow = new BatchBuilder(node.input().getOutputTypes(), memory);
+        keyRow = new BatchBuilder(node.input().getOutputTypes(), memory);
         sketches = ColumnSketch.createAll(spec.columns().size());
+        boundaries = new BoundaryCollector(spec.columns(), spec.rangeColumnIndexes());
         valueByteCounts = new long[spec.columns().size()];
         hashes = new long[context.getBatchSize()];
         plannedRowCounts = spec.plannedSplitRowCounts().iterator();
@@ -148,19 +155,29 @@ final class TableWriteOperator implements Operator {
             return;
         }
         sourceId = batch.sourceId();
-        if (fileRowCount == 0) {
-            firstRow.reset();
-            firstRow.appendRange(batch, 0, 1);
-        }
-        int count = Ints.min(
-                countRowsOfFile(batch),
-                WriteSpec.MAX_SPLIT_ROW_COUNT - buffer.getRowCount(),
-                Ints.saturatedCast(spec.maxFileRowCount() - fileRowCount),
-                isPlanned ? remainingPlannedRowCount : Integer.MAX_VALUE);
-        if (count == 0) {
+        int rangeColumn = spec.fileKeys().rangeColumn();
+        long batchRangeIndex = rangeColumn == WriteSpec.NO_COLUMN
+                ? 0
+                : batch.getColumn(rangeColumn).getLong(0);
+        if (fileRowCount > 0 && (batchRangeIndex != rangeIndex || fileRowCount == spec.maxFileRowCount())) {
             endSplit(/* endsFile= */ true);
             return;
         }
+        if (fileRowCount == 0 || keyOrder.compareRows(keyRow.build(Batch.NO_SOURCE), 0, batch, 0) != 0) {
+            if (buffer.getRowCount() >= MIN_PARTITION_SPLIT_ROW_COUNT) {
+                endSplit(/* endsFile= */ false);
+                return;
+            }
+            rangeIndex = batchRangeIndex;
+            keyRow.reset();
+            keyRow.appendRange(batch, 0, 1);
+        }
+        int count = Ints.min(
+                countRowsWithKeys(batch),
+                WriteSpec.MAX_SPLIT_ROW_COUNT - buffer.getRowCount(),
+                Ints.saturatedCast(spec.maxFileRowCount() - fileRowCount),
+                isPlanned ? remainingPlannedRowCount : Integer.MAX_VALUE);
+
         count = bufferRows(batch, count);
         input = count == batch.rowCount() ? null : batch.slice(count, batch.rowCount() - count);
         remainingPlannedRowCount -= isPlanned ? count : 0;
@@ -171,9 +188,9 @@ final class TableWriteOperator implements Operator {
         }
     }
 
-    /** Returns how many leading rows of {@code batch} have the file keys of the current file. */
-    private int countRowsOfFile(Batch batch) {
-        Batch keys = firstRow.build(Batch.NO_SOURCE);
+    /** Returns how many leading rows of {@code batch} have the file keys of {@link #keyRow}. */
+    private int countRowsWithKeys(Batch batch) {
+        Batch keys = keyRow.build(Batch.NO_SOURCE);
         int low = 0;
         int high = batch.rowCount();
         for (int row = high - 1; low < high; row = (low + high) >>> 1) {
@@ -212,7 +229,9 @@ final class TableWriteOperator implements Operator {
 
     private void endSplit(boolean endsFile) {
         if (buffer.getRowCount() > 0) {
-            encoder = new SplitEncoder(buffer.build(Batch.NO_SOURCE), context.getMemory());
+            Batch rows = buffer.build(Batch.NO_SOURCE);
+            boundaries.addSplit(rows, context.getMemory());
+            encoder = new SplitEncoder(rows, context.getMemory());
             fileSplitCount++;
         }
         isFileComplete = endsFile
@@ -232,24 +251,13 @@ final class TableWriteOperator implements Operator {
     }
 
     private void finishFile() {
-        Batch row = firstRow.build(Batch.NO_SOURCE);
-        WriteSpec.FileKeys keys = spec.fileKeys();
-        long rangeIndex = keys.rangeColumn() == WriteSpec.NO_COLUMN
-                ? 0
-                : row.getColumn(keys.rangeColumn()).getLong(0);
-        FileDistribution distribution = new FileDistribution(
-                /* isTail= */ false,
-                keys.partitionColumn() == WriteSpec.NO_COLUMN
-                        ? null
-                        : ColumnStatistics.formatValue(row.getColumn(keys.partitionColumn()), 0),
-                keys.bucketColumn() == WriteSpec.NO_COLUMN
-                        ? FileDistribution.NO_BUCKET
-                        : (int) row.getColumn(keys.bucketColumn()).getLong(0));
+        int finishedRangeIndex = Math.toIntExact(rangeIndex);
         isFileComplete = false;
         fileRowCount = 0;
         fileSplitCount = 0;
         fileValueSize = 0;
-        startWrite(() -> output.finishFile(rangeIndex, distribution));
+        Map<String, ChunkStatistics> boundaryStatistics = boundaries.finishFile();
+        startWrite(() -> output.finishFile(finishedRangeIndex, boundaryStatistics));
     }
 
     private void startWrite(Runnable write) {

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.storage.conversion.ColumnSketch;
+import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.transport.codec.RecordCodec;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 record WriteResult(List<WrittenFile> files, List<ColumnSketch> sketches, List<Long> valueByteCounts) {
     /** A file whose {@code entry} has its writer as the only worker. {@code rangeIndex} orders the files of a shuffle. */
-    record WrittenFile(Manifest.Entry entry, long rangeIndex) {}
+    record WrittenFile(Manifest.Entry entry, int rangeIndex) {}
 
     static List<WriteResult> decodeRows(List<List<@Nullable Object>> rows) {
         return rows.stream()
@@ -27,11 +29,11 @@ record WriteResult(List<WrittenFile> files, List<ColumnSketch> sketches, List<Lo
     }
 
     /** Returns the files of all {@code results} in the order of their ranges. */
-    static List<Manifest.Entry> listEntries(List<WriteResult> results) {
+    static List<Manifest.Entry> listEntries(List<WriteResult> results, IntFunction<FileDistribution> describeRange) {
         return results.stream()
                 .flatMap(result -> result.files().stream())
-                .sorted(Comparator.comparingLong(WrittenFile::rangeIndex))
-                .map(WrittenFile::entry)
+                .sorted(Comparator.comparingInt(WrittenFile::rangeIndex))
+                .map(file -> file.entry().withDistribution(describeRange.apply(file.rangeIndex())))
                 .toList();
     }
 }

@@ -2,24 +2,42 @@ package dev.zaffre.table.write;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.SortKey;
 import dev.zaffre.plan.WriteSpec;
+import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.table.metadata.FileSample;
+import dev.zaffre.table.metadata.TableProperties;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the steps that every plan of one write shares: the filter, the sort by the clustering key and the table writer.
  *
  * @param rowCount the rows that the write adds to the table, or an estimate
+ * @param dimension absent if the rows are sorted only by their own columns
  */
-record WriteSteps(WriteTarget target, RowFilter rows, long rowCount) {
+record WriteSteps(
+        WriteTarget target,
+        RowFilter rows,
+        long rowCount,
+        @Nullable DimensionJoin dimension) {
     /** Smaller splits are joined with those that follow, except in the rewrite of one file. */
     private static final int MIN_SPLIT_ROW_COUNT = WriteSpec.MAX_SPLIT_ROW_COUNT / 4;
+
+    WriteSteps(WriteTarget target, RowFilter rows, long rowCount) {
+        this(target, rows, rowCount, null);
+    }
+
+    WriteSteps withDimension(DimensionJoin newDimension) {
+        return new WriteSteps(target, rows, rowCount, newDimension);
+    }
 
     /** Returns the chain that writes {@code slices} to one file, which has their splits unless the filter changes them. */
     PlanNode writeSlices(List<InputSlice> slices, boolean removesRows) {
@@ -27,8 +45,11 @@ record WriteSteps(WriteTarget target, RowFilter rows, long rowCount) {
         WriteSpec spec = new WriteSpec(
                 slices.getLast().name(),
                 rows.storedColumns(),
+                listRangeColumnIndexes(),
                 WriteSpec.FileKeys.NONE,
-                Long.MAX_VALUE,
+                removesRows || slices.getFirst() instanceof InputSlice.External
+                        ? Long.MAX_VALUE
+                        : 2L * target.properties().fileRowCount(),
                 removesRows ? List.of() : planSplits(slices, minSplitRowCount),
                 minSplitRowCount,
                 computeSamplingRate(slices.getFirst().splitRowCounts().getFirst()));
@@ -47,6 +68,7 @@ record WriteSteps(WriteTarget target, RowFilter rows, long rowCount) {
                 new WriteSpec(
                         target.tableName() + "/part",
                         rows.storedColumns(),
+                        listRangeColumnIndexes(),
                         keys,
                         maxFileRowCount,
                         List.of(),
@@ -56,11 +78,29 @@ record WriteSteps(WriteTarget target, RowFilter rows, long rowCount) {
 
     private PlanNode sortAndWrite(PlanNode input, WriteSpec spec) {
         Set<Integer> sortColumns = new LinkedHashSet<>(spec.fileKeys().listColumns());
-        for (String name : target.properties().clusteringKey()) {
-            rows.findColumn(name).ifPresent(column -> sortColumns.add(((ColumnReference) column).index()));
+        List<Column> joinedColumns = dimension == null ? List.of() : dimension.listAddedColumns();
+        int firstJoinedColumn = input.getOutputTypes().size();
+        for (TableProperties.OrderColumn key : target.properties().listOrderColumns()) {
+            if (key.isJoined()) {
+                ColumnNames.findColumn(joinedColumns, key.name())
+                        .ifPresent(column -> sortColumns.add(firstJoinedColumn + joinedColumns.indexOf(column)));
+            } else {
+                rows.findColumn(key.name()).ifPresent(column -> sortColumns.add(((ColumnReference) column).index()));
+            }
         }
         List<SortKey> order = SortKey.listAscending(List.copyOf(sortColumns));
-        return new PlanNode.TableWrite(order.isEmpty() ? input : new PlanNode.Sort(input, order, Long.MAX_VALUE), spec);
+        PlanNode joined = dimension == null ? input : dimension.createStep(input);
+        return new PlanNode.TableWrite(
+                order.isEmpty() ? input : new PlanNode.Sort(joined, order, Long.MAX_VALUE), spec);
+    }
+
+    /** Ends at the first column that an appended file lacks. */
+    private List<Integer> listRangeColumnIndexes() {
+        return target.properties().listRangeColumns().stream()
+                .map(rows::findColumn)
+                .takeWhile(Optional::isPresent)
+                .map(column -> ((ColumnReference) column.orElseThrow()).index())
+                .toList();
     }
 
     private double computeSamplingRate(int typicalSplitRowCount) {

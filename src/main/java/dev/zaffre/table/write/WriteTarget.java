@@ -9,18 +9,20 @@ import java.util.Set;
  * The table that a write stores files for.
  *
  * @param isNewTable false for an append or a rewrite
+ * @param allowsTail whether a small append may skip the shuffle
  * @param existingSplitCount decides, with the new splits, which share of them the manifest samples
  */
 public record WriteTarget(
         String tableName,
         TableProperties properties,
         boolean isNewTable,
+        boolean allowsTail,
         long existingSplitCount,
         int replicaCount,
         Set<String> drainedWorkerIds) {
     static WriteTarget forNewTable(
             String tableName, TableProperties properties, int replicaCount, Set<String> drainedWorkerIds) {
-        return new WriteTarget(tableName, properties, true, 0, replicaCount, drainedWorkerIds);
+        return new WriteTarget(tableName, properties, true, false, 0, replicaCount, drainedWorkerIds);
     }
 
     static WriteTarget forExistingTable(TableVersion table, Set<String> drainedWorkerIds) {
@@ -29,6 +31,7 @@ public record WriteTarget(
                 manifest.schema().name(),
                 manifest.properties(),
                 false,
+                !Compaction.isTailAtLimit(table.getIndex()),
                 table.getAllSplits().size(),
                 manifest.replicaCount(),
                 drainedWorkerIds);
@@ -36,6 +39,16 @@ public record WriteTarget(
 
     /** Returns whether {@code rowCount} new rows are distributed at once. A smaller append joins the table's tail. */
     boolean requiresShuffle(long rowCount) {
-        return properties.requiresShuffle() && (isNewTable || rowCount >= properties.fileRowCount());
+        return properties.requiresShuffle() && (!allowsTail || rowCount >= properties.fileRowCount());
+    }
+
+    /** Returns whether {@code rowCount} new rows are sorted by a dimension's columns. A small append does not wait for its image. */
+    boolean joinsDimension(long rowCount) {
+        return properties.clusterJoin() != null && (isNewTable || !properties.isSmallFile(rowCount));
+    }
+
+    WriteTarget withProperties(TableProperties newProperties) {
+        return new WriteTarget(
+                tableName, newProperties, isNewTable, allowsTail, existingSplitCount, replicaCount, drainedWorkerIds);
     }
 }

@@ -84,18 +84,21 @@ final class TableLayoutTest {
         }
 
         assertThat(cluster.fetchRows(CHECKSUM + "hashed")).isEqualTo(cluster.fetchRows(CHECKSUM + "plain"));
-        assertThat(cluster.listFiles("hashed")).hasSize(16).allMatch(file -> hasOneValue(file, "day"));
+        assertThat(cluster.listFiles("hashed")).hasSizeBetween(13, 16).allMatch(file -> hasOneValue(file, "day"));
         Column day = new Column("day", Type.DATE);
         for (String workerId : WriteCluster.WORKER_IDS) {
             Multiset<ChunkStatistics> days = HashMultiset.create(Lists.transform(
                     cluster.listCopies("hashed", List.of(workerId)), copy -> copy.getStatistics(0, day)));
-            assertThat(days.entrySet()).allMatch(entry -> entry.getCount() == 4);
+            // The small files of the NULL day are merged.
+            assertThat(days.entrySet())
+                    .filteredOn(entry -> entry.getElement().mayHaveValues())
+                    .allMatch(entry -> entry.getCount() == 4);
         }
     }
 
     @Test
     void aFullTailIsDistributedAndADeleteKeepsTheLayout() throws IOException {
-        writeSales(root.resolve("tail/first.parquet"), 0, 100);
+        writeSales(root.resolve("tail/first.parquet"), 10_000, 900);
         cluster.addTable(
                 "tailed",
                 root.resolve("tail"),
@@ -112,8 +115,8 @@ final class TableLayoutTest {
         cluster.startCommand(TableAdministration.DELETE_ROWS, new TableAdministration.Deletion("tailed", "id % 7 = 0"))
                 .join();
 
-        assertThat(cluster.fetchRows(CHECKSUM + "tailed"))
-                .isEqualTo(cluster.fetchRows(CHECKSUM + "plain WHERE id < 4600 AND id % 7 <> 0"));
+        assertThat(cluster.fetchRows(CHECKSUM + "tailed WHERE id < 10000"))
+                .isEqualTo(cluster.fetchRows(CHECKSUM + "plain WHERE id BETWEEN 100 AND 4599 AND id % 7 <> 0"));
         assertThat(cluster.listFiles("tailed")).allMatch(file -> hasOneValue(file, "day"));
     }
 
@@ -127,7 +130,9 @@ final class TableLayoutTest {
             bucket_count  | 8                        | INVALID_REQUEST
             file_rows     | 0                        | INVALID_REQUEST
             sort_by       | day                      | INVALID_REQUEST
-            cluster_join  | product USING (id)       | UNSUPPORTED
+            cluster_join  | product USING (id)       | INVALID_REQUEST
+            cluster_join  | plain                    | INVALID_REQUEST
+            cluster_by    | plain.name               | INVALID_REQUEST
             """)
     void anUnusablePropertyIsRefused(String key, String value, ErrorCode expectedCode) {
         QueryRows.assertFailure(
@@ -144,8 +149,8 @@ final class TableLayoutTest {
                 writeSales(
                         grid.nodes.getDirectory("worker-" + shard).resolve("shard/a.parquet"), shard * 40_000, 40_000);
             }
-            TableAdministration.Source shards =
-                    new TableAdministration.Source("shard", true, 0, null, Map.of("partition_by", "store"));
+            TableAdministration.Source shards = new TableAdministration.Source(
+                    "shard", true, 0, null, Map.of("partition_by", "store", "file_rows", "8000"));
 
             grid.startCommand(
                             TableAdministration.CHANGE_TABLE,
@@ -153,7 +158,7 @@ final class TableLayoutTest {
                     .join();
 
             assertThat(grid.fetchRows(CHECKSUM + "t")).isEqualTo(cluster.fetchRows(CHECKSUM + "plain"));
-            assertThat(grid.listFiles("t")).hasSize(40).allMatch(file -> hasOneValue(file, "store"));
+            assertThat(grid.listFiles("t")).hasSizeBetween(40, 48).allMatch(file -> hasOneValue(file, "store"));
         }
     }
 
@@ -162,7 +167,7 @@ final class TableLayoutTest {
         writeSales(root.resolve("late.parquet"), -10, 10);
 
         assertThatThrownBy(() -> appendFiles("plain", root.resolve("late.parquet"), Map.of("partition_by", "day")))
-                .hasMessageContaining("only `table replace` changes");
+                .hasMessageContaining("only `table replace` or ALTER TABLE changes");
     }
 
     private static void writeSales(Path file, int firstId, int rowCount) {

@@ -3,11 +3,13 @@ package dev.zaffre.table.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.table.StorageCluster;
 import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.Lineage;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableProperties;
+import dev.zaffre.table.placement.BucketPlacement;
 import dev.zaffre.table.placement.CopySets;
 import java.util.Collections;
 import java.util.List;
@@ -52,7 +54,7 @@ final class FilePlacementTest {
     @Test
     void consecutiveAppendsReachEveryWorker() {
         FilePlacement placement = new FilePlacement();
-        WriteTarget table = new WriteTarget("t", TableProperties.NONE, false, 1, 2, Set.of());
+        WriteTarget table = new WriteTarget("t", TableProperties.NONE, false, true, 1, 2, Set.of());
 
         assertThat(WORKER_IDS.stream()
                         .map(_ -> placement
@@ -70,10 +72,20 @@ final class FilePlacementTest {
         List<Manifest.Entry> bucketFiles = Lists.transform(
                 files, file -> file.withDistribution(new FileDistribution(false, null, (int) file.fileId() % 8)));
 
+        TableProperties hashed = new TableProperties(
+                null,
+                new TableProperties.Distribution(
+                        List.of("k"), 8, List.of(Type.BIGINT), BucketPlacement.assignBuckets("t", 8, 2, RING)),
+                List.of(),
+                1_000,
+                List.of(),
+                null,
+                null,
+                0);
         assertThat(FilePlacement.placeFiles(NEW_TABLE, RING, files))
                 .extracting(List::getFirst)
                 .containsAll(WORKER_IDS);
-        assertThat(Set.copyOf(FilePlacement.placeFiles(NEW_TABLE, RING, bucketFiles)))
+        assertThat(Set.copyOf(FilePlacement.placeFiles(NEW_TABLE.withProperties(hashed), RING, bucketFiles)))
                 .hasSize(8);
     }
 

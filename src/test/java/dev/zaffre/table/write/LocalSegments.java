@@ -11,6 +11,7 @@ import dev.zaffre.storage.file.FileStore;
 import dev.zaffre.storage.file.StorageDirectory;
 import dev.zaffre.table.load.SourceFile;
 import dev.zaffre.table.load.SourceTable;
+import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.Lineage;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableProperties;
@@ -72,7 +73,9 @@ public final class LocalSegments {
         ColumnEstimates estimates = new ColumnEstimates(source.getColumns());
         results.forEach(estimates::addResult);
         return estimates.createManifest(
-                target, List.copyOf(source.getTypesByName().keySet()), WriteResult.listEntries(results));
+                target,
+                List.copyOf(source.getTypesByName().keySet()),
+                WriteResult.listEntries(results, _ -> FileDistribution.NONE));
     }
 
     public List<List<Object>> readRows(Manifest table) {

@@ -1,0 +1,68 @@
+package dev.zaffre.table.write;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.sql.write.WritePlan;
+import dev.zaffre.storage.file.IoErrors;
+import dev.zaffre.table.metadata.FileDistribution;
+import dev.zaffre.table.metadata.Manifest;
+import dev.zaffre.table.metadata.TableProperties;
+import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.table.metadata.TableVersion;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Runs ALTER TABLE SET. Its methods block. */
+record TableAlteration(WriteJob job, WriteServices services, TableCommits commits) {
+    void runStatement(WritePlan.LayoutChange statement) {
+        try {
+            setProperties(statement.tableName(), statement.propertyValues());
+        } catch (IOException e) {
+            throw new ZaffreException(
+                    ErrorCode.DATA_UNAVAILABLE,
+                    "Cannot store the manifest: " + IoErrors.describeError(e) + "; no row was changed",
+                    e);
+        }
+    }
+
+    /**
+     * Returns once every file that is not in the tail of a later append has the layout. If the table has that layout already,
+     * only its tail and the files that an earlier statement has left are rewritten.
+     */
+    private void setProperties(String tableName, Map<String, String> values) throws IOException {
+        TableSet tables = services.pins().getCurrent();
+        TableVersion table = tables.findTable(tableName)
+                .orElseThrow(() -> new ZaffreException(
+                        ErrorCode.WRITE_CONFLICT,
+                        "Table " + tableName + " was dropped before the write began; it had no effect"));
+        Manifest manifest = tables.getReadableTable(tableName).getManifest();
+        TableProperties current = manifest.properties();
+        int workerCount = services.workerCalls()
+                .listEligibleWorkers(tables.getState().drainedWorkerIds())
+                .size();
+        TableProperties parsed = new LayoutProperties(
+                        manifest.schema().name(),
+                        Manifest.listStoredColumns(manifest.schema().columns()),
+                        tables)
+                .parseProperties(values, current, workerCount);
+        TableProperties layout = parsed.equals(current.withBucketWorkers(List.of()))
+                ? current
+                : parsed.withLayoutId(current.layoutId() + 1);
+        LayoutRewrite rewrite = new LayoutRewrite(job, services, commits, tables, table, layout);
+        Predicate<FileDistribution> isOutdated = file -> file.layoutId() != layout.layoutId();
+        rewrite.addFiles(isOutdated.or(file -> layout.requiresShuffle() && file.isTail()));
+        // Even a batch without files commits, which confirms that every coordinator has the layout.
+        boolean isFirstBatch = true;
+        do {
+            boolean isCommitted = rewrite.rewriteBatch();
+            // Other changes add files of the earlier layout until the first commit, and afterwards only in place of
+            // such files.
+            if (isFirstBatch || !isCommitted || rewrite.isComplete()) {
+                rewrite.addFiles(isOutdated);
+            }
+            isFirstBatch &= !isCommitted;
+        } while (!rewrite.isComplete());
+    }
+}
