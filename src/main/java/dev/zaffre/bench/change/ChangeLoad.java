@@ -1,5 +1,14 @@
 package dev.zaffre.bench.change;
 
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.client.JsonRowsDecoder;
+import dev.zaffre.client.FetchRequest;
+import dev.zaffre.client.QueryRequest;
+import dev.zaffre.client.Query;
+import dev.zaffre.client.ZaffreClient;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import com.google.common.util.concurrent.Futures;
 import dev.zaffre.bench.change.TableWorkload.ChangeSource;
 import dev.zaffre.bench.history.ChangeRequest.Operation;
@@ -26,6 +35,7 @@ import java.util.random.RandomGenerator;
  * that reads also start while earlier ones are blocked. Call {@link #startClients}, then {@link #stopClients}.
  */
 public final class ChangeLoad {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ChangeLoad.class);
     private static final int MAX_CHANGE_PAUSE_MS = 1500;
     private static final Duration READ_INTERVAL = Duration.ofMillis(400);
 
@@ -33,7 +43,8 @@ public final class ChangeLoad {
     private final List<TableReader> readers;
     private final Consumer<Event> history;
     private final SplittableRandom clientSeeds;
-    private final List<TableWorkload> workloads;
+    private final ZaffreClient sqlClient;
+    private List<TableWorkload> workloads;
     private final Set<String> existingTables = ConcurrentHashMap.newKeySet();
     private final ExecutorService executor = BlockingTasks.createExecutor("change");
     private final List<Future<?>> clients = new ArrayList<>();
@@ -53,12 +64,15 @@ public final class ChangeLoad {
         history = client.history();
         clientSeeds = new SplittableRandom(seed);
         String prefix = "audit_" + HistoryClock.getMillis() + "_";
-        workloads = sender.clients().isEmpty()
+        sqlClient = client.client();
+ workloads = sender.clients().isEmpty()
                 ? List.of()
                 : List.of(
                         LifecycleChanges.createWorkload(prefix + "lifecycle"),
                         PartitionChanges.createWorkload(prefix + "partitions", clientSeeds),
-                        DimensionChanges.createWorkload(prefix + "dimension", prefix + "facts", clientSeeds));
+                        DimensionChanges.createWorkload(prefix + "dimension", prefix + "facts", clientSeeds),
+ AuditView.createPartitionWorkload(prefix + "viewed_partitions", clientSeeds),
+ AuditView.createDimensionWorkload(prefix + "viewed_dimension", prefix + "viewed_facts", clientSeeds));
     }
 
     public void startClients() throws IOException, InterruptedException {
@@ -72,6 +86,7 @@ public final class ChangeLoad {
                 }
             }
         }
+        createViews();
         for (TableWorkload workload : workloads) {
             RandomGenerator readRandom = clientSeeds.split();
             clients.add(startTask(() -> runReads(workload, readRandom)));
@@ -90,8 +105,36 @@ public final class ChangeLoad {
             workloads.forEach(workload -> workload.statements().forEach(this::startReads));
         }
         readers.forEach(TableReader::close);
+        for (AuditView view : listViews()) {
+            runWrite(view.formatRemoval());
+        }
         for (String table : List.copyOf(existingTables)) {
             sendChange(PlannedChange.ofDrop(table), clientSeeds);
+        }
+    }
+
+    /** Only an admin may create views, so the run of any other user omits their workloads. */
+    private void createViews() throws IOException {
+        try {
+            for (AuditView view : listViews()) {
+                runWrite(view.formatCreation());
+            }
+        } catch (ZaffreException e) {
+            if (e.getCode() != ErrorCode.PERMISSION_DENIED) {
+                throw e;
+            }
+            LOGGER.warn("Materialized views are not checked: {}", e.getMessage());
+            workloads = workloads.stream().filter(workload -> workload.views().isEmpty()).toList();
+        }
+    }
+
+    private List<AuditView> listViews() {
+        return workloads.stream().flatMap(workload -> workload.views().stream()).toList();
+    }
+
+    private void runWrite(String sql) throws IOException {
+        try (Query query = sqlClient.submit(QueryRequest.of(sql))) {
+            var _ = query.fetchPage(FetchRequest.of(0, 1), new JsonRowsDecoder());
         }
     }
 

@@ -1,5 +1,8 @@
 package dev.zaffre.coordinator.stage;
 
+import dev.zaffre.plan.ScanScopes;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.RefusedLookupException;
@@ -8,24 +11,37 @@ import dev.zaffre.sql.QueryPlanner;
 import dev.zaffre.sql.SqlStatement;
 import java.util.List;
 
-/** The other plans of a statement whose plan does not fit on the workers, or evaluates more than the statement reads. */
+/** The other plans of a statement whose plan does not fit on the workers, evaluates more than the statement reads, or has lost a view. */
 enum PlanFallback {
     /** An image may have been far larger than its estimate. */
     PARTITIONED,
     /** The snapshot of a WITH query may have failed on a row or column that its references exclude. */
     INLINED,
-    INLINED_PARTITIONED;
+    INLINED_PARTITIONED,
+    /** The states of a materialized view may have been lost since the planning, which now leaves them out. */
+    REPLANNED,
+    /** The workers may not have reported yet that the states of a materialized view are damaged. */
+    WITHOUT_VIEWS;
 
     /** The order in which the plans are tried. A sequence ends at the first plan that does not handle the latest error. */
     static final List<List<PlanFallback>> SEQUENCES =
-            List.of(List.of(PARTITIONED), List.of(INLINED, INLINED_PARTITIONED));
+            List.of(List.of(PARTITIONED), List.of(INLINED, INLINED_PARTITIONED), List.of(REPLANNED, WITHOUT_VIEWS));
 
     /** Returns whether this plan may succeed after {@code failedPlan} has ended with {@code failure}. */
     boolean handlesError(ZaffreException failure, QueryPlan failedPlan) {
         return switch (this) {
             case PARTITIONED, INLINED_PARTITIONED -> failure.getCode() == ErrorCode.MEMORY_LIMIT_EXCEEDED;
             case INLINED -> hasSnapshot(failedPlan) && dependsOnValue(failure);
+            case REPLANNED -> readsView(failedPlan.getExecutedPlan())
+                    && (failure.getCode() == ErrorCode.DATA_UNAVAILABLE || failure.getCode() == ErrorCode.DATA_CORRUPT);
+            case WITHOUT_VIEWS -> readsView(failedPlan.getExecutedPlan()) && failure.getCode() == ErrorCode.DATA_CORRUPT;
         };
+    }
+
+    private static boolean readsView(QueryPlan plan) {
+        return plan.fragments().stream()
+                        .anyMatch(fragment -> fragment.getSource() instanceof PlanNode.Scan scan && ScanScopes.isScope(scan.tableVersion()))
+                || plan.images().stream().anyMatch(image -> image instanceof ImageSpec.QueryImage query && readsView(query.plan()));
     }
 
     private static boolean hasSnapshot(QueryPlan plan) {
@@ -44,6 +60,8 @@ enum PlanFallback {
             case PARTITIONED -> planner.planWithPartitionedJoins(statement);
             case INLINED -> planner.inlineWithQueries().plan(statement);
             case INLINED_PARTITIONED -> planner.inlineWithQueries().planWithPartitionedJoins(statement);
+            case REPLANNED -> planner.plan(statement);
+            case WITHOUT_VIEWS -> planner.plan(statement.withoutViews());
         };
     }
 }
