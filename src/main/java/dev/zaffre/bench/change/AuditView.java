@@ -51,7 +51,8 @@ record AuditView(String name, String definition) {
     private static TableWorkload addViews(TableWorkload workload, List<AuditView> views, String... queries) {
         ReadStatement first = workload.statements().getFirst();
         List<ReadStatement> statements = Stream.concat(
-                        Stream.of(first), Stream.of(queries).map(sql -> new ReadStatement(first.table(), sql, Kind.QUERY)))
+                        Stream.of(first),
+                        Stream.of(queries).map(sql -> new ReadStatement(first.table(), sql, Kind.QUERY)))
                 .toList();
         return new TableWorkload(workload.additions(), workload.sources(), statements, views);
     }

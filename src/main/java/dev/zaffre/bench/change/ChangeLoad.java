@@ -1,14 +1,5 @@
 package dev.zaffre.bench.change;
 
-import dev.zaffre.common.ZaffreException;
-import dev.zaffre.common.ErrorCode;
-import dev.zaffre.client.JsonRowsDecoder;
-import dev.zaffre.client.FetchRequest;
-import dev.zaffre.client.QueryRequest;
-import dev.zaffre.client.Query;
-import dev.zaffre.client.ZaffreClient;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import com.google.common.util.concurrent.Futures;
 import dev.zaffre.bench.change.TableWorkload.ChangeSource;
 import dev.zaffre.bench.history.ChangeRequest.Operation;
@@ -16,7 +7,14 @@ import dev.zaffre.bench.history.ChangeTrace;
 import dev.zaffre.bench.history.Event;
 import dev.zaffre.bench.history.HistoryClock;
 import dev.zaffre.bench.load.RecordingClient;
+import dev.zaffre.client.FetchRequest;
+import dev.zaffre.client.JsonRowsDecoder;
+import dev.zaffre.client.Query;
+import dev.zaffre.client.QueryRequest;
+import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.BlockingTasks;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -29,6 +27,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Changes tables of its own, and reads them on every coordinator: right after each confirmation, and in an open loop, so
@@ -65,14 +65,15 @@ public final class ChangeLoad {
         clientSeeds = new SplittableRandom(seed);
         String prefix = "audit_" + HistoryClock.getMillis() + "_";
         sqlClient = client.client();
- workloads = sender.clients().isEmpty()
+        workloads = sender.clients().isEmpty()
                 ? List.of()
                 : List.of(
                         LifecycleChanges.createWorkload(prefix + "lifecycle"),
                         PartitionChanges.createWorkload(prefix + "partitions", clientSeeds),
                         DimensionChanges.createWorkload(prefix + "dimension", prefix + "facts", clientSeeds),
- AuditView.createPartitionWorkload(prefix + "viewed_partitions", clientSeeds),
- AuditView.createDimensionWorkload(prefix + "viewed_dimension", prefix + "viewed_facts", clientSeeds));
+                        AuditView.createPartitionWorkload(prefix + "viewed_partitions", clientSeeds),
+                        AuditView.createDimensionWorkload(
+                                prefix + "viewed_dimension", prefix + "viewed_facts", clientSeeds));
     }
 
     public void startClients() throws IOException, InterruptedException {
@@ -124,7 +125,9 @@ public final class ChangeLoad {
                 throw e;
             }
             LOGGER.warn("Materialized views are not checked: {}", e.getMessage());
-            workloads = workloads.stream().filter(workload -> workload.views().isEmpty()).toList();
+            workloads = workloads.stream()
+                    .filter(workload -> workload.views().isEmpty())
+                    .toList();
         }
     }
 

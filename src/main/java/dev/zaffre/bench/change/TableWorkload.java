@@ -9,7 +9,11 @@ import java.util.random.RandomGenerator;
  * @param additions add the tables that exist during the whole run
  * @param sources one for each concurrent client; no two change the same partition
  */
-record TableWorkload(List<PlannedChange> additions, List<ChangeSource> sources, List<ReadStatement> statements, List<AuditView> views) {
+record TableWorkload(
+        List<PlannedChange> additions,
+        List<ChangeSource> sources,
+        List<ReadStatement> statements,
+        List<AuditView> views) {
     TableWorkload(List<PlannedChange> additions, List<ChangeSource> sources, List<ReadStatement> statements) {
         this(additions, sources, statements, List.of());
     }

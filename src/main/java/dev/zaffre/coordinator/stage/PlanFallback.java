@@ -1,12 +1,12 @@
 package dev.zaffre.coordinator.stage;
 
-import dev.zaffre.plan.ScanScopes;
-import dev.zaffre.plan.PlanNode;
-import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.RefusedLookupException;
+import dev.zaffre.plan.ImageSpec;
+import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.ScanScopes;
 import dev.zaffre.sql.QueryPlanner;
 import dev.zaffre.sql.SqlStatement;
 import java.util.List;
@@ -32,16 +32,21 @@ enum PlanFallback {
         return switch (this) {
             case PARTITIONED, INLINED_PARTITIONED -> failure.getCode() == ErrorCode.MEMORY_LIMIT_EXCEEDED;
             case INLINED -> hasSnapshot(failedPlan) && dependsOnValue(failure);
-            case REPLANNED -> readsView(failedPlan.getExecutedPlan())
-                    && (failure.getCode() == ErrorCode.DATA_UNAVAILABLE || failure.getCode() == ErrorCode.DATA_CORRUPT);
-            case WITHOUT_VIEWS -> readsView(failedPlan.getExecutedPlan()) && failure.getCode() == ErrorCode.DATA_CORRUPT;
+            case REPLANNED ->
+                readsView(failedPlan.getExecutedPlan())
+                        && (failure.getCode() == ErrorCode.DATA_UNAVAILABLE
+                                || failure.getCode() == ErrorCode.DATA_CORRUPT);
+            case WITHOUT_VIEWS ->
+                readsView(failedPlan.getExecutedPlan()) && failure.getCode() == ErrorCode.DATA_CORRUPT;
         };
     }
 
     private static boolean readsView(QueryPlan plan) {
         return plan.fragments().stream()
-                        .anyMatch(fragment -> fragment.getSource() instanceof PlanNode.Scan scan && ScanScopes.isScope(scan.tableVersion()))
-                || plan.images().stream().anyMatch(image -> image instanceof ImageSpec.QueryImage query && readsView(query.plan()));
+                        .anyMatch(fragment -> fragment.getSource() instanceof PlanNode.Scan scan
+                                && ScanScopes.isScope(scan.tableVersion()))
+                || plan.images().stream()
+                        .anyMatch(image -> image instanceof ImageSpec.QueryImage query && readsView(query.plan()));
     }
 
     private static boolean hasSnapshot(QueryPlan plan) {

@@ -49,9 +49,12 @@ class ViewBackgroundTest {
         views.assertResults();
 
         views.waitUntilCovered();
-        Polling.waitUntil("by_store is merged", () -> views.getSummary("by_store").rowCount() == 7);
+        Polling.waitUntil(
+                "by_store is merged", () -> views.getSummary("by_store").rowCount() == 7);
         views.assertResults();
-        ViewCluster.QUERIES.keySet().forEach(name -> assertThat(views.listFileIds(name)).isNotEmpty());
+        ViewCluster.QUERIES
+                .keySet()
+                .forEach(name -> assertThat(views.listFileIds(name)).isNotEmpty());
     }
 
     @Test
@@ -60,18 +63,23 @@ class ViewBackgroundTest {
         String totalQuery = "SELECT day, count(*) AS n FROM sales GROUP BY 1";
 
         List<Callable<Boolean>> clients = new ArrayList<>();
-        clients.add(repeatAction(12, index -> views.fetchRows(
-                "INSERT INTO sales VALUES (%d, '2026-01-0%d', 1, 2, 3)".formatted(-index, 1 + index % 9))));
+        clients.add(repeatAction(
+                12,
+                index -> views.fetchRows(
+                        "INSERT INTO sales VALUES (%d, '2026-01-0%d', 1, 2, 3)".formatted(-index, 1 + index % 9))));
         clients.add(repeatAction(2, index -> views.appendRows("sales", selectSales(0, 1_500, "40 + " + index), null)));
         clients.add(repeatAction(2, index -> views.deleteRows("sales", "amount = " + (500 + index))));
-        clients.add(repeatAction(2, index -> views.replaceTable("product", selectProducts("'c' || range % " + (2 + index), "''"))));
+        clients.add(repeatAction(
+                2, index -> views.replaceTable("product", selectProducts("'c' || range % " + (2 + index), "''"))));
         clients.add(repeatAction(1, _ -> views.fetchRows("CREATE MATERIALIZED VIEW by_day AS " + totalQuery)));
         // One statement pins one version of the view and of the table.
-        clients.add(repeatAction(20, _ -> assertThat(views.fetchRows("SELECT (SELECT sum(n) FROM by_product)"
-                        + " - (SELECT count(*) FROM (SELECT id FROM sales LIMIT 100000000))"))
-                .singleElement()
-                .asString()
-                .matches("\\[\"?0\"?]")));
+        clients.add(repeatAction(
+                20,
+                _ -> assertThat(views.fetchRows("SELECT (SELECT sum(n) FROM by_product)"
+                                + " - (SELECT count(*) FROM (SELECT id FROM sales LIMIT 100000000))"))
+                        .singleElement()
+                        .asString()
+                        .matches("\\[\"?0\"?]")));
         var _ = QueryRows.runConcurrently(clients);
 
         views.assertResults();
@@ -88,7 +96,8 @@ class ViewBackgroundTest {
         for (String workerId : WriteCluster.WORKER_IDS) {
             StorageDirectory directory = new StorageDirectory(views.cluster.nodes.getDirectory(workerId));
             for (FileIndex copy : views.cluster.listCopies("by_category", List.of(workerId))) {
-                Path path = directory.resolve(StorageDirectory.getDataName(copy.file().id()));
+                Path path = directory.resolve(
+                        StorageDirectory.getDataName(copy.file().id()));
                 Files.write(path, new byte[(int) Files.size(path)]);
             }
         }
