@@ -8,6 +8,7 @@ import dev.zaffre.client.JsonRowsDecoder;
 import dev.zaffre.client.QueryRequest;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.testing.DuckDb;
+import dev.zaffre.testing.QueryRows;
 import dev.zaffre.testing.TestCluster;
 import java.io.IOException;
 import java.net.URI;
@@ -107,6 +108,25 @@ class SessionTest {
         }
         connectToFlight("&zaffre-timezone=Asia/Tokyo");
         assertThat(runSql(sql)).containsExactly(expected);
+    }
+
+    @Test
+    void eachProtocolCanTurnMaterializedViewsOff() throws SQLException, IOException {
+        String sql = "EXPLAIN SELECT sum(id) FROM numbers";
+        String rejection = "Rejected view total: use_materialized_views is off";
+        try (ZaffreClient client = cluster.createClient()) {
+            QueryRows.fetchAll(client, "CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM numbers");
+            assertThat(runSql(sql)).asString().contains("Scan total[");
+            runSql("SET use_materialized_views = off");
+            assertThat(runSql(sql)).contains(rejection);
+            QueryRequest request = QueryRequest.of(sql).withSettings(Map.of("use_materialized_views", "off"));
+            try (var reader = client.readResult(request, new JsonRowsDecoder())) {
+                assertThat(reader.readPage().content()).asString().contains(rejection);
+            }
+            connectToFlight("&zaffre-use-materialized-views=off");
+            assertThat(runSql(sql)).contains(rejection);
+            QueryRows.fetchAll(client, "DROP MATERIALIZED VIEW total");
+        }
     }
 
     @ParameterizedTest

@@ -6,7 +6,9 @@ import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.system.SessionParameter;
 import io.grpc.Context;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.Map;
+import org.apache.arrow.flight.CallHeaders;
 import org.apache.arrow.flight.FlightConstants;
 import org.apache.arrow.flight.FlightProducer.CallContext;
 import org.apache.arrow.flight.FlightServerMiddleware;
@@ -14,7 +16,9 @@ import org.apache.arrow.flight.grpc.ServerInterceptorAdapter;
 
 /** The coordinator keeps no state for a Flight client, so each call has its own session, which its headers define. */
 final class CallSessions {
-    private static final String TIME_ZONE_HEADER = "zaffre-timezone";
+    private static final Map<String, SessionParameter> PARAMETERS_BY_HEADER = Map.of(
+            "zaffre-timezone", SessionParameter.TIME_ZONE,
+            "zaffre-use-materialized-views", SessionParameter.USE_MATERIALIZED_VIEWS);
 
     private record GrpcCallContext(Context grpcContext) implements CallContext {
         @Override
@@ -47,11 +51,10 @@ final class CallSessions {
     }
 
     static Session createSession(CallContext context) {
-        String zone =
-                context.getMiddleware(FlightConstants.HEADER_KEY).headers().get(TIME_ZONE_HEADER);
-        return SessionParameter.createSession(
-                CallAuthenticator.getUser(context).name(),
-                zone == null ? Map.of() : Map.of("timezone", zone),
-                Instant.now());
+        CallHeaders headers = context.getMiddleware(FlightConstants.HEADER_KEY).headers();
+        Map<String, String> settings = new HashMap<>();
+        PARAMETERS_BY_HEADER.forEach(
+                (header, parameter) -> settings.compute(parameter.getKey(), (_, _) -> headers.get(header)));
+        return SessionParameter.createSession(CallAuthenticator.getUser(context).name(), settings, Instant.now());
     }
 }

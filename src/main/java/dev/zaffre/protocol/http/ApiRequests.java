@@ -129,7 +129,7 @@ public final class ApiRequests {
         }
         Map<String, String> values = new TreeMap<>();
         settings.fieldNames().forEachRemaining(name -> {
-            checkName(name, List.of("timezone"));
+            checkName(name, List.of("timezone", "use_materialized_views"));
             values.compute(name, (_, _) -> readProperty(settings, name, JsonNode::isTextual, "a string"));
         });
         return values;

@@ -227,6 +227,7 @@ components:
           additionalProperties: false
           properties:
             timezone: {type: string, default: UTC, description: The time zone of the session.}
+            use_materialized_views: {type: string, default: "on", description: With "off" the statement reads only base tables.}
         retain:
           type: boolean
           default: false
