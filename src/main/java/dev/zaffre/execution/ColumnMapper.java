@@ -36,4 +36,9 @@ public interface ColumnMapper {
     default Vector update(Vector input, Vector earlierResults, int rowCount) {
         return map(input, rowCount);
     }
+
+    /** Returns true only if {@link #update} would keep all {@code earlierResults}, whatever their input. */
+    default boolean keepsResults(Vector earlierResults, int rowCount) {
+        return false;
+    }
 }

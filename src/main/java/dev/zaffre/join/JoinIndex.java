@@ -177,14 +177,27 @@ public final class JoinIndex implements AutoCloseable {
             int[] unmatchedRows = getScratch(rowCount).rows;
             int unmatchedCount = 0;
             for (int row = 0; row < rowCount; row++) {
-                boolean isMatched =
-                        !earlierRows.isNull(row) && index.getNumbering().isLive((int) imageRows.getLong(row));
+                boolean isMatched = isLiveMatch(earlierRows, row);
                 nulls.setByte(row, (byte) (isMatched ? 0 : 1));
                 unmatchedRows[unmatchedCount] = row;
                 unmatchedCount += isMatched ? 0 : 1;
             }
             Vector unmatchedKeys = keyScratch.gather(keys, unmatchedRows, unmatchedCount);
             return addMatches(unmatchedKeys, unmatchedCount, keyIndex -> unmatchedRows[keyIndex], imageRows, nulls);
+        }
+
+        @Override
+        public boolean keepsResults(Vector earlierRows, int rowCount) {
+            for (int row = 0; row < rowCount; row++) {
+                if (!isLiveMatch(earlierRows, row)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        private boolean isLiveMatch(Vector imageRows, int row) {
+            return !imageRows.isNull(row) && index.getNumbering().isLive((int) imageRows.getLong(row));
         }
 
         private Vector addMatches(Vector keys, int keyCount, IntUnaryOperator getRow, Buffer imageRows, Buffer nulls) {

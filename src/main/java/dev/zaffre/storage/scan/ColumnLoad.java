@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * One column of one split on its way to a task. A chunk comes from the cache, or is read into the task's memory until reading
  * it has become frequent. A task never waits for another's load, because that one may be blocked or have a lower priority.
  */
-abstract sealed class ColumnLoad permits StoredLoad, DerivedLoad {
+abstract sealed class ColumnLoad permits StoredLoad, DerivedLoad, SummaryLoad {
     /** A chunk enters free cache space at its second whole read, or after as much work in partial reads. */
     private static final int READ_COUNT_TO_ADMIT = 2;
 

@@ -15,8 +15,6 @@ import dev.zaffre.storage.segment.Chunk;
 import dev.zaffre.storage.segment.ChunkEncoder;
 import dev.zaffre.storage.segment.ChunkValues;
 import dev.zaffre.storage.segment.Rows;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -107,7 +105,7 @@ final class DerivedLoad extends ColumnLoad {
             return true;
         }
         DerivedStore.Slot slot = getSlot();
-        entryRead = readStore(slot.path(), slot::readEntry);
+        entryRead = load.readDerivedFile(slot.path(), slot::readEntry);
         return enterState(State.LOCATING, whole);
     }
 
@@ -119,7 +117,9 @@ final class DerivedLoad extends ColumnLoad {
         }
         double cost = Math.min(
                 1, load.getMask().countRows() / (MIN_DEMAND * load.getSplit().getRowCount()));
-        return whole || load.getResources().derivationDemand.addCost(getKey(), cost)
+        return whole
+                        || (!load.isSparse()
+                                && load.getResources().derivationDemand.addCost(getKey(), cost))
                 ? startComputation()
                 : State.MAPPING;
     }
@@ -166,6 +166,7 @@ final class DerivedLoad extends ColumnLoad {
         if (results.getRowCount() < rowCount) {
             return false;
         }
+        SummaryLoad.storeIfOrdered(load, column, results.build(), getInput(), computation.memory());
         publishChunk(ChunkEncoder.encode(results.build(), rowCount, computation.memory()));
         computation.memory().close();
         state = State.IDLE;
@@ -198,24 +199,7 @@ final class DerivedLoad extends ColumnLoad {
     }
 
     private void startChunkRead(ByteSource.Reader<Chunk> reader) {
-        chunkRead = readStore(getSlot().path(), source -> Optional.of(reader.readFrom(source)));
-    }
-
-    /** Whatever cannot be read is absent. */
-    private <T> CompletableFuture<Optional<T>> readStore(Path path, ByteSource.Reader<Optional<T>> reader) {
-        try {
-            return CompletableFuture.completedFuture(load.getPageCache().readFile(path, reader));
-        } catch (PageCache.MissException _) {
-            return load.runIo(() -> {
-                try {
-                    return ByteSource.readFile(path, reader);
-                } catch (IOException _) {
-                    return Optional.empty();
-                }
-            });
-        } catch (IOException _) {
-            return completeEmpty();
-        }
+        chunkRead = load.readDerivedFile(getSlot().path(), source -> Optional.of(reader.readFrom(source)));
     }
 
     private static <T> CompletableFuture<Optional<T>> completeEmpty() {

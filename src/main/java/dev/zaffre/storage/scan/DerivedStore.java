@@ -60,6 +60,9 @@ public final class DerivedStore implements AutoCloseable {
 
     private final MemoryContext queueMemory = MemoryPool.UNLIMITED.createContext();
     private final Map<Path, Long> lastUseMillis = new ConcurrentHashMap<>();
+    /** The directories that exist. */
+    private final Set<Path> storedFamilies = ConcurrentHashMap.newKeySet();
+
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("derived-store").daemon().factory());
 
@@ -117,6 +120,11 @@ public final class DerivedStore implements AutoCloseable {
 
     long getUsedBytes() {
         return usedBytes.get();
+    }
+
+    /** Returns false if no split has a chunk of {@code family}. It reads no file. */
+    boolean hasFamily(long family) {
+        return storedFamilies.contains(getDirectory(family));
     }
 
     /** Protects a family from the next cleanup. */
@@ -180,6 +188,7 @@ public final class DerivedStore implements AutoCloseable {
         sourceFileIds.add(
                 HexFormat.fromHexDigitsToLong(slot.path().getFileName().toString()));
         MoreFiles.createParentDirectories(slot.path());
+        storedFamilies.add(slot.path().getParent());
         try (FileChannel channel = FileChannel.open(slot.path(), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             long fileSize = channel.size();
             long entriesSize = (long) Entry.SIZE * slot.splitCount();
@@ -223,6 +232,7 @@ public final class DerivedStore implements AutoCloseable {
                     .collect(Collectors.toSet());
             Map<Path, Long> sizesByFamily = new HashMap<>();
             for (Path family : MoreFiles.listFiles(Files.createDirectories(root))) {
+                storedFamilies.add(family);
                 sizesByFamily.put(family, retainFiles(family, fileNames));
                 lastUseMillis.putIfAbsent(family, family.toFile().lastModified());
             }
@@ -254,7 +264,7 @@ public final class DerivedStore implements AutoCloseable {
     }
 
     /** Deletes the other files of {@code family}, and the directory if that empties it. Returns the size of the rest. */
-    private static long retainFiles(Path family, Set<String> fileNames) throws IOException {
+    private long retainFiles(Path family, Set<String> fileNames) throws IOException {
         long size = 0;
         for (Path file : MoreFiles.listFiles(family)) {
             long fileSize = fileNames.contains(file.getFileName().toString()) ? Files.size(file) : 0;
@@ -264,6 +274,7 @@ public final class DerivedStore implements AutoCloseable {
             size += fileSize;
         }
         if (size == 0) {
+            storedFamilies.remove(family);
             Files.delete(family);
         }
         return size;

@@ -78,8 +78,15 @@ public final class ScanFactory implements OperatorFactory {
                 resources.derivedStore.recordUse(column.identity().family());
             }
         }
+        List<BlockSelector> blockSelectors = derivedColumns.isEmpty()
+                ? List.of()
+                : BlockSelector.createAll(conditions, columns, resources.derivedStore, context.getMemory());
+        int storedColumnCount = columns.size() - derivedColumns.size();
         return new ScanOperator(
-                this, context, columns, new SplitReader(conditions, threshold, scan.outputs(), context));
+                this,
+                context,
+                columns,
+                new SplitReader(blockSelectors, conditions, storedColumnCount, threshold, scan.outputs(), context));
     }
 
     /** Returns the splits whose every selected row has been emitted. */

@@ -10,7 +10,8 @@ record ScanMetrics(
         LongAdder aggregateHits,
         LongAdder aggregateMisses,
         LongAdder derivedChunks,
-        LongAdder scannedRows) {
+        LongAdder scannedRows,
+        LongAdder skippedBlocks) {
     static ScanMetrics register(Metrics metrics) {
         return new ScanMetrics(
                 metrics.registerCounter(
@@ -23,6 +24,8 @@ record ScanMetrics(
                         "zaffre_aggregate_cache_misses_total", "Other splits of aggregations that could be cached."),
                 metrics.registerCounter(
                         "zaffre_derived_chunks_total", "Join indexes and joined columns computed for a whole split."),
-                metrics.registerCounter("zaffre_scanned_rows_total", "Rows of the splits that scans started."));
+                metrics.registerCounter("zaffre_scanned_rows_total", "Rows of the splits that scans started."),
+                metrics.registerCounter(
+                        "zaffre_skipped_blocks_total", "Blocks that scans skipped by the summary of a joined column."));
     }
 }

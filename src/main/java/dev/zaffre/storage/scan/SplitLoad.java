@@ -5,11 +5,15 @@ import dev.zaffre.columnar.Dictionary;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.storage.scan.ColumnCache.Entry;
+import dev.zaffre.storage.segment.ByteSource;
 import dev.zaffre.storage.segment.RowMask;
 import dev.zaffre.storage.segment.Rows;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +27,7 @@ final class SplitLoad {
     private final PageCache pageCache;
     private final OperatorContext context;
     private final @Nullable ColumnLoad[] columnLoads;
+    private final @Nullable ColumnLoad[] summaryLoads;
     private final List<Entry<?>> pinnedEntries = new ArrayList<>();
     private final List<CompletableFuture<?>> pendingReads = new ArrayList<>();
 
@@ -33,6 +38,8 @@ final class SplitLoad {
 
     /** The earlier rows have been tested by the current condition or, after the last, emitted. */
     private int nextRow;
+
+    private boolean isSparse;
 
     SplitLoad(
             ScanSplit split,
@@ -48,6 +55,7 @@ final class SplitLoad {
         this.factory = factory;
         this.context = context;
         columnLoads = new ColumnLoad[columns.size()];
+        summaryLoads = new ColumnLoad[columns.size()];
         mask.reset(split.getRowCount());
     }
 
@@ -92,6 +100,25 @@ final class SplitLoad {
         return columnLoad;
     }
 
+    /** Returns the {@link SummaryLoad} of a joined column. */
+    ColumnLoad getSummary(int columnIndex) {
+        ColumnLoad summary = summaryLoads[columnIndex];
+        if (summary == null) {
+            summary = new SummaryLoad(this, columns.get(columnIndex));
+            summaryLoads[columnIndex] = summary;
+        }
+        return summary;
+    }
+
+    /** Records that a summary has removed most blocks, so that this read is no reason to compute a derived column for all. */
+    void markSparse() {
+        isSparse = true;
+    }
+
+    boolean isSparse() {
+        return isSparse;
+    }
+
     /** Takes a step for each of the columns, and returns whether the selected rows of all are readable. */
     boolean prepareColumns(List<Integer> columnIndexes) {
         boolean isPrepared = true;
@@ -129,6 +156,23 @@ final class SplitLoad {
         return read;
     }
 
+    /** Starts a read of a file of the {@link DerivedStore}. Whatever cannot be read is absent. */
+    <T> CompletableFuture<Optional<T>> readDerivedFile(Path path, ByteSource.Reader<Optional<T>> reader) {
+        try {
+            return CompletableFuture.completedFuture(pageCache.readFile(path, reader));
+        } catch (PageCache.MissException _) {
+            return runIo(() -> {
+                try {
+                    return ByteSource.readFile(path, reader);
+                } catch (IOException _) {
+                    return Optional.empty();
+                }
+            });
+        } catch (IOException _) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+    }
+
     /** Returns a read that must end before the next step. */
     @Nullable
     CompletableFuture<?> getBlocker() {
@@ -141,6 +185,7 @@ final class SplitLoad {
     /** Frees the columns, while no read is pending. They are loaded again if they are prepared again. */
     void releaseColumns() {
         Arrays.fill(columnLoads, null);
+        Arrays.fill(summaryLoads, null);
         getResources().cache.releaseAll(pinnedEntries);
         pinnedEntries.clear();
         if (memory != null) {

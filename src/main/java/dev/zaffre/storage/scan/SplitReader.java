@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * columns for the rows that are left, so a column is not read for a split or a block that an earlier condition has excluded.
  */
 final class SplitReader {
-    private final List<Selector> selectors = new ArrayList<>();
+    private final List<SplitFilter> filters = new ArrayList<>();
     private final @Nullable TopNThreshold threshold;
     private final List<Integer> outputs;
     private final int batchSize;
@@ -41,7 +41,9 @@ final class SplitReader {
     private int[] rowIndexes = {};
 
     SplitReader(
+            List<BlockSelector> blockSelectors,
             List<ScanCondition> conditions,
+            int storedColumnCount,
             @Nullable TopNThreshold threshold,
             List<Integer> outputs,
             OperatorContext context) {
@@ -49,25 +51,33 @@ final class SplitReader {
         this.outputs = outputs;
         batchSize = Math.clamp(Batch.MAX_BYTE_COUNT / (8L * outputs.size() + 1), 1, context.getBatchSize());
         memory = context.getMemory();
-        conditions.forEach(condition -> selectors.add(new Selector(condition, context)));
+        filters.addAll(blockSelectors);
+        conditions.forEach(condition -> filters.add(new Selector(condition, context)));
+        if (threshold != null) {
+            // A stored key is tested before any joined column, whose rows may each cost a probe.
+            long earlierCount = conditions.stream()
+                    .takeWhile(condition -> threshold.getColumnIndex() >= storedColumnCount
+                            || Expressions.findColumns(condition.expression()).length() <= storedColumnCount)
+                    .count();
+            filters.add(blockSelectors.size() + (int) earlierCount, load -> applyThreshold(threshold, load));
+        }
+    }
+
+    private static boolean applyThreshold(TopNThreshold threshold, SplitLoad load) {
+        ColumnLoad keys = load.getColumn(threshold.getColumnIndex());
+        if (!keys.prepareRows(false)) {
+            return false;
+        }
+        threshold.retainCandidates(keys.getChunk(), load.getMask());
+        return true;
     }
 
     /** Takes one step, and returns whether the rows of {@code load} are selected and readable. */
     boolean prepareSplit(SplitLoad load) {
-        while (load.getConditionIndex() < selectors.size() && load.getMask().countRows() > 0) {
-            if (!selectors.get(load.getConditionIndex()).applyCondition(load)) {
+        while (load.getConditionIndex() < filters.size() && load.getMask().countRows() > 0) {
+            if (!filters.get(load.getConditionIndex()).filterRows(load)) {
                 return false;
             }
-            load.finishCondition();
-        }
-        if (threshold != null
-                && load.getConditionIndex() == selectors.size()
-                && load.getMask().countRows() > 0) {
-            ColumnLoad keys = load.getColumn(threshold.getColumnIndex());
-            if (!keys.prepareRows(false)) {
-                return false;
-            }
-            threshold.retainCandidates(keys.getChunk(), load.getMask());
             load.finishCondition();
         }
         return load.getMask().countRows() == 0 || load.prepareColumns(outputs);
@@ -102,7 +112,7 @@ final class SplitReader {
     }
 
     /** Evaluates one condition: on the encoded chunk where it can, and otherwise on batches of decoded rows. */
-    private final class Selector {
+    private final class Selector implements SplitFilter {
         private final ScanCondition condition;
         private final List<Integer> columnIndexes;
         private final SliceSizer sizer;
@@ -121,8 +131,8 @@ final class SplitReader {
                     .toList();
         }
 
-        /** Takes one step, and returns whether the condition has been applied to the whole split. */
-        boolean applyCondition(SplitLoad load) {
+        @Override
+        public boolean filterRows(SplitLoad load) {
             if (condition instanceof RangeTest test
                     && load.getColumn(test.columnIndex()) instanceof StoredLoad stored
                     && load.getSplit().isWithin(stored.column.column(), test.range())) {

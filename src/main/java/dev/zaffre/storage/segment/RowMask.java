@@ -71,6 +71,11 @@ public final class RowMask {
         }
     }
 
+    /** Removes the consecutive {@code rows}. */
+    public void removeRows(Rows rows) {
+        removeRows(rows.getStartRow(), rows.getEndRow());
+    }
+
     boolean hasRows(Block block) {
         return hasRows(block.firstRow(), block.endRow());
     }
