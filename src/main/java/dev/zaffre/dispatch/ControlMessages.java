@@ -10,7 +10,6 @@ import dev.zaffre.dispatch.layout.LayoutSpec;
 import dev.zaffre.dispatch.layout.TaskLayout;
 import dev.zaffre.dispatch.layout.WorkerGrid;
 import dev.zaffre.execution.WorkClass;
-import dev.zaffre.lookup.LookupVersions;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.PlanNode;
@@ -184,14 +183,13 @@ public final class ControlMessages {
             LayoutSpec layout,
             Map<Integer, List<List<Literal>>> boundsByFragment,
             Map<Integer, ImageDescriptor> images,
-            LookupVersions lookupVersions,
+
             Workload workload,
             boolean timed,
             boolean retainsOutputs,
             @Nullable BackupSpec backup) {
         public AttemptSpec withBackup(BackupSpec backupSpec) {
-            return new AttemptSpec(
-                    layout, boundsByFragment, images, lookupVersions, workload, timed, retainsOutputs, backupSpec);
+            return new AttemptSpec(layout, boundsByFragment, images, workload, timed, retainsOutputs, backupSpec);
         }
 
         public TaskLayout createLayout() {

@@ -1,24 +1,24 @@
 package dev.zaffre.lookup;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.lookup.change.ChangeFeed;
 import dev.zaffre.lookup.source.Projection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The cache that the tasks of one join use on one worker. They probe it while the version check is in flight, and emit
- * nothing until it is fresh. If it turns out to be stale, they move to a cache that is younger than the query, which
- * never becomes stale for them. No check is sent while the cache agrees with the versions that the coordinator has read.
+ * The cache that the tasks of one join use on one worker. They probe it while their barrier is in flight, and emit nothing
+ * until it is fresh. After a gap, or if the barrier fails, they move to a cache that is younger than the query, which never
+ * becomes stale for them.
  */
 final class CacheLease implements AutoCloseable {
-    /** A cache, and the version check after which it is either fresh or stale, which may be the coordinator's. */
-    record Binding(RowCache cache, CompletableFuture<?> versionCheck, boolean checkedByCoordinator) {}
+    /** A cache, and the barrier after which it is fresh or must be replaced. */
+    record Binding(RowCache cache, CompletableFuture<Boolean> barrier) {}
 
     private final CacheRegistry registry;
     private final Projection projection;
     private final long freshNanos;
-    private final List<String> checkedVersions;
 
     /** Emitted batches refer to the dictionaries of these caches until the join closes. */
     @GuardedBy("this")
@@ -26,27 +26,30 @@ final class CacheLease implements AutoCloseable {
 
     private volatile Binding binding;
 
-    /** Starts the version check. Rows must have been current at {@code freshNanos}, a System.nanoTime, or later. */
-    CacheLease(CacheRegistry registry, Projection projection, long freshNanos, List<String> checkedVersions) {
-        this.checkedVersions = checkedVersions;
+    /** Requests the barrier. Rows must have been current at {@code freshNanos}, a System.nanoTime, or later. */
+    CacheLease(CacheRegistry registry, Projection projection, long freshNanos) {
         this.registry = registry;
         this.projection = projection;
         this.freshNanos = freshNanos;
-        RowCache cache = registry.acquireCache(projection, freshNanos);
-        retainedCaches.add(cache);
-        binding = bindCache(cache);
+        binding = bindCache(/* mayTrack= */ true);
+    }
+
+    long getFreshNanos() {
+        return freshNanos;
     }
 
     Binding getBinding() {
         Binding current = binding;
+        RowCache cache = current.cache();
+        boolean hasOtherColumns =
+                cache.getProjection().columns().size() > projection.columns().size();
         boolean isOutdated =
-                isUnusable(current.cache()) || (current.checkedByCoordinator() && !isFresh(current.cache()));
+                (current.barrier().isDone() && !isFresh(cache)) || (hasOtherColumns && !cache.isShareable());
         return isOutdated ? replaceBinding(current) : current;
     }
 
     boolean isFresh(RowCache cache) {
-        return cache.getFreshness().isFreshAt(freshNanos)
-                || cache.getFreshness().hasOnlyVersions(checkedVersions);
+        return cache.getFreshness().isFreshAt(freshNanos);
     }
 
     @Override
@@ -57,26 +60,19 @@ final class CacheLease implements AutoCloseable {
 
     private synchronized Binding replaceBinding(Binding outdatedBinding) {
         if (binding.equals(outdatedBinding)) {
-            RowCache cache = binding.cache();
-            if (isUnusable(cache)) {
-                cache = registry.acquireCache(projection, freshNanos);
-                retainedCaches.add(cache);
-            }
-            binding = bindCache(cache);
+            binding = bindCache(/* mayTrack= */ outdatedBinding.barrier().getNow(true));
         }
         return binding;
     }
 
-    private Binding bindCache(RowCache cache) {
-        Freshness freshness = cache.getFreshness();
-        return freshness.hasOnlyVersions(checkedVersions)
-                ? new Binding(cache, CompletableFuture.completedFuture(true), true)
-                : new Binding(cache, freshness.checkVersions(freshNanos), false);
-    }
-
-    private boolean isUnusable(RowCache cache) {
-        boolean hasOtherColumns =
-                cache.getProjection().columns().size() > projection.columns().size();
-        return cache.getFreshness().isStaleAt(freshNanos) || (hasOtherColumns && !cache.isShareable());
+    private synchronized Binding bindCache(boolean mayTrack) {
+        RowCache cache = registry.acquireCache(projection, freshNanos, mayTrack);
+        retainedCaches.add(cache);
+        ChangeFeed feed = cache.getFeed();
+        return new Binding(
+                cache,
+                feed == null || isFresh(cache)
+                        ? CompletableFuture.completedFuture(true)
+                        : feed.requestBarrier(freshNanos));
     }
 }

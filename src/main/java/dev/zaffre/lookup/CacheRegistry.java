@@ -1,77 +1,130 @@
 package dev.zaffre.lookup;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.lookup.change.ChangeFeed;
+import dev.zaffre.lookup.change.FeedId;
+import dev.zaffre.lookup.change.FeedServices;
 import dev.zaffre.lookup.source.Projection;
-import dev.zaffre.memory.MemoryPool;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
-/** The current cache of each projection on a worker. The caches share one memory budget. */
+/**
+ * The current caches of a worker, which share one memory budget. A projection has a cache that a {@link ChangeFeed} tracks.
+ * While that has no barriers, it also has an untracked one, which serves only the queries that are older than it.
+ */
 final class CacheRegistry implements AutoCloseable {
     /** More caches are kept only while they are in use, which bounds the memory of their dictionaries. */
     private static final int MAX_CACHE_COUNT = 16;
 
-    private final StoreClient client;
-    private final MemoryPool tablePool;
-    private final MemoryPool dictionaryPool;
-    private final CacheBudget budget;
-    private final CachePartitions partitions;
+    private record CacheId(Projection projection, boolean isTracked) {}
+
+    private final CacheResources resources;
+    private final FeedServices feedServices;
+    private final Map<FeedId, ChangeFeed> feedsById = new ConcurrentHashMap<>();
 
     /** Ordered from the least recently acquired. Each cache has one reference from here. */
     @GuardedBy("this")
-    private final SequencedMap<Projection, RowCache> caches = new LinkedHashMap<>();
+    private final SequencedMap<CacheId, RowCache> caches = new LinkedHashMap<>();
 
-    CacheRegistry(StoreClient client, MemoryPool tablePool, MemoryPool dictionaryPool, long maxByteCount) {
-        this.client = client;
-        this.tablePool = tablePool;
-        this.dictionaryPool = dictionaryPool;
-        budget = new CacheBudget(maxByteCount);
-        partitions = new CachePartitions(budget);
+    CacheRegistry(CacheResources resources, FeedServices feedServices) {
+        this.resources = resources;
+        this.feedServices = feedServices;
+    }
+
+    /** Returns the feed of a table, which the first call starts. */
+    ChangeFeed openFeed(FeedId id) {
+        return feedsById.computeIfAbsent(
+                id, _ -> new ChangeFeed(id, feedServices, new CacheUpdater(this, id, feedServices.memory())));
     }
 
     /**
      * Returns a cache with at least the columns of {@code required} that is not known to be stale at {@code nanos}, with a
      * reference for the caller.
      */
-    synchronized RowCache acquireCache(Projection required, long nanos) {
-        removeStaleCaches(required.tableName(), nanos);
-        Projection projection = chooseProjection(required, nanos);
-        RowCache cache = caches.remove(projection);
+    synchronized RowCache acquireCache(Projection required, long nanos, boolean mayTrack) {
+        ChangeFeed feed = openFeed(new FeedId(required.tableName(), required.keyType()));
+        removeCaches(cache -> cache.getProjection().tableName().equals(required.tableName())
+                && cache.getFreshness().isStaleAt(nanos));
+        boolean hasBarriers = mayTrack && feed.isAvailable();
+        CacheId id = chooseCache(
+                required, true, cache -> hasBarriers || cache.getFreshness().isFreshAt(nanos));
+        if (!hasBarriers
+                && !(caches.containsKey(id) && caches.get(id).getFreshness().isFreshAt(nanos))) {
+            id = chooseCache(required, false, _ -> true);
+        }
+        RowCache cache = caches.remove(id);
         if (cache == null) {
             removeUnusedCaches();
-            cache = new RowCache(client, projection, budget, partitions, tablePool, dictionaryPool);
+            cache = new RowCache(resources, id.projection(), id.isTracked() ? feed : null);
         }
         cache.retain();
-        caches.put(projection, cache);
+        cache.recordUse();
+        caches.put(id, cache);
         return cache;
     }
 
+    /** Runs {@code action}, without the lock of the registry, on each cache that the feed {@code id} tracks. */
+    void visitTrackedCaches(FeedId id, Consumer<RowCache> action) {
+        List<RowCache> trackedCaches;
+        synchronized (this) {
+            trackedCaches = caches.values().stream()
+                    .filter(cache -> isTrackedBy(cache, id))
+                    .toList();
+            trackedCaches.forEach(RowCache::retain);
+        }
+        try {
+            trackedCaches.forEach(action);
+        } finally {
+            trackedCaches.forEach(RowCache::release);
+        }
+    }
+
+    void removeTrackedCaches(FeedId id) {
+        removeCaches(cache -> isTrackedBy(cache, id));
+    }
+
     @Override
-    public synchronized void close() {
-        caches.values().forEach(RowCache::release);
-        caches.clear();
+    public void close() {
+        removeCaches(_ -> true);
+    }
+
+    private static boolean isTrackedBy(RowCache cache, FeedId id) {
+        return cache.getFeed() != null
+                && cache.getProjection().tableName().equals(id.tableName())
+                && cache.getProjection().keyType().equals(id.keyType());
+    }
+
+    private synchronized void removeCaches(Predicate<RowCache> isRemoved) {
+        caches.values().removeIf(cache -> {
+            if (!isRemoved.test(cache)) {
+                return false;
+            }
+            cache.getFreshness().endTracking();
+            cache.release();
+            return true;
+        });
     }
 
     @GuardedBy("this")
     private void removeUnusedCaches() {
-        Iterator<RowCache> iterator = caches.values().iterator();
-        while (caches.size() >= MAX_CACHE_COUNT && iterator.hasNext()) {
-            RowCache cache = iterator.next();
-            if (cache.isUnused()) {
-                iterator.remove();
-                cache.release();
-            }
-        }
+        List<RowCache> unusedCaches = caches.values().stream()
+                .filter(RowCache::isUnused)
+                .limit(Math.max(0, caches.size() + 1 - MAX_CACHE_COUNT))
+                .toList();
+        removeCaches(unusedCaches::contains);
     }
 
     /** Joins that read different columns share one cache while all those columns fit one word. */
     @GuardedBy("this")
-    private Projection chooseProjection(Projection required, long nanos) {
+    private CacheId chooseCache(Projection required, boolean isTracked, Predicate<RowCache> isUsable) {
         List<Projection> candidates = caches.values().stream()
-                .filter(cache -> cache.isShareable() && cache.getFreshness().mayBeFreshAt(nanos))
+                .filter(cache -> (cache.getFeed() != null) == isTracked && cache.isShareable() && isUsable.test(cache))
                 .map(RowCache::getProjection)
                 .filter(other -> other.tableName().equals(required.tableName())
                         && other.keyType().equals(required.keyType()))
@@ -79,25 +132,15 @@ final class CacheRegistry implements AutoCloseable {
                 .toList();
         for (Projection candidate : candidates) {
             if (candidate.columns().containsAll(required.columns())) {
-                return candidate;
+                return new CacheId(candidate, isTracked);
             }
         }
-        if (candidates.isEmpty() || !PackedCache.supportsTypes(required) || caches.containsKey(required)) {
-            return required;
+        CacheId requiredId = new CacheId(required, isTracked);
+        if (candidates.isEmpty() || !PackedCache.supportsTypes(required) || caches.containsKey(requiredId)) {
+            return requiredId;
         }
-        Projection union = required.withColumns(candidates.getFirst().columns());
-        RowCache earlierUnion = caches.get(union);
-        return earlierUnion == null || earlierUnion.isShareable() ? union : required;
-    }
-
-    @GuardedBy("this")
-    private void removeStaleCaches(String tableName, long nanos) {
-        for (RowCache cache : List.copyOf(caches.values())) {
-            if (cache.getProjection().tableName().equals(tableName)
-                    && cache.getFreshness().isStaleAt(nanos)) {
-                caches.remove(cache.getProjection());
-                cache.release();
-            }
-        }
+        CacheId unionId = new CacheId(required.withColumns(candidates.getFirst().columns()), isTracked);
+        RowCache earlierUnion = caches.get(unionId);
+        return earlierUnion == null || earlierUnion.isShareable() ? unionId : requiredId;
     }
 }

@@ -1,119 +1,77 @@
 package dev.zaffre.lookup;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.zaffre.lookup.source.LookupSource;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Decides which queries may read one cache. Every row was read after the cache was created, which is enough for a query
- * that began earlier. A later query needs a version check that was sent after it began, and that agrees with the
- * version of every response. The first disagreement retires the cache, before the rows of that response are visible.
- * Times are values of System.nanoTime.
+ * that began earlier. A later query needs a barrier that was requested after it began, and no cached row may have expired
+ * by then. Times are values of System.nanoTime.
  */
 final class Freshness {
-    private final StoreClient client;
-    private final String tableName;
+    /** A row that expires sooner is not cached, and any other limits the lifetime of the whole cache. */
+    static final long MIN_CACHED_TTL_NANOS = TimeUnit.HOURS.toNanos(1);
+
+    static final long MAX_TTL_NANOS = TimeUnit.DAYS.toNanos(3650);
+
+    private static final int MIN_EXPIRING_ROW_COUNT = 1_000;
+
     private final long creationNanos = System.nanoTime();
-
-    @GuardedBy("this")
-    private final @Nullable String[] versionsByShard;
-
-    @GuardedBy("this")
-    private CompletableFuture<?> lastCheck = CompletableFuture.completedFuture(true);
-
-    @GuardedBy("this")
-    private long lastCheckNanos = creationNanos;
-
     private volatile long confirmedNanos = creationNanos;
-    private volatile boolean isRetired;
+    private volatile long expiryNanos = creationNanos + MAX_TTL_NANOS;
+    private volatile boolean isTracked;
 
-    Freshness(StoreClient client, String tableName) {
-        this.client = client;
-        this.tableName = tableName;
-        this.versionsByShard = new String[client.source().getShardCount()];
+    /** Of the rows in responses that have expiry times, those that expire soon minus the others. */
+    private final AtomicLong expiringRowExcess = new AtomicLong();
+
+    Freshness(boolean isTracked) {
+        this.isTracked = isTracked;
     }
 
     /** Returns whether every row that has arrived so far was current at {@code nanos} or later. */
     boolean isFreshAt(long nanos) {
-        return creationNanos - nanos >= 0 || (confirmedNanos - nanos >= 0 && !isRetired);
-    }
-
-    /** Returns whether {@link #isFreshAt} is true, or the store has shown that it has versions which can make it so. */
-    synchronized boolean mayBeFreshAt(long nanos) {
-        return isFreshAt(nanos) || (!isRetired && Arrays.stream(versionsByShard).anyMatch(Objects::nonNull));
+        return creationNanos - nanos >= 0 || (confirmedNanos - nanos >= 0 && expiryNanos - nanos > 0);
     }
 
     /** Returns whether {@link #isFreshAt} will never be true. */
     boolean isStaleAt(long nanos) {
-        return isRetired && creationNanos - nanos < 0;
-    }
-
-    /** Returns whether every row that has arrived so far has the version that {@code versions} lists for its shard. */
-    synchronized boolean hasOnlyVersions(List<String> versions) {
-        if (isRetired || versions.size() != versionsByShard.length) {
-            return false;
-        }
-        for (int shardIndex = 0; shardIndex < versionsByShard.length; shardIndex++) {
-            if (versionsByShard[shardIndex] != null && !versions.get(shardIndex).equals(versionsByShard[shardIndex])) {
-                return false;
-            }
-        }
-        return true;
+        return (!isTracked || expiryNanos - nanos <= 0) && !isFreshAt(nanos);
     }
 
     long getCreationNanos() {
         return creationNanos;
     }
 
-    boolean isRetired() {
-        return isRetired;
+    long getExpiryNanos() {
+        return expiryNanos;
     }
 
-    synchronized void observeVersion(int shardIndex, String version) {
-        String previousVersion = versionsByShard[shardIndex];
-        versionsByShard[shardIndex] = version;
-        if (version.equals(LookupSource.UNKNOWN_VERSION)
-                || (previousVersion != null && !previousVersion.equals(version))) {
-            isRetired = true;
+    /** Returns whether changes are still applied to the cache. */
+    boolean isTracked() {
+        return isTracked;
+    }
+
+    synchronized void endTracking() {
+        isTracked = false;
+    }
+
+    synchronized void confirmBarrier(long barrierNanos) {
+        if (isTracked && barrierNanos - confirmedNanos > 0) {
+            confirmedNanos = barrierNanos;
         }
     }
 
-    /** Returns a future after which the cache is fresh or stale at {@code nanos}. It joins a recent enough check. */
-    CompletableFuture<?> checkVersions(long nanos) {
-        CompletableFuture<Boolean> check = new CompletableFuture<>();
-        long checkNanos = System.nanoTime();
-        synchronized (this) {
-            if (isFreshAt(nanos) || isRetired) {
-                return CompletableFuture.completedFuture(true);
-            }
-            if (lastCheckNanos - nanos >= 0 && !lastCheck.isDone()) {
-                return lastCheck;
-            }
-            lastCheck = check;
-            lastCheckNanos = checkNanos;
+    synchronized void limitExpiry(long nanos) {
+        if (nanos - expiryNanos < 0) {
+            expiryNanos = nanos;
         }
-        var _ = VersionChecker.fetchShardVersions(client.source(), client.retryPolicy(), tableName)
-                .whenComplete((versions, failure) -> {
-                    if (failure == null) {
-                        confirmVersions(versions, checkNanos);
-                        check.complete(true);
-                    } else {
-                        check.completeExceptionally(failure);
-                    }
-                });
-        return check;
     }
 
-    private synchronized void confirmVersions(List<String> versions, long checkNanos) {
-        for (int shardIndex = 0; shardIndex < versions.size(); shardIndex++) {
-            observeVersion(shardIndex, versions.get(shardIndex));
-        }
-        if (checkNanos - confirmedNanos > 0) {
-            confirmedNanos = checkNanos;
-        }
+    /**
+     * Counts rows that have arrived, and returns whether most expire soon. Those are then cached too, at the cost of a short
+     * lifetime of the cache, because a query would otherwise request them for each of its batches.
+     */
+    boolean countExpiringRows(int expiringCount, int rowCount) {
+        return expiringRowExcess.addAndGet(2L * expiringCount - rowCount) > MIN_EXPIRING_ROW_COUNT;
     }
 }

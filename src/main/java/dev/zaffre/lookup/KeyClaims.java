@@ -16,15 +16,13 @@ final class KeyClaims {
     private int claimedCount;
     private int joinedCount;
     private int ownDependencyIndex;
-    private boolean isInteractive;
 
-    void reset(int rowCount, boolean interactive) {
+    void reset(int rowCount) {
         if (claimedRows.length < rowCount) {
             claimedRows = new int[Math.max(rowCount, 2 * claimedRows.length)];
         }
         claimedCount = 0;
         joinedCount = 0;
-        isInteractive = interactive;
     }
 
     int getClaimedCount() {
@@ -38,7 +36,7 @@ final class KeyClaims {
     /** Returns the own group of {@code result}, which the first call creates. */
     KeyGroup openOwnGroup(ProbeResult result) {
         if (result.getOwnGroup() == null) {
-            ownDependencyIndex = result.addOwnGroup(isInteractive);
+            ownDependencyIndex = result.addOwnGroup();
         }
         return requireNonNull(result.getOwnGroup());
     }
@@ -64,6 +62,12 @@ final class KeyClaims {
                 : group.hasKey(keyIndex, keys.getLong(row));
     }
 
+    /** Returns whether the row that a dependency delivers for the key with {@code hash} is fresh enough. */
+    static boolean isCurrent(int dependencyIndex, long hash, ProbeResult result) {
+        KeyGroup group = result.getGroup(dependencyIndex);
+        return group.isSentAfter(result.getOptions().freshNanos()) || !group.isOvertaken(hash);
+    }
+
     /** Copies the claimed keys to the own group, if there is one. */
     void sealGroup(Vector keys, ProbeResult result) {
         KeyGroup ownGroup = result.getOwnGroup();
@@ -79,15 +83,19 @@ final class KeyClaims {
             return dependencyIndexes[cacheIndex];
         }
         KeyGroup group = result.getCache().findGroup(groupId);
-        if (group == null
-                || group.getCompletion().isCompletedExceptionally()
-                || (isInteractive
-                        && !group.isInteractive()
-                        && !group.getCompletion().isDone())
-                || !group.tryRetain()) {
+        if (group == null || !canJoin(group, result.getOptions()) || !group.tryRetain()) {
             return NO_DEPENDENCY;
         }
         dependencyIndexes[cacheIndex] = result.addDependency(group);
         return dependencyIndexes[cacheIndex];
+    }
+
+    private static boolean canJoin(KeyGroup group, ProbeOptions options) {
+        if (group.getCompletion().isDone()) {
+            return !group.getCompletion().isCompletedExceptionally() && !group.hasExpiredAt(options.freshNanos());
+        }
+        return (group.isInteractive() || !options.isInteractive())
+                && group.getRoute().compareTo(options.route()) >= 0
+                && !group.hasExpiredAt(options.freshNanos());
     }
 }

@@ -1,16 +1,20 @@
 package dev.zaffre.lookup;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.columnar.VectorBuilder;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.lookup.change.RecentChanges;
 import dev.zaffre.lookup.source.LookupResult;
 import dev.zaffre.lookup.table.RowBlock;
 import dev.zaffre.lookup.table.RowHeader;
 import dev.zaffre.memory.MemoryContext;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -23,20 +27,36 @@ final class KeyGroup {
 
     private final long id;
     private final RowCache cache;
-    private final boolean isInteractive;
+    private final ProbeOptions options;
+    private final boolean isPacked;
+    private final long creationNanos = System.nanoTime();
+
+    /** The keys are sent later, so their rows reflect this change. */
+    private final long changeSequence;
+
     private final MemoryContext memory;
     private final VectorBuilder keys;
     private final RowBlock rows;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
     private final AtomicInteger unresolvedKeyCount = new AtomicInteger();
     private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    private final AtomicBoolean isInstalled = new AtomicBoolean();
     private volatile int publishedKeyCount;
 
+    /** The keys whose rows expire too soon to be cached. */
+    @GuardedBy("this")
+    private final BitSet expiringIndexes = new BitSet();
+
+    /** The first expiry of those rows. */
+    private volatile long expiryNanos = creationNanos + Freshness.MAX_TTL_NANOS;
+
     /** Creates a group with one reference. It closes {@code memory}. */
-    KeyGroup(long id, RowCache cache, boolean isInteractive, MemoryContext memory) {
+    KeyGroup(long id, RowCache cache, ProbeOptions options, boolean isPacked, MemoryContext memory) {
         this.id = id;
         this.cache = cache;
-        this.isInteractive = isInteractive;
+        this.options = options;
+        this.isPacked = isPacked;
+        this.changeSequence = cache.getChangeSequence();
         this.memory = memory;
         this.keys = new VectorBuilder(cache.getProjection().keyType(), memory);
         this.rows = RowBlock.createBounded(cache.getFormat(), memory);
@@ -47,7 +67,64 @@ final class KeyGroup {
     }
 
     boolean isInteractive() {
-        return isInteractive;
+        return options.isInteractive();
+    }
+
+    ProbeOptions.Route getRoute() {
+        return options.route();
+    }
+
+    /** Returns whether the keys were claimed in the {@link PackedCache}. */
+    boolean isPacked() {
+        return isPacked;
+    }
+
+    /** Returns true to the first caller, which then caches the rows. */
+    boolean tryStartInstall() {
+        return isInstalled.compareAndSet(false, true);
+    }
+
+    /** Returns whether the keys were, or will be, sent at {@code nanos} or later. */
+    boolean isSentAfter(long nanos) {
+        return creationNanos - nanos >= 0;
+    }
+
+    /** Returns whether the response may miss a change of the key with {@code hash} that has been applied. */
+    boolean isOvertaken(long hash) {
+        RecentChanges changes = cache.findChangesSince(changeSequence);
+        return changes != null && changes.hasChangedSince(hash, changeSequence);
+    }
+
+    /** Returns whether a row that has arrived may have expired before a query of {@code nanos} began. */
+    boolean hasExpiredAt(long nanos) {
+        return !isSentAfter(nanos) && expiryNanos - nanos <= 0;
+    }
+
+    long getExpiryNanos() {
+        return expiryNanos;
+    }
+
+    boolean isExpiring(int keyIndex) {
+        if (!hasExpiringRows()) {
+            return false;
+        }
+        synchronized (this) {
+            return expiringIndexes.get(keyIndex);
+        }
+    }
+
+    /** Returns whether the row of a key may be cached. The caller holds the lock under which a change would replace it. */
+    boolean isCacheable(int keyIndex, long hash) {
+        return !isOvertaken(hash) && !isExpiring(keyIndex);
+    }
+
+    /** Returns whether {@link #isCacheable} is true for all keys. */
+    boolean isFullyCacheable() {
+        return cache.findChangesSince(changeSequence) == null && !hasExpiringRows();
+    }
+
+    private boolean hasExpiringRows() {
+        return expiryNanos != creationNanos + Freshness.MAX_TTL_NANOS;
     }
 
     /** Returns a future that completes when every key is found or absent, and fails if any key cannot be resolved. */
@@ -118,6 +195,9 @@ final class KeyGroup {
             return NO_INDEXES;
         }
         try {
+            if (result.expiryNanos() != null) {
+                recordExpiries(keyIndexes, result.expiryNanos(), firstRow);
+            }
             int[] unprocessedIndexes = encodeRows(keyIndexes, result.rows().slice(firstRow, keyIndexes.length));
             if (unresolvedKeyCount.addAndGet(unprocessedIndexes.length - keyIndexes.length) == 0) {
                 completion.complete(true);
@@ -136,6 +216,25 @@ final class KeyGroup {
         completion.completeExceptionally(failure);
     }
 
+    private synchronized void recordExpiries(int[] keyIndexes, long[] rowExpiryNanos, int firstRow) {
+        long nowNanos = System.nanoTime();
+        int expiringCount = (int) Arrays.stream(rowExpiryNanos, firstRow, firstRow + keyIndexes.length)
+                .filter(nanos -> nanos - nowNanos < Freshness.MIN_CACHED_TTL_NANOS)
+                .count();
+        boolean cachesAllRows = cache.getFreshness().countExpiringRows(expiringCount, keyIndexes.length);
+        long minCachedTtlNanos = Freshness.MAX_TTL_NANOS;
+        for (int index = 0; index < keyIndexes.length; index++) {
+            long nanos = rowExpiryNanos[firstRow + index];
+            if (cachesAllRows || nanos - nowNanos >= Freshness.MIN_CACHED_TTL_NANOS) {
+                minCachedTtlNanos = Math.min(minCachedTtlNanos, nanos - nowNanos);
+            } else {
+                expiringIndexes.set(keyIndexes[index]);
+                expiryNanos = nanos - expiryNanos < 0 ? nanos : expiryNanos;
+            }
+        }
+        cache.getFreshness().limitExpiry(nowNanos + minCachedTtlNanos);
+    }
+
     private Vector flattenKeys(Vector source, int[] sourceRows, int keyCount) {
         Vector codes = new ScratchVector(source.type(), memory).gather(source, sourceRows, keyCount);
         return new ScratchVector(source.type(), memory).flatten(codes, keyCount);
@@ -143,7 +242,7 @@ final class KeyGroup {
 
     /** Synchronized because the responses of different shards share the string heap. */
     private synchronized int[] encodeRows(int[] keyIndexes, Batch response) {
-        int[] unprocessedIndexes = storeStates(keyIndexes, response.columns().getLast());
+        int[] unprocessedIndexes = storeStates(keyIndexes, response.columns().getLast(), rows);
         int heapBytesBefore = rows.getHeap().getByteCount();
         for (int columnIndex = 0; columnIndex < response.columns().size() - 1; columnIndex++) {
             rows.encodeColumn(columnIndex, response.getColumn(columnIndex), keyIndexes, keyIndexes.length);
@@ -153,7 +252,8 @@ final class KeyGroup {
         return unprocessedIndexes;
     }
 
-    private int[] storeStates(int[] keyIndexes, Vector statuses) {
+    /** Sets the headers of the rows at {@code keyIndexes}, and returns those that were not processed. */
+    static int[] storeStates(int[] keyIndexes, Vector statuses, RowBlock rows) {
         int[] unprocessedIndexes = NO_INDEXES;
         int unprocessedCount = 0;
         for (int index = 0; index < keyIndexes.length; index++) {

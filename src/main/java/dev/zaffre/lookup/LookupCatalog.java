@@ -25,7 +25,7 @@ public final class LookupCatalog implements AutoCloseable {
 
     private final LookupSource source;
     private final ScheduledExecutorService scheduler;
-    private final VersionChecker versionChecker;
+    private final Duration timeout;
 
     @GuardedBy("this")
     private final Map<Integer, List<TableSchema>> tablesByShard = new TreeMap<>();
@@ -39,7 +39,7 @@ public final class LookupCatalog implements AutoCloseable {
     }
 
     public LookupCatalog(LookupSource source, ScheduledExecutorService scheduler, Configuration configuration) {
-        versionChecker = new VersionChecker(source, scheduler, configuration);
+        timeout = configuration.get(LookupSettings.TIMEOUT);
         this.source = source;
         this.scheduler = scheduler;
         for (int shardIndex = 0; shardIndex < source.getShardCount(); shardIndex++) {
@@ -57,8 +57,9 @@ public final class LookupCatalog implements AutoCloseable {
         return tables.stream().anyMatch(table -> table.name().equalsIgnoreCase(name));
     }
 
-    public VersionChecker getVersionChecker() {
-        return versionChecker;
+    /** Returns {@code lookup.timeout}. */
+    public Duration getTimeout() {
+        return timeout;
     }
 
     /** Returns whether every shard has answered at least once, which is true at once if there is no store. */

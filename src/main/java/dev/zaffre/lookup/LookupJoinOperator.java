@@ -5,6 +5,7 @@ import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.execution.CpuAccount;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.lookup.table.RowBlock;
@@ -37,6 +38,7 @@ final class LookupJoinOperator implements Operator {
     private final long maxQueuedBytes;
     private final MemoryContext memory;
     private final CacheLease lease;
+    private final CpuAccount cpuAccount;
     private final CacheProber prober;
     private final JoinOutput output;
 
@@ -70,7 +72,8 @@ final class LookupJoinOperator implements Operator {
         this.maxQueuedBytes = maxQueuedBytes;
         this.memory = context.getMemory();
         this.lease = lease;
-        this.prober = new CacheProber(metrics, context.getFragment().cpuAccount());
+        this.prober = new CacheProber(metrics);
+        this.cpuAccount = context.getFragment().cpuAccount();
         this.output = new JoinOutput(node, memory);
     }
 
@@ -174,7 +177,7 @@ final class LookupJoinOperator implements Operator {
         spareBatches.clear();
         balancePrefetches();
         for (HeldBatch held : queue) {
-            if (held.getProbeResult().hasSucceeded()) {
+            if (held.getProbeResult().hasSucceeded() && !held.getProbeResult().hasExpiredRows()) {
                 resolveRows(held);
             }
         }
@@ -197,7 +200,7 @@ final class LookupJoinOperator implements Operator {
         if (isHeadPrefetched && result.hasFailed()) {
             // Behind a slow client, the failure may be from an outage that has long ended.
             isHeadPrefetched = false;
-            reprobeQueue(ProbeResult::hasFailed);
+            reprobeQueue(held -> held.getProbeResult().hasFailed());
         }
         while (true) {
             while (!head.isProbed()) {
@@ -206,7 +209,12 @@ final class LookupJoinOperator implements Operator {
             }
             CacheLease.Binding binding = lease.getBinding();
             if (!result.getCache().equals(binding.cache())) {
-                reprobeQueue(queued -> !queued.getCache().equals(binding.cache()));
+                reprobeQueue(held -> !held.getProbeResult().getCache().equals(binding.cache()));
+                continue;
+            }
+            boolean isFresh = lease.isFresh(binding.cache());
+            if (isFresh && result.isSpeculative()) {
+                reprobeQueue(held -> !confirmRows(held));
                 continue;
             }
             CompletableFuture<?> blocker = result.findBlocker();
@@ -217,14 +225,27 @@ final class LookupJoinOperator implements Operator {
                 }
                 continue;
             }
-            if (blocker != null || lease.isFresh(binding.cache())) {
+            if (blocker != null) {
                 return blocker;
             }
-            if (!binding.versionCheck().isDone()) {
-                return binding.versionCheck();
+            if (!binding.barrier().isDone() && !isFresh) {
+                return binding.barrier();
             }
-            ProbeResult.throwIfFailed(binding.versionCheck());
+            if (result.hasExpiredRows()) {
+                head.cancelProbe();
+            } else if (isFresh && lease.isFresh(binding.cache())) {
+                // The rows that have just arrived can have ended the lifetime of the cache.
+                return null;
+            }
         }
+    }
+
+    private boolean confirmRows(HeldBatch held) {
+        ProbeResult result = held.getProbeResult();
+        Batch input = held.getProbedInput();
+        return !result.isSpeculative()
+                || (lease.isFresh(result.getCache())
+                        && prober.confirmRows(input.getColumn(keyColumnIndex), input.rowCount(), result));
     }
 
     /** Cancels the probe of {@code held} if another may succeed, and throws {@code failure} of its blocker otherwise. */
@@ -259,9 +280,9 @@ final class LookupJoinOperator implements Operator {
         }
     }
 
-    private void reprobeQueue(Predicate<ProbeResult> isUnusable) {
+    private void reprobeQueue(Predicate<HeldBatch> isUnusable) {
         for (HeldBatch held : queue) {
-            if (held.isProbed() && isUnusable.test(held.getProbeResult())) {
+            if (held.isProbed() && isUnusable.test(held)) {
                 probeBatch(held);
             }
         }
@@ -287,7 +308,9 @@ final class LookupJoinOperator implements Operator {
         held.selectRange(Math.clamp(RANGE_BYTE_COUNT / cache.estimateRowBytes(), 1, maxRangeRowCount));
         Batch input = held.getProbedInput();
         try {
-            prober.probeKeys(cache, input.getColumn(keyColumnIndex), input.rowCount(), held.getProbeResult());
+            ProbeOptions options =
+                    new ProbeOptions(lease.getFreshNanos(), cpuAccount.isInteractive(), ProbeOptions.Route.OWNERS);
+            prober.probeKeys(cache, input.getColumn(keyColumnIndex), input.rowCount(), options, held.getProbeResult());
         } catch (ZaffreException e) {
             held.shrinkRange(e);
         }
@@ -321,7 +344,7 @@ final class LookupJoinOperator implements Operator {
     }
 
     private void flushRequests() {
-        getCache().getPacker().flushRequests();
+        getCache().getRouter().flushRequests();
     }
 
     private RowCache getCache() {

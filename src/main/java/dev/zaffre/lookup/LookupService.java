@@ -3,21 +3,27 @@ package dev.zaffre.lookup;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
+import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.lookup.change.FeedServices;
+import dev.zaffre.lookup.change.RelayLog;
 import dev.zaffre.lookup.source.LookupSource;
 import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Response;
 import dev.zaffre.transport.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.function.Function;
 
 /** The lookup joins of one worker, which share a cache and the requests in flight. */
 public final class LookupService implements AutoCloseable {
@@ -30,22 +36,53 @@ public final class LookupService implements AutoCloseable {
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("zaffre-lookup-timer").daemon().factory());
 
+    /** Applies changes, which may wait for the lock of a cache. */
+    private final ScheduledThreadPoolExecutor feedExecutor = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("zaffre-lookup-changes").daemon().factory());
+
     private final MemoryPool cachePool;
     /** Dictionaries have a fixed size, so they do not compete with the rows for {@link #cachePool}. */
     private final MemoryPool dictionaryPool;
 
     private final StoreClient client;
+    private final OwnerLinks owners;
     private final CacheRegistry registry;
+    private final OwnerServer server;
+    private final int maxOwnerCount;
     private final Map<String, Duration> maxStalenessByTable;
     private final long taskWindowBytes;
 
-    /** Uses the configured store, and all of {@code cachePool}. */
+    /** Uses the configured store and all of {@code cachePool}, and serves other workers through {@code transport}. */
     public LookupService(Transport transport, Configuration configuration, Metrics metrics, MemoryPool cachePool) {
-        this(LookupSources.createSource(transport, configuration), configuration, metrics, cachePool);
+        this(
+                LookupSources.createSource(transport, configuration),
+                transport::connect,
+                configuration,
+                metrics,
+                cachePool);
+        registerHandlers(transport);
     }
 
+    /** Creates a service without peers. */
     public LookupService(LookupSource source, Configuration configuration, Metrics metrics, MemoryPool cachePool) {
+        this(
+                source,
+                address -> {
+                    throw new IllegalStateException("No transport for the peer " + address);
+                },
+                configuration,
+                metrics,
+                cachePool);
+    }
+
+    LookupService(
+            LookupSource source,
+            Function<NodeAddress, Connection> connections,
+            Configuration configuration,
+            Metrics metrics,
+            MemoryPool cachePool) {
         timer.setRemoveOnCancelPolicy(true);
+        feedExecutor.setRemoveOnCancelPolicy(true);
         MemoryPool bufferPool =
                 new MemoryPool(LookupSettings.BUFFER_LIMIT.key(), configuration.get(LookupSettings.BUFFER_LIMIT));
         client = StoreClient.create(
@@ -53,9 +90,27 @@ public final class LookupService implements AutoCloseable {
         this.cachePool = cachePool;
         dictionaryPool = new MemoryPool(LookupSettings.BUFFER_LIMIT.key(), bufferPool.getLimit());
         long cacheBytes = (long) (cachePool.getLimit() * TABLE_SHARE);
-        registry = cacheBytes >= MIN_CACHE_BYTES
-                ? new CacheRegistry(client, cachePool, dictionaryPool, cacheBytes)
-                : new CacheRegistry(client, bufferPool, bufferPool, MIN_CACHE_BYTES);
+        owners = new OwnerLinks(connections, timer, metrics);
+        CacheBudget budget = new CacheBudget(Math.max(MIN_CACHE_BYTES, cacheBytes));
+        boolean hasShare = cacheBytes >= MIN_CACHE_BYTES;
+        registry = new CacheRegistry(
+                new CacheResources(
+                        client,
+                        owners,
+                        budget,
+                        new CachePartitions(budget),
+                        hasShare ? cachePool : bufferPool,
+                        hasShare ? dictionaryPool : bufferPool),
+                new FeedServices(
+                        source,
+                        connections,
+                        () -> owners.getTopology().listParents(),
+                        feedExecutor,
+                        new MemoryPool(LookupSettings.BUFFER_LIMIT.key(), bufferPool.getLimit()).createContext(),
+                        configuration.get(LookupSettings.TIMEOUT),
+                        FeedServices.Counters.register(metrics)));
+        server = new OwnerServer(registry, owners, client.bufferMemory(), configuration, metrics);
+        maxOwnerCount = configuration.get(LookupSettings.OWNER_COUNT);
         maxStalenessByTable = configuration.get(LookupSettings.MAX_STALENESS);
         taskWindowBytes = configuration.get(LookupSettings.TASK_WINDOW);
         metrics.registerGauge(
@@ -67,11 +122,23 @@ public final class LookupService implements AutoCloseable {
                 () -> shardQueues.stream()
                         .mapToLong(ShardQueue::getInFlightRequestCount)
                         .sum());
+        metrics.registerGauge(
+                "zaffre_lookup_bulk_request_limit",
+                "Bulk requests that the store currently takes without queueing them.",
+                () -> shardQueues.stream().mapToLong(ShardQueue::getBulkLimit).sum());
     }
 
-    /** Returns the factory of one join of one query, and starts the version check that the join needs, if any. */
-    public OperatorFactory createJoinFactory(
-            PlanNode.LookupJoin node, LookupVersions versions, FragmentContext fragment) {
+    /** Returns the roles of the workers with {@code workerIds}, of which this one has {@code ownIndex}. */
+    public PeerTopology createTopology(List<String> workerIds, List<NodeAddress> addresses, int ownIndex) {
+        return new PeerTopology(workerIds, addresses, ownIndex, maxOwnerCount);
+    }
+
+    public void setTopology(PeerTopology topology) {
+        owners.setTopology(topology);
+    }
+
+    /** Returns the factory of one join of one query, and requests the barrier that the join needs, if any. */
+    public OperatorFactory createJoinFactory(PlanNode.LookupJoin node, FragmentContext fragment) {
         if (client.shardQueues().isEmpty()) {
             throw new ZaffreException(
                     ErrorCode.LOOKUP_FAILED,
@@ -82,8 +149,7 @@ public final class LookupService implements AutoCloseable {
         Duration maxStaleness =
                 maxStalenessByTable.getOrDefault(node.tableName().toLowerCase(Locale.ROOT), Duration.ZERO);
         long freshNanos = fragment.cpuAccount().getStartNanos() - maxStaleness.toNanos();
-        CacheLease lease =
-                new CacheLease(registry, createProjection(node), freshNanos, versions.listVersions(node.tableName()));
+        CacheLease lease = new CacheLease(registry, createProjection(node), freshNanos);
         return new OperatorFactory() {
             @Override
             public Operator createOperator(OperatorContext context) {
@@ -106,8 +172,24 @@ public final class LookupService implements AutoCloseable {
     @Override
     public void close() {
         timer.shutdownNow();
+        feedExecutor.shutdownNow();
+        server.close();
         client.source().close();
         registry.close();
+    }
+
+    void registerHandlers(Transport transport) {
+        transport.registerHandler(
+                OwnerProtocol.GET_ROWS,
+                (_, request, _) -> server.serveRows(request).thenApply(Response::of));
+        transport.registerSyncHandler(OwnerProtocol.PING, (_, ping) -> {
+            server.checkProgress();
+            return ping;
+        });
+        transport.registerHandler(
+                RelayLog.GET_CHANGES,
+                (_, request, _) ->
+                        registry.openFeed(request.id()).relayChanges(request).thenApply(Response::of));
     }
 
     CacheRegistry getRegistry() {

@@ -26,15 +26,15 @@ public final class LookupSettings {
     public static final Setting<Map<String, Duration>> MAX_STALENESS = new Setting<>(
             "lookup.max_staleness",
             "Tables whose cached rows may be out of date by a duration, as TABLE:DURATION, comma-separated. Their"
-                    + " queries skip the version check. Default: none.",
+                    + " queries wait for no barrier. Default: none.",
             LookupSettings::parseMaxStaleness,
             _ -> Map.of());
-    public static final Setting<Integer> MAX_CHECKING_WORKERS = Setting.ofInteger(
-            "lookup.max_checking_workers",
-            "Workers of a query up to which each checks the data version of a recently changed table itself. For more,"
-                    + " the coordinator checks once before they start, which adds one round trip.",
+    public static final Setting<Integer> OWNER_COUNT = Setting.ofInteger(
+            "lookup.owner_count",
+            "Workers that read keys from a store with a change stream, and serve them to the others. With 0, each worker"
+                    + " reads its own.",
             0,
-            Integer.MAX_VALUE,
+            64,
             _ -> 8);
     public static final Setting<Duration> TIMEOUT = Setting.ofDuration(
             "lookup.timeout",
@@ -74,7 +74,7 @@ public final class LookupSettings {
             ENDPOINTS,
             REDIS_FILE,
             MAX_STALENESS,
-            MAX_CHECKING_WORKERS,
+            OWNER_COUNT,
             TIMEOUT,
             HEDGE_DELAY,
             MAX_IN_FLIGHT_REQUESTS,

@@ -4,8 +4,11 @@ import dev.zaffre.columnar.Vector;
 import dev.zaffre.lookup.table.PackedKeys;
 import dev.zaffre.lookup.table.PackedLayout;
 import dev.zaffre.lookup.table.PackedRowTable;
+import dev.zaffre.lookup.table.PackedRows;
+import dev.zaffre.lookup.table.PartitionedKeys;
 import dev.zaffre.lookup.table.RowBlock;
 import dev.zaffre.lookup.table.RowHeader;
+import java.util.Arrays;
 
 /** One task's access to the {@link PackedCache} of a {@link RowCache}. Only a batch with misses takes the writer's lock. */
 final class PackedProber {
@@ -64,9 +67,60 @@ final class PackedProber {
                 return false;
             }
             table.getLayout().packRows(rows, codes, entries);
+            if (!group.isFullyCacheable()) {
+                omitUncacheableEntries(group);
+            }
             table.putEntries(packedKeys, rows.getRowCount(), entries);
             return true;
         });
+    }
+
+    /** Replaces the entries that {@code keys} have by {@code rows}. An EMPTY row invalidates its entry. */
+    void replaceRows(RowCache rowCache, Vector keys, RowBlock rows) {
+        PackedCache cache = rowCache.getPackedCache();
+        if (!cache.isOpen()) {
+            return;
+        }
+        loadKeys(keys, rows.getRowCount());
+        var _ = cache.writeTable(table -> {
+            if (cache.trySetLayout(table, table.getLayout().widenForRows(rows, codes))) {
+                table.getLayout().packRows(rows, codes, entries);
+            } else {
+                Arrays.fill(entries, 0, rows.getRowCount(), RowHeader.EMPTY);
+            }
+            for (int row = 0; row < rows.getRowCount(); row++) {
+                table.updateEntry(packedKeys.getKey(row), entries[row]);
+            }
+            return true;
+        });
+    }
+
+    /** Reads the first {@code count} of {@code rows} again. Returns false if one is pending or no longer cached. */
+    boolean refreshRows(Vector keys, int[] rows, int count, ProbeResult result) {
+        PackedRows packedRows = result.getPackedRows();
+        return result.getCache().getPackedCache().readTable(table -> {
+            if (!table.getLayout().hasSameBits(packedRows.getLayout())) {
+                return false;
+            }
+            for (int index = 0; index < count; index++) {
+                long entry = table.findEntry(keys.getLong(rows[index]));
+                if (!RowHeader.isResolved(entry) || !RowHeader.isResolved(packedRows.getHeader(rows[index]))) {
+                    return false;
+                }
+                packedRows.setHeader(rows[index], entry);
+            }
+            return true;
+        });
+    }
+
+    private void omitUncacheableEntries(KeyGroup group) {
+        int rowCount = group.getRows().getRowCount();
+        PartitionedKeys.hashKeys(group.getKeys(), rowCount, codes);
+        for (int row = 0; row < rowCount; row++) {
+            if (!group.isCacheable(row, codes[row])) {
+                entries[row] = 0;
+            }
+        }
     }
 
     private void loadKeys(Vector keys, int rowCount) {
@@ -120,7 +174,8 @@ final class PackedProber {
                 claims.claimKey(row, result);
             } else if (RowHeader.isResolved(entry)) {
                 result.getRows().setHeader(row, entry);
-            } else if (!joinPendingEntry(entry, keys, row, result)) {
+            } else if ((entry & ~RowHeader.REFERENCED) == RowHeader.INVALIDATED
+                    || !joinPendingEntry(entry, keys, row, result)) {
                 table.putEntry(packedKeys.getKey(row), pendingEntry);
                 claims.claimKey(row, result);
             }
@@ -132,7 +187,8 @@ final class PackedProber {
         int dependencyIndex = claims.joinGroup(
                 PackedLayout.getGroupId(entry, result.getCache().getLastGroupId()), result);
         if (dependencyIndex == KeyClaims.NO_DEPENDENCY
-                || !claims.hasKey(dependencyIndex, keyIndex, keys, row, result)) {
+                || !claims.hasKey(dependencyIndex, keyIndex, keys, row, result)
+                || !KeyClaims.isCurrent(dependencyIndex, PartitionedKeys.hashKey(keys.getLong(row)), result)) {
             return false;
         }
         claims.joinKey(row, dependencyIndex, keyIndex, result);

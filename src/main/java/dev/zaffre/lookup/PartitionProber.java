@@ -31,8 +31,9 @@ final class PartitionProber {
         claims.sealGroup(keys, result);
     }
 
-    /** Replaces the pending entries of a complete group by its rows. With {@code addsKeys}, it has no such entries. */
-    void installGroup(RowCache cache, KeyGroup group, boolean addsKeys) {
+    /** Replaces the pending entries of a complete group by its rows. It first adds them if the group has none here. */
+    void installGroup(RowCache cache, KeyGroup group) {
+        boolean addsKeys = group.isPacked();
         Vector keys = group.getKeys();
         RowBlock rows = group.getRows();
         partitionedKeys.loadKeys(keys, rows.getRowCount());
@@ -46,7 +47,7 @@ final class PartitionProber {
                             addPendingKey(partition, table, keys, position, group.getId());
                         }
                         table.locateKeys(partitionedKeys, start, end);
-                        writeRows(table, keys, start, end, rows);
+                        writeRows(table, keys, start, end, group);
                         partition.enforceBudget();
                     } catch (ZaffreException e) {
                         if (e.getCode() != ErrorCode.MEMORY_LIMIT_EXCEEDED) {
@@ -56,6 +57,31 @@ final class PartitionProber {
                         table.rebuild(RowTable.MIN_CAPACITY, /* maxEntryCount= */ 0);
                     }
                 }
+            }
+            return 0;
+        });
+    }
+
+    /** Replaces the entries that {@code keys} have by {@code rows}. An EMPTY row invalidates its entry. */
+    void replaceRows(RowCache cache, Vector keys, RowBlock rows) {
+        if (!cache.hasTables()) {
+            return;
+        }
+        partitionedKeys.loadKeys(keys, rows.getRowCount());
+        partitionedKeys.visitPartitions((partitionIndex, start, end) -> {
+            CachePartition partition = cache.getPartition(partitionIndex);
+            synchronized (partition) {
+                RowTable table = cache.getTable(partitionIndex);
+                for (int position = start; position < end; position++) {
+                    int row = partitionedKeys.getRow(position);
+                    long slot = table.findSlot(partitionedKeys.getHash(position), keys, row);
+                    if (RowTable.getHeader(slot) != 0 && RowHeader.isResolved(rows.getHeader(row))) {
+                        table.writeRow(slot, rows, row);
+                    } else if (RowHeader.isResolved(RowTable.getHeader(slot))) {
+                        RowTable.setHeader(slot, RowHeader.INVALIDATED);
+                    }
+                }
+                partition.enforceBudget();
             }
             return 0;
         });
@@ -101,12 +127,13 @@ final class PartitionProber {
         return missCount;
     }
 
-    private void writeRows(RowTable table, Vector keys, int start, int end, RowBlock source) {
+    private void writeRows(RowTable table, Vector keys, int start, int end, KeyGroup group) {
         for (int position = start; position < end; position++) {
             int row = partitionedKeys.getRow(position);
             long slot = table.getLocatedSlot(partitionedKeys, position, keys);
-            if (RowHeader.getState(RowTable.getHeader(slot)) == RowHeader.PENDING) {
-                table.writeRow(slot, source, row);
+            if (RowHeader.getState(RowTable.getHeader(slot)) == RowHeader.PENDING
+                    && group.isCacheable(row, partitionedKeys.getHash(position))) {
+                table.writeRow(slot, group.getRows(), row);
             }
         }
     }
@@ -118,7 +145,8 @@ final class PartitionProber {
         long header = RowTable.getHeader(slot);
         if (header != 0) {
             int dependencyIndex = claims.joinGroup(RowHeader.getGroupId(header), result);
-            if (dependencyIndex != KeyClaims.NO_DEPENDENCY) {
+            if (dependencyIndex != KeyClaims.NO_DEPENDENCY
+                    && KeyClaims.isCurrent(dependencyIndex, partitionedKeys.getHash(position), result)) {
                 claims.joinKey(row, dependencyIndex, RowHeader.getKeyIndex(header), result);
                 return;
             }

@@ -1,6 +1,5 @@
 package dev.zaffre.lookup;
 
-import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.table.LookupRows;
 import dev.zaffre.lookup.table.PackedLayout;
 import dev.zaffre.lookup.table.PackedRows;
@@ -9,7 +8,6 @@ import dev.zaffre.memory.MemoryContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +23,9 @@ final class ProbeResult {
     private @Nullable KeyGroup ownGroup;
     private int completeDependencyCount;
     private boolean isPacked;
+    private ProbeOptions options = new ProbeOptions(0, /* isInteractive= */ false, ProbeOptions.Route.STORE);
+    private long changeSequence;
+    private boolean isSpeculative;
 
     ProbeResult(RowCache cache, MemoryContext memory) {
         this.cache = cache;
@@ -32,18 +33,46 @@ final class ProbeResult {
         packedRows = new PackedRows(cache.getFormat(), memory);
     }
 
-    /** Throws the failure of a future that is done. */
-    static void throwIfFailed(CompletableFuture<?> future) {
-        try {
-            var _ = future.getNow(null);
-        } catch (CompletionException e) {
-            throw ZaffreException.from(e);
-        }
+    /** Starts a probe, and returns the dependencies of the previous one, which the caller releases after it. */
+    List<KeyGroup> reset(RowCache newCache, ProbeOptions newOptions) {
+        List<KeyGroup> previousDependencies = List.copyOf(dependencies);
+        clearDependencies();
+        cache = newCache;
+        options = newOptions;
+        isSpeculative = !cache.getFreshness().isFreshAt(options.freshNanos());
+        changeSequence = cache.getChangeSequence();
+        return previousDependencies;
     }
 
-    void reset(RowCache newCache) {
-        releaseDependencies();
-        cache = newCache;
+    ProbeOptions getOptions() {
+        return options;
+    }
+
+    /** Returns the number of the last change that the cache reflected before the probe. */
+    long getChangeSequence() {
+        return changeSequence;
+    }
+
+    /** Returns whether the probe preceded its barrier, and has not been confirmed since. */
+    boolean isSpeculative() {
+        return isSpeculative;
+    }
+
+    void markConfirmed() {
+        isSpeculative = false;
+    }
+
+    PackedRows getPackedRows() {
+        return packedRows;
+    }
+
+    List<KeyGroup> listDependencies() {
+        return dependencies;
+    }
+
+    /** Returns whether a group that was joined has delivered a row that expired before the query began. */
+    boolean hasExpiredRows() {
+        return dependencies.stream().anyMatch(group -> group.hasExpiredAt(options.freshNanos()));
     }
 
     /** Makes the rows EMPTY ones of a block, and returns it. */
@@ -78,8 +107,8 @@ final class ProbeResult {
     }
 
     /** Creates the own group, and returns its dependency index. */
-    int addOwnGroup(boolean isInteractive) {
-        ownGroup = cache.createGroup(isInteractive);
+    int addOwnGroup() {
+        ownGroup = cache.createGroup(options, isPacked);
         return addDependency(ownGroup);
     }
 
@@ -141,6 +170,10 @@ final class ProbeResult {
 
     void releaseDependencies() {
         dependencies.forEach(KeyGroup::release);
+        clearDependencies();
+    }
+
+    private void clearDependencies() {
         dependencies.clear();
         ownGroup = null;
         completeDependencyCount = 0;

@@ -3,13 +3,13 @@ package dev.zaffre.lookup;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.zaffre.columnar.Vector;
 import dev.zaffre.lookup.StoreRequest.Part;
 import dev.zaffre.lookup.table.PartitionedKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -53,13 +53,13 @@ final class RequestPacker {
                 .toList();
     }
 
-    /** Requests the keys of {@code group}. */
-    void addGroup(KeyGroup group) {
-        int[][] indexesByShard = splitByShard(group.getKeys(), group.getRows().getRowCount(), openRequests.size());
+    /** Requests some keys of {@code group}, to which the caller has a reference. */
+    void addKeys(KeyGroup group, int[] keyIndexes) {
+        int[][] indexesByShard = splitByShard(group, keyIndexes, openRequests.size());
         List<StoreRequest> fullRequests = new ArrayList<>();
         synchronized (this) {
             for (OpenRequest open : openRequests) {
-                addKeys(group, open, indexesByShard[open.shardIndex], fullRequests);
+                appendKeys(group, open, indexesByShard[open.shardIndex], fullRequests);
             }
         }
         fullRequests.forEach(StoreRequest::submit);
@@ -122,7 +122,7 @@ final class RequestPacker {
     }
 
     @GuardedBy("this")
-    private void addKeys(KeyGroup group, OpenRequest open, int[] keyIndexes, List<StoreRequest> fullRequests) {
+    private void appendKeys(KeyGroup group, OpenRequest open, int[] keyIndexes, List<StoreRequest> fullRequests) {
         for (int start = 0; start < keyIndexes.length; ) {
             if (open.keyCount == 0) {
                 open.firstKeyNanos = System.nanoTime();
@@ -145,26 +145,34 @@ final class RequestPacker {
         return request;
     }
 
-    private static int[][] splitByShard(Vector keys, int keyCount, int shardCount) {
+    /** Returns the numbers below {@code count}. */
+    static int[] listIndexes(int count) {
+        int[] indexes = new int[count];
+        Arrays.setAll(indexes, index -> index);
+        return indexes;
+    }
+
+    /** Divides {@code indexes} by their destination, which is below {@code destinationCount}. */
+    static int[][] groupIndexes(int[] indexes, IntUnaryOperator getDestination, int destinationCount) {
+        int[] counts = new int[destinationCount];
+        for (int index : indexes) {
+            counts[getDestination.applyAsInt(index)]++;
+        }
+        int[][] indexesByDestination = new int[destinationCount][];
+        Arrays.setAll(indexesByDestination, destination -> new int[counts[destination]]);
+        for (int position = indexes.length - 1; position >= 0; position--) {
+            int destination = getDestination.applyAsInt(indexes[position]);
+            indexesByDestination[destination][--counts[destination]] = indexes[position];
+        }
+        return indexesByDestination;
+    }
+
+    private static int[][] splitByShard(KeyGroup group, int[] keyIndexes, int shardCount) {
         if (shardCount == 1) {
-            int[] indexes = new int[keyCount];
-            for (int index = 0; index < keyCount; index++) {
-                indexes[index] = index;
-            }
-            return new int[][] {indexes};
+            return new int[][] {keyIndexes};
         }
-        long[] hashes = new long[keyCount];
-        PartitionedKeys.hashKeys(keys, keyCount, hashes);
-        int[] counts = new int[shardCount];
-        for (int index = 0; index < keyCount; index++) {
-            counts[PartitionedKeys.getShardIndex(hashes[index], shardCount)]++;
-        }
-        int[][] indexesByShard = new int[shardCount][];
-        Arrays.setAll(indexesByShard, shardIndex -> new int[counts[shardIndex]]);
-        for (int index = keyCount - 1; index >= 0; index--) {
-            int shardIndex = PartitionedKeys.getShardIndex(hashes[index], shardCount);
-            indexesByShard[shardIndex][--counts[shardIndex]] = index;
-        }
-        return indexesByShard;
+        long[] hashes = new long[group.getRows().getRowCount()];
+        PartitionedKeys.hashKeys(group.getKeys(), hashes.length, hashes);
+        return groupIndexes(keyIndexes, index -> PartitionedKeys.getShardIndex(hashes[index], shardCount), shardCount);
     }
 }

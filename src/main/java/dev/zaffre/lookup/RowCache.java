@@ -1,6 +1,8 @@
 package dev.zaffre.lookup;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.lookup.change.ChangeFeed;
+import dev.zaffre.lookup.change.RecentChanges;
 import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.lookup.table.PartitionedKeys;
 import dev.zaffre.lookup.table.RowFormat;
@@ -9,6 +11,7 @@ import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,11 @@ final class RowCache {
     /** The rows over which the estimate of the row size adapts. */
     private static final int ROW_SIZE_WINDOW = 1_000;
 
+    /** Changed rows are received for a cache of rows up to this size, for this long after its last query. */
+    private static final int MAX_PUSHED_ROW_BYTES = 256;
+
+    private static final long MAX_PUSHED_IDLE_NANOS = TimeUnit.MINUTES.toNanos(10);
+
     private final StoreClient client;
     private final Projection projection;
     private final CachePartitions partitions;
@@ -31,7 +39,8 @@ final class RowCache {
     private final MemoryContext dictionaryMemory;
     private final RowFormat format;
     private final Freshness freshness;
-    private final RequestPacker packer;
+    private final @Nullable ChangeFeed feed;
+    private final KeyRouter router;
     /** Each is guarded by its partition, and is created on first use. */
     private final @Nullable RowTable[] tables = new RowTable[PartitionedKeys.PARTITION_COUNT];
 
@@ -39,34 +48,31 @@ final class RowCache {
     private final AtomicLong lastGroupId = new AtomicLong();
     private final AtomicInteger referenceCount = new AtomicInteger(1);
     private volatile long lastProbeNanos = System.nanoTime();
+    private volatile long lastUseNanos = System.nanoTime();
+    private volatile boolean hasTables;
     private volatile double averageStringBytes;
     private volatile boolean hasRefusedRequest;
 
     @GuardedBy("this")
     private int sampledRowCount;
 
-    /** Creates a cache with one reference. */
-    RowCache(
-            StoreClient client,
-            Projection projection,
-            CacheBudget budget,
-            CachePartitions partitions,
-            MemoryPool tablePool,
-            MemoryPool dictionaryPool) {
-        this.client = client;
+    /** Creates a cache with one reference. {@code feed} is null if it is not tracked. */
+    RowCache(CacheResources resources, Projection projection, @Nullable ChangeFeed feed) {
         this.projection = projection;
-        this.partitions = partitions;
-        this.tablePool = tablePool;
-        dictionaryMemory = dictionaryPool.createContext();
+        this.feed = feed;
+        client = resources.client();
+        partitions = resources.partitions();
+        tablePool = resources.tablePool();
+        dictionaryMemory = resources.dictionaryPool().createContext();
         try {
             format = new RowFormat(projection.getColumnTypes(), dictionaryMemory);
-            packedCache = new PackedCache(projection, budget, tablePool);
+            packedCache = new PackedCache(projection, resources.budget(), tablePool);
         } catch (RuntimeException e) {
             dictionaryMemory.close();
             throw e;
         }
-        freshness = new Freshness(client, projection.tableName());
-        packer = new RequestPacker(client, this);
+        freshness = new Freshness(feed != null);
+        router = new KeyRouter(client, resources.owners(), this);
     }
 
     Projection getProjection() {
@@ -81,8 +87,46 @@ final class RowCache {
         return freshness;
     }
 
-    RequestPacker getPacker() {
-        return packer;
+    @Nullable
+    ChangeFeed getFeed() {
+        return feed;
+    }
+
+    /** Returns the value for {@link LookupRequest#serverSetId}. */
+    @Nullable
+    String getServerSetId() {
+        return feed == null ? null : feed.getServerSetId();
+    }
+
+    /** Returns the number of the last change that the cache reflects. */
+    long getChangeSequence() {
+        return feed == null ? 0 : feed.getRecentChanges().getSequence();
+    }
+
+    /** Returns the recent changes if there is one after {@code sequence}. */
+    @Nullable
+    RecentChanges findChangesSince(long sequence) {
+        return feed != null && feed.getRecentChanges().hasAnyChangeSince(sequence) ? feed.getRecentChanges() : null;
+    }
+
+    KeyRouter getRouter() {
+        return router;
+    }
+
+    void recordUse() {
+        lastUseNanos = System.nanoTime();
+    }
+
+    synchronized boolean acceptsPushedRows() {
+        return sampledRowCount > 0
+                && estimateRowBytes() <= MAX_PUSHED_ROW_BYTES
+                && !hasRefusedRequest
+                && System.nanoTime() - lastUseNanos < MAX_PUSHED_IDLE_NANOS;
+    }
+
+    /** Returns whether {@link #getTable} has been called. */
+    boolean hasTables() {
+        return hasTables;
     }
 
     CachePartition getPartition(int partitionIndex) {
@@ -115,17 +159,19 @@ final class RowCache {
             int capacity = (int) (2 * RowTable.MIN_CAPACITY * Math.pow(2, (double) partitionIndex / tables.length));
             table = new RowTable(format, projection.keyType().getLayout(), capacity, tablePool.createContext());
             tables[partitionIndex] = table;
+            hasTables = true;
             getPartition(partitionIndex).addTable(this, table);
         }
         return table;
     }
 
     /** Returns a new group with one reference. The group keeps this cache, and so its dictionaries, alive. */
-    KeyGroup createGroup(boolean isInteractive) {
+    KeyGroup createGroup(ProbeOptions options, boolean isPacked) {
         KeyGroup group = new KeyGroup(
                 lastGroupId.incrementAndGet(),
                 this,
-                isInteractive,
+                options,
+                isPacked,
                 client.bufferMemory().createChild());
         retain();
         groupsById.put(group.getId(), group);

@@ -133,7 +133,7 @@ final class StoreRequest {
                     shardIndex,
                     isInteractive,
                     cache.getFreshness().getCreationNanos(),
-                    /* epoch= */ null);
+                    cache.getServerSetId());
             long sendNanos = System.nanoTime();
             return outageTimer
                     .trackAttempt(client.source()
@@ -159,7 +159,7 @@ final class StoreRequest {
             throw createDuplicateError();
         }
         client.shardQueues().get(shardIndex).recordResponse(sendNanos);
-        cache.getFreshness().observeVersion(shardIndex, result.version());
+
         List<Part> unprocessedParts = new ArrayList<>();
         int firstRow = 0;
         for (Part part : sentParts) {

@@ -14,13 +14,11 @@ import dev.zaffre.lookup.source.SimulatorProtocol;
 import dev.zaffre.lookup.source.SimulatorProtocol.Barrier;
 import dev.zaffre.lookup.source.SimulatorProtocol.GetChanges;
 import dev.zaffre.lookup.source.SimulatorProtocol.GetRows;
-import dev.zaffre.lookup.source.SimulatorProtocol.GetVersion;
 import dev.zaffre.lookup.source.SimulatorProtocol.Shard;
 import dev.zaffre.lookup.source.SimulatorProtocol.Tables;
-import dev.zaffre.lookup.source.SimulatorProtocol.Version;
-import dev.zaffre.lookup.source.StreamPosition;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Response;
 import io.netty.buffer.ByteBuf;
 import java.util.LinkedHashMap;
@@ -59,8 +57,7 @@ final class LookupHandler {
         updateCount = metrics.registerCounter("zaffre_lookup_updates_total", "Rows changed.");
         requestCount = metrics.registerCounter("zaffre_lookup_requests_total", "Lookup requests served.");
         keyCount = metrics.registerCounter("zaffre_lookup_keys_total", "Keys served, found or absent.");
-        versionCheckCount =
-                metrics.registerCounter("zaffre_lookup_version_checks_total", "Barriers and version checks served.");
+        versionCheckCount = metrics.registerCounter("zaffre_lookup_version_checks_total", "Barriers served.");
     }
 
     Tables describeTables(Shard expectedShard) {
@@ -68,14 +65,6 @@ final class LookupHandler {
         return new Tables(entriesByName.values().stream()
                 .map(entry -> entry.table().schema())
                 .toList());
-    }
-
-    Response<Version> getVersion(GetVersion request) {
-        TableEntry entry = findTable(request.shard(), request.tableName());
-        faults.injectError();
-        versionCheckCount.increment();
-        return Response.of(
-                new Version(SimulatorProtocol.formatVersion(entry.updates().getPosition())));
     }
 
     Response<Barrier> getChanges(GetChanges header) {
@@ -126,7 +115,7 @@ final class LookupHandler {
         });
     }
 
-    Response<Version> getRows(GetRows request, ByteBuf payload) {
+    Response<Empty> getRows(GetRows request, ByteBuf payload) {
         TableEntry entry = findTable(request.shard(), request.projection().tableName());
         int[] columnIndexes = entry.table().resolveProjection(request.projection());
         Buffer keyFrame = Buffer.wrap(payload.nioBuffer());
@@ -139,12 +128,9 @@ final class LookupHandler {
         }
         faults.injectError();
         RowReader reader = entry.readers().get();
-        StreamPosition position = entry.updates().getPosition();
         keyCount.add(reader.readRows(keyFrame, faults.admitKeys(requestedCount)));
         requestCount.increment();
-        return new Response<>(
-                new Version(SimulatorProtocol.formatVersion(position)),
-                reader.encodeResponse(List.of(), columnIndexes));
+        return new Response<>(Empty.INSTANCE, reader.encodeResponse(List.of(), columnIndexes));
     }
 
     private TableEntry findTable(Shard expectedShard, String tableName) {

@@ -118,8 +118,7 @@ public final class LookupSimulator implements Node {
         transport.registerHandler(
                 SimulatorProtocol.GET_CHANGES, (_, request, _) -> serveRequest(() -> handler.getChanges(request)));
         transport.registerSyncHandler(SimulatorProtocol.DESCRIBE, (_, shard) -> handler.describeTables(shard));
-        transport.registerHandler(
-                SimulatorProtocol.GET_VERSION, (_, request, _) -> serveRequest(() -> handler.getVersion(request)));
+
         transport.registerHandler(SimulatorProtocol.GET_ROWS, (_, request, payload) -> {
             payload.retain();
             return serveRequest(() -> {

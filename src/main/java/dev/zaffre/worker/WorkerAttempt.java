@@ -222,11 +222,11 @@ final class WorkerAttempt {
 
     private LocalAttempt startGroups(
             List<TaskGroup> groups, AttemptSpec spec, WorkerView view, @Nullable OutputRetention retention) {
+        view.announceMembers(services.data().lookups());
         int taskCount = groups.stream().mapToInt(TaskGroup::taskCount).sum();
         MemoryArbiter memory = services.host().admitTasks(spec.workload(), taskCount, spec.isSmallWrite());
         WorkerBindings bindings = new WorkerBindings(
                 spec.images(),
-                spec.lookupVersions(),
                 services.data(),
                 index -> connect(index, view),
                 start.batched() ? SendMode.BATCHED : SendMode.IMMEDIATE,

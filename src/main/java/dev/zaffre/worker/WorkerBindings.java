@@ -14,7 +14,6 @@ import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.join.partition.PartitionedJoinOperator;
-import dev.zaffre.lookup.LookupVersions;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.transport.Connection;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Gives the tasks of one attempt a worker's data, and {@code connections} to the nodes of their consumers. */
 record WorkerBindings(
         Map<Integer, ImageDescriptor> images,
-        LookupVersions lookupVersions,
+
         DataServices services,
         IntFunction<Connection> connections,
         SendMode sendMode,
@@ -54,7 +53,7 @@ record WorkerBindings(
             case PlanNode.PartitionedJoin join -> context -> new PartitionedJoinOperator(join, context);
             case PlanNode.CompressStrings compression -> ImageStore.createCompressionFactory(compression);
             case PlanNode.BuildImage build -> services.images().createBuildFactory(build);
-            case PlanNode.LookupJoin join -> services.lookups().createJoinFactory(join, lookupVersions, fragment);
+            case PlanNode.LookupJoin join -> services.lookups().createJoinFactory(join, fragment);
             case PlanNode.ExternalScan _, PlanNode.FileScan _, PlanNode.TableWrite _ ->
                 services.storage().getWriteOperators().createFactory(step);
             default -> throw new IllegalArgumentException(step.getClass().getSimpleName() + " reads no data");

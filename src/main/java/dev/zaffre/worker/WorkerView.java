@@ -5,14 +5,18 @@ import dev.zaffre.common.NodeAddress;
 import dev.zaffre.dispatch.ControlMessages.Members;
 import dev.zaffre.dispatch.layout.ScanSpec;
 import dev.zaffre.dispatch.layout.WorkerNumbering;
+import dev.zaffre.lookup.LookupService;
+import dev.zaffre.lookup.PeerTopology;
 import dev.zaffre.table.placement.WorkerStorage;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's copy of a coordinator's view: the ids and addresses of all workers. */
 final class WorkerView {
     private final Members members;
     private final WorkerNumbering numbering;
     private final HeldGroups groups;
+    private volatile @Nullable PeerTopology lookupTopology;
 
     WorkerView(Members members, HeldGroups groups) {
         this.members = members;
@@ -22,6 +26,16 @@ final class WorkerView {
 
     int getOwnIndex() {
         return members.ownIndex();
+    }
+
+    /** Makes {@code lookups} choose its peers among these workers. */
+    void announceMembers(LookupService lookups) {
+        PeerTopology topology = lookupTopology;
+        if (topology == null) {
+            topology = lookups.createTopology(members.workerIds(), members.addresses(), getOwnIndex());
+            lookupTopology = topology;
+        }
+        lookups.setTopology(topology);
     }
 
     NodeAddress getAddress(int workerIndex) {

@@ -5,24 +5,31 @@ import dev.zaffre.columnar.BatchBuilder;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.VectorBuilder;
+import dev.zaffre.lookup.source.ChangeLog;
+import dev.zaffre.lookup.source.ChangeRequest;
+import dev.zaffre.lookup.source.Changes;
 import dev.zaffre.lookup.source.LookupRequest;
 import dev.zaffre.lookup.source.LookupResult;
 import dev.zaffre.lookup.source.LookupSource;
 import dev.zaffre.lookup.source.Projection;
+import dev.zaffre.lookup.source.StreamPosition;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.testing.Polling;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -31,17 +38,25 @@ final class FakeStore implements LookupSource {
     private final int shardCount;
     private final int maxKeyCount;
     final ConcurrentLinkedQueue<Request> requests = new ConcurrentLinkedQueue<>();
-    final AtomicInteger versionCheckCount = new AtomicInteger();
+    final Set<Long> subscriberIds = ConcurrentHashMap.newKeySet();
+    final ChangeLog<Object> changeLog = new ChangeLog<>();
 
     /** If set, negative keys are on a server of their own. */
     volatile boolean isClustered;
 
+    /** Changing it replaces all rows, which is a gap in the change stream. */
     volatile String version = "v1";
+
+    volatile boolean hasStream = true;
+    volatile boolean pushesRows;
+    volatile Function<Object, Duration> ttlFunction = _ -> null;
     volatile Function<Object, Boolean> isPresent = _ -> true;
     volatile BiFunction<Object, Column, Object> valueFunction = (key, _) -> version + ":" + key;
     volatile Consumer<Request> requestAction = Request::answer;
-    /** Version checks are answered once this completes. */
-    volatile CompletableFuture<?> versionGate = CompletableFuture.completedFuture(true);
+    /** A barrier takes effect when its first future completes, and is answered when its second does. */
+    volatile Supplier<CompletableFuture<?>> barrierGate = () -> CompletableFuture.completedFuture(true);
+
+    volatile Supplier<CompletableFuture<?>> barrierResponseGate = barrierGate;
 
     FakeStore(int shardCount, int maxKeyCount) {
         this.shardCount = shardCount;
@@ -51,6 +66,13 @@ final class FakeStore implements LookupSource {
     /** Leaves the following requests unanswered. */
     void holdRequests() {
         requestAction = _ -> {};
+    }
+
+    /** Delays the following barriers until the result completes. */
+    CompletableFuture<Boolean> holdBarriers() {
+        CompletableFuture<Boolean> gate = new CompletableFuture<>();
+        barrierGate = () -> gate;
+        return gate;
     }
 
     List<Request> listOpenRequests() {
@@ -95,9 +117,51 @@ final class FakeStore implements LookupSource {
     }
 
     @Override
-    public CompletableFuture<String> fetchVersion(String tableName, int shardIndex, Duration timeout) {
-        versionCheckCount.incrementAndGet();
-        return versionGate.thenApply(_ -> version);
+    public CompletableFuture<Changes> fetchChanges(ChangeRequest request, MemoryContext memory, Duration timeout) {
+        subscriberIds.add(request.subscriberId());
+        return barrierGate
+                .get()
+                .thenApply(_ -> hasStream ? readChanges(request, memory) : Changes.UNAVAILABLE)
+                .thenCompose(changes -> barrierResponseGate.get().thenApply(_ -> changes));
+    }
+
+    private Changes readChanges(ChangeRequest request, MemoryContext memory) {
+        String prefix = version + "/";
+        StreamPosition start = request.start();
+        ChangeLog.Suffix<Object> suffix = changeLog.readSuffix(
+                start != null && start.epoch().startsWith(prefix)
+                        ? new StreamPosition(start.epoch().substring(prefix.length()), start.changeCount())
+                        : null);
+        StreamPosition barrier =
+                new StreamPosition(prefix + suffix.end().epoch(), suffix.end().changeCount());
+        if (suffix.keys() == null) {
+            return new Changes(barrier, null, null, "servers");
+        }
+        VectorBuilder keys = new VectorBuilder(request.keyType(), memory);
+        suffix.keys().forEach(key -> JavaValues.append(keys, key));
+        int keyCount = suffix.keys().size();
+        return new Changes(
+                barrier,
+                new Batch(keyCount, List.of(keys.build())),
+                pushesRows ? readRows(suffix.keys(), keyCount, request.columns(), memory) : null,
+                "servers");
+    }
+
+    private Batch readRows(List<Object> keys, int processedCount, List<Column> columns, MemoryContext memory) {
+        List<Type> types = new ArrayList<>(columns.stream().map(Column::type).toList());
+        types.add(Type.INTEGER);
+        BatchBuilder rows = new BatchBuilder(types, memory);
+        for (int index = 0; index < keys.size(); index++) {
+            boolean isFound = index < processedCount && isPresent.apply(keys.get(index));
+            List<Object> row = new ArrayList<>();
+            for (Column column : columns) {
+                row.add(isFound ? valueFunction.apply(keys.get(index), column) : null);
+            }
+            int missStatus = index < processedCount ? LookupResult.ABSENT : LookupResult.UNPROCESSED;
+            row.add(isFound ? LookupResult.FOUND : missStatus);
+            rows.appendJavaRow(row);
+        }
+        return rows.build(Batch.NO_SOURCE);
     }
 
     @Override
@@ -135,20 +199,15 @@ final class FakeStore implements LookupSource {
 
         /** Reads the first {@code processedCount} keys, and leaves the others unprocessed. */
         LookupResult readRows(int processedCount) {
-            List<Type> types = new ArrayList<>(header.projection().getColumnTypes());
-            types.add(Type.INTEGER);
-            BatchBuilder rows = new BatchBuilder(types, memory);
-            for (int index = 0; index < keys.size(); index++) {
-                boolean isFound = index < processedCount && isPresent.apply(keys.get(index));
-                List<Object> row = new ArrayList<>();
-                for (Column column : header.projection().columns()) {
-                    row.add(isFound ? valueFunction.apply(keys.get(index), column) : null);
-                }
-                int missStatus = index < processedCount ? LookupResult.ABSENT : LookupResult.UNPROCESSED;
-                row.add(isFound ? LookupResult.FOUND : missStatus);
-                rows.appendJavaRow(row);
-            }
-            return new LookupResult(version, rows.build(Batch.NO_SOURCE));
+            long nowNanos = System.nanoTime();
+            List<Duration> ttls = keys.stream().map(ttlFunction).toList();
+            long[] expiryNanos = ttls.stream()
+                    .mapToLong(ttl -> nowNanos + (ttl == null ? LookupResult.UNLIMITED_NANOS : ttl.toNanos()))
+                    .toArray();
+            return new LookupResult(
+                    FakeStore.this.readRows(
+                            keys, processedCount, header.projection().columns(), memory),
+                    ttls.stream().allMatch(Objects::isNull) ? null : expiryNanos);
         }
     }
 }

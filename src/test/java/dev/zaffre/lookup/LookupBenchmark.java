@@ -217,7 +217,7 @@ public final class LookupBenchmark {
         FragmentContext fragment =
                 OperatorHarness.createFragment(queryPool, BATCH_SIZE, new CpuAccount(), Runnable::run, Path.of(""));
         try (QueryMemory _ = fragment.queryMemory()) {
-            OperatorFactory factory = service.createJoinFactory(join, LookupVersions.NONE, fragment);
+            OperatorFactory factory = service.createJoinFactory(join, fragment);
             List<CompletableFuture<Void>> tasks = IntStream.range(0, taskCount)
                     .mapToObj(index -> keys.slice(8 * index * taskRowCount, 8 * taskRowCount))
                     .map(taskKeys -> CompletableFuture.runAsync(

@@ -222,10 +222,11 @@ class LookupFaultTest {
     }
 
     @Test
-    void failedVersionCheckFailsTheQueryInsteadOfServingTheCache() {
+    void anOutageFailsTheQueryInsteadOfServingTheCache() {
         try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.timeout", "500ms"))) {
             fixture.runJoin(KEYS);
-            store.versionGate = CompletableFuture.failedFuture(BUSY);
+            store.barrierGate = () -> CompletableFuture.failedFuture(BUSY);
+            store.requestAction = request -> request.result.completeExceptionally(BUSY);
             assertLookupFails(() -> fixture.runJoin(KEYS), "throttled");
         }
     }
@@ -286,7 +287,7 @@ class LookupFaultTest {
 
     @Test
     void aLongOutageFailsNewQueriesWithoutATimeoutEachAndEndsWithTheFirstResponse() {
-        store.versionGate = new CompletableFuture<>();
+        CompletableFuture<Boolean> gate = store.holdBarriers();
         store.holdRequests();
         try (LookupFixture fixture =
                         new LookupFixture(store, Map.of("lookup.timeout", "1s", "lookup.hedge_delay", "1h"));
@@ -303,7 +304,7 @@ class LookupFaultTest {
             }
 
             store.requestAction = Request::answer;
-            store.versionGate = CompletableFuture.completedFuture(true);
+            gate.complete(true);
             unanswered.answer();
             assertThat(fixture.runJoin(KEYS)).isEqualTo(createExpectedRows("v1", KEYS));
         }

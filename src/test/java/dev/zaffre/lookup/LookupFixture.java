@@ -16,12 +16,16 @@ import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.testing.OperatorHarness;
 import dev.zaffre.testing.Polling;
+import dev.zaffre.transport.Transport;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -31,8 +35,7 @@ final class LookupFixture implements AutoCloseable {
 
     final MemoryPool cachePool;
     final LookupService service;
-    /** What the coordinator of the following queries has read. */
-    LookupVersions checkedVersions = LookupVersions.NONE;
+    final Metrics metrics = new Metrics();
 
     LookupFixture(FakeStore store, Map<String, String> settings) {
         this(store, settings, 64 << 20);
@@ -40,7 +43,21 @@ final class LookupFixture implements AutoCloseable {
 
     LookupFixture(FakeStore store, Map<String, String> settings, long cacheLimit) {
         cachePool = new MemoryPool("worker.cache_limit", cacheLimit);
-        service = new LookupService(store, new Configuration(settings), new Metrics(), cachePool);
+        service = new LookupService(store, new Configuration(settings), metrics, cachePool);
+    }
+
+    /** Creates a worker that has peers. */
+    LookupFixture(FakeStore store, Map<String, String> settings, Transport transport) {
+        cachePool = new MemoryPool("worker.cache_limit", 64 << 20);
+        service = new LookupService(store, transport::connect, new Configuration(settings), metrics, cachePool);
+        service.registerHandlers(transport);
+    }
+
+    long readCounter(String name) {
+        Matcher sample = Pattern.compile("(?m)^" + name + " (.*)")
+                .matcher(new String(metrics.formatText(), StandardCharsets.UTF_8));
+        assertThat(sample.find()).as(name).isTrue();
+        return (long) Double.parseDouble(sample.group(1));
     }
 
     /** Returns a join of one key column that emits the key and every lookup column. */
@@ -64,7 +81,7 @@ final class LookupFixture implements AutoCloseable {
     /** Runs a new query. */
     List<List<Object>> runJoin(PlanNode.LookupJoin join, List<?> keys, int batchSize) {
         try (OperatorHarness harness = new OperatorHarness(batchSize)) {
-            OperatorFactory factory = service.createJoinFactory(join, checkedVersions, harness.getFragment());
+            OperatorFactory factory = service.createJoinFactory(join, harness.getFragment());
             try {
                 return harness.run(OperatorHarness.createSource(join.input().getOutputTypes(), toRows(keys)), factory);
             } finally {
@@ -102,7 +119,7 @@ final class LookupFixture implements AutoCloseable {
         Query(OperatorHarness harness) {
             this.harness = harness;
             factory = service.createJoinFactory(
-                    createJoin(JoinType.LEFT, Type.BIGINT, NAME_COLUMN), checkedVersions, harness.getFragment());
+                    createJoin(JoinType.LEFT, Type.BIGINT, NAME_COLUMN), harness.getFragment());
             operator = factory.createOperator(new OperatorContext(harness.getFragment()));
         }
 

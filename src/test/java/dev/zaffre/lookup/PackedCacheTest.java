@@ -156,9 +156,14 @@ class PackedCacheTest {
             RowCache cache = fixture.service
                     .getRegistry()
                     .acquireCache(
-                            new Projection("profiles", Type.BIGINT, LookupFixture.NAME_COLUMN), System.nanoTime());
+                            new Projection("profiles", Type.BIGINT, LookupFixture.NAME_COLUMN),
+                            System.nanoTime(),
+                            /* mayTrack= */ true);
             while (cache.getLastGroupId() < 4096) {
-                cache.createGroup(/* isInteractive= */ true).release();
+                cache.createGroup(
+                                new ProbeOptions(0, /* isInteractive= */ true, ProbeOptions.Route.STORE),
+                                /* isPacked= */ true)
+                        .release();
             }
             cache.release();
             store.requestAction = FakeStore.Request::answer;

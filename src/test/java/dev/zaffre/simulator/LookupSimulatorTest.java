@@ -13,7 +13,6 @@ import dev.zaffre.common.Metrics;
 import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.lookup.LookupCatalog;
 import dev.zaffre.lookup.LookupService;
-import dev.zaffre.lookup.LookupVersions;
 import dev.zaffre.lookup.source.ChangeRequest;
 import dev.zaffre.lookup.source.Changes;
 import dev.zaffre.lookup.source.LookupRequest;
@@ -381,7 +380,7 @@ class LookupSimulatorTest {
         PlanNode.LookupJoin join =
                 new PlanNode.LookupJoin(input, JoinType.LEFT, tableName, 0, List.of(columns), null, List.of(), outputs);
         try (OperatorHarness harness = new OperatorHarness(4096)) {
-            OperatorFactory factory = service.createJoinFactory(join, LookupVersions.NONE, harness.getFragment());
+            OperatorFactory factory = service.createJoinFactory(join, harness.getFragment());
             try {
                 return harness.run(
                         OperatorHarness.createSource(

@@ -53,14 +53,13 @@ public final class AttemptGroup implements AttemptRace.Cluster {
      * @param target takes the rows of the attempt that commits
      * @param permit is released when that attempt first waits for {@code target}
      * @param acknowledgement is completed when all workers have acknowledged an attempt
-     * @param confirmation whether the lookup versions of the attempts are current
      * @param canReschedule see {@link AttemptRace.Cluster#canReschedule}
      */
     public record Owner(
             ResultTarget target,
             Permit permit,
             CompletableFuture<Void> acknowledgement,
-            CompletableFuture<Boolean> confirmation,
+
             BooleanSupplier canReschedule) {}
 
     private final ExecutionServices services;
@@ -251,11 +250,7 @@ public final class AttemptGroup implements AttemptRace.Cluster {
 
     private FrameSink openSink(int attemptIndex, OperatorContext context, Attempt attempt) {
         CommitSink sink = new CommitSink(
-                context.getMemory(),
-                spec.retainsOutputs() ? COMMIT_BUFFER_SIZE : 0,
-                attempt.whenAcknowledged(),
-                owner.confirmation(),
-                () -> {
+                context.getMemory(), spec.retainsOutputs() ? COMMIT_BUFFER_SIZE : 0, attempt.whenAcknowledged(), () -> {
                     if (!isCommitted.compareAndSet(false, true)) {
                         return Optional.empty();
                     }

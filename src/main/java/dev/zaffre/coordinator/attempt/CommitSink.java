@@ -1,7 +1,5 @@
 package dev.zaffre.coordinator.attempt;
 
-import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.ZaffreException;
 import dev.zaffre.exchange.Frame;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.exchange.FrameTag;
@@ -18,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds the output of a root task until its attempt commits, so that an attempt that loses or fails has written nothing.
  * The attempt tries to commit at the end of its output, or when the buffer is full and every worker has acknowledged it.
- * In both cases it first waits for the confirmation of the lookup versions that it has assumed.
  */
 final class CommitSink implements FrameSink {
     private static final int FRAME_SIZE = 64 << 10;
@@ -26,7 +23,7 @@ final class CommitSink implements FrameSink {
     private final MemoryContext memory;
     private final long bufferSize;
     private final CompletableFuture<?> acknowledgement;
-    private final CompletableFuture<Boolean> confirmation;
+
     private final Supplier<Optional<FrameSink>> committer;
     private final List<Frame> frames = new ArrayList<>();
     private long bufferedByteCount;
@@ -41,12 +38,11 @@ final class CommitSink implements FrameSink {
             MemoryContext memory,
             long bufferSize,
             CompletableFuture<?> acknowledgement,
-            CompletableFuture<Boolean> confirmation,
             Supplier<Optional<FrameSink>> committer) {
         this.memory = memory;
         this.bufferSize = bufferSize;
         this.acknowledgement = acknowledgement;
-        this.confirmation = confirmation;
+
         this.committer = committer;
     }
 
@@ -80,13 +76,7 @@ final class CommitSink implements FrameSink {
             if (finalCoverage == null && !acknowledgement.isDone()) {
                 return acknowledgement;
             }
-            if (!confirmation.isDone()) {
-                return confirmation;
-            }
-            if (!confirmation.join()) {
-                throw new ZaffreException(
-                        ErrorCode.LOOKUP_FAILED, "The store did not confirm the assumed data versions");
-            }
+
             tryCommit();
         }
         // The task of an attempt that has lost waits for its cancellation.

@@ -15,8 +15,6 @@ import dev.zaffre.coordinator.scheduling.LayoutRequest;
 import dev.zaffre.dispatch.ControlMessages.AttemptSpec;
 import dev.zaffre.dispatch.layout.TaskLayout;
 import dev.zaffre.dispatch.layout.WorkerStates;
-import dev.zaffre.lookup.LookupVersions;
-import dev.zaffre.lookup.VersionChecker;
 import dev.zaffre.plan.QueryPlan;
 import java.time.Duration;
 import java.util.List;
@@ -56,7 +54,7 @@ final class AttemptLauncher {
         QueryScope scope = stage.scope();
         AttemptPlacement placement;
         AttemptOutcome outcome;
-        VersionChecker.Check versionCheck;
+
         List<WorkerSession> responsiveWorkers;
         Duration isolationTime = retries.getCrashHistory()
                 .checkNextAttempt(() -> services.views().getView(true).getMembers());
@@ -70,16 +68,12 @@ final class AttemptLauncher {
             responsiveWorkers = placement.workers().stream()
                     .filter(WorkerSession::isResponsive)
                     .toList();
-            boolean mayAssumeVersions = scope.getRetryCount() == 0 && stage.kind() == StageKind.QUERY;
-            versionCheck = scope.await(services.lookupVersions()
-                    .startCheck(request.plan(), placement.workers().size(), mayAssumeVersions));
-            AttemptSpec spec =
-                    createSpec(request.plan(), versionCheck.versions(), placement.layout(), monitor.isTimed());
+
+            AttemptSpec spec = createSpec(request.plan(), placement.layout(), monitor.isTimed());
             AttemptGroup.Owner owner = new AttemptGroup.Owner(
                     target,
                     permit,
                     acknowledgement,
-                    versionCheck.confirmation(),
                     () -> retries.allowsRescheduling(getRunTime())
                             && placer.canAvoidWorkers(request, WorkerSession::isLost));
             outcome = new AttemptGroup(services, placement, spec, owner).run(retries, scope, monitor);
@@ -99,10 +93,7 @@ final class AttemptLauncher {
         String workerId = workerIndex == WorkerStates.NO_WORKER
                 ? null
                 : placement.view().getMembers().get(workerIndex).getId();
-        // Outdated lookup rows may also have caused the attempt's failure.
-        if ((workerId == null || !RetryPolicy.isWorkerFault(failure)) && !scope.await(versionCheck.confirmation())) {
-            return new Result(new AttemptOutcome.Rescheduled(), null);
-        }
+
         return new Result(outcome, workerId);
     }
 
@@ -133,7 +124,7 @@ final class AttemptLauncher {
         }
     }
 
-    private AttemptSpec createSpec(QueryPlan plan, LookupVersions lookupVersions, TaskLayout layout, boolean isTimed) {
+    private AttemptSpec createSpec(QueryPlan plan, TaskLayout layout, boolean isTimed) {
         Workload workload = stage.admission().getWorkload();
         boolean isHedged = !isTimed
                 && stage.kind() == StageKind.QUERY
@@ -143,7 +134,6 @@ final class AttemptLauncher {
                 layout.getSpec(),
                 samples.chooseBounds(layout),
                 images.acquireDescriptors(),
-                lookupVersions,
                 workload,
                 isTimed,
                 isHedged,

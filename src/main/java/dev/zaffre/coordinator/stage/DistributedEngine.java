@@ -54,7 +54,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
         services = new ExecutionServices(
                 storage,
                 images,
-                lookups.getVersionChecker(),
+                lookups.getTimeout(),
                 membership,
                 new ViewRegistry(transport, membership),
                 new AttemptPlanner(storage, configuration),

@@ -7,14 +7,14 @@ import dev.zaffre.coordinator.attempt.Hedging;
 import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.coordinator.scheduling.AttemptPlanner;
 import dev.zaffre.coordinator.scheduling.ViewRegistry;
-import dev.zaffre.lookup.VersionChecker;
 import dev.zaffre.table.metadata.CoordinatorStorage;
+import java.time.Duration;
 
 /** What all plan executions of a coordinator share. */
 public record ExecutionServices(
         CoordinatorStorage storage,
         ImageDirectory images,
-        VersionChecker lookupVersions,
+        Duration lookupTimeout,
         Membership membership,
         ViewRegistry views,
         AttemptPlanner planner,

@@ -20,7 +20,7 @@ record Stage(
                 System::nanoTime,
                 /* waitsForOutages= */ kind != StageKind.ASSIGNED_WRITE,
                 new CrashHistory(),
-                services.lookupVersions().getTimeout(),
+                services.lookupTimeout(),
                 services.membership()::hasAbsenceWithin,
                 services.membership()::getDowntimeHistory);
         return createStage(plan, kind, tables, services, scope, retries);

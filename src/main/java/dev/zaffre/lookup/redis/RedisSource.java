@@ -63,7 +63,7 @@ public final class RedisSource implements LookupSource {
         connector = new RedisConnector(configuration, maxInFlightByteCount);
         changeTracker = new ChangeTracker(configuration);
         schemas = configuration.tables().stream()
-                .map(table -> table.createSchema(UNKNOWN_VERSION))
+                .map(table -> table.createSchema(/* version= */ ""))
                 .toList();
     }
 
@@ -90,16 +90,6 @@ public final class RedisSource implements LookupSource {
     @Override
     public Set<String> findServerIds(Projection projection, Batch keys) {
         return connector.findPrimaryIds(HashDecoder.encodeKeys(findTable(projection), keys));
-    }
-
-    @Override
-    public boolean hasVersions() {
-        return false;
-    }
-
-    @Override
-    public CompletableFuture<String> fetchVersion(String tableName, int shardIndex, Duration timeout) {
-        return CompletableFuture.completedFuture(UNKNOWN_VERSION);
     }
 
     @Override
@@ -157,7 +147,6 @@ public final class RedisSource implements LookupSource {
                 .thenApply(replies -> {
                     pipelineSizes.recordReplies(projection, replies);
                     return new LookupResult(
-                            UNKNOWN_VERSION,
                             decoder.decodeRows(replies),
                             computeExpiryNanos(
                                     request.serverSetId(),

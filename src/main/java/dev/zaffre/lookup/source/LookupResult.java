@@ -7,14 +7,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The answer to one request.
  *
- * @param version the data version that the rows were read from
  * @param rows one row for each key, in the order of the keys: the projected columns, which are NULL unless the key was
  *     found, and then an INTEGER status
  * @param expiryNanos for each row, the System.nanoTime until which the stream of {@link LookupRequest#serverSetId} reports its
  *     changes. It is null if no row has such a limit, or the request has no stream.
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record LookupResult(String version, Batch rows, long @Nullable [] expiryNanos) {
+public record LookupResult(Batch rows, long @Nullable [] expiryNanos) {
     /** The store did not process the key, which must be requested again. */
     public static final int UNPROCESSED = 0;
 
@@ -24,8 +23,8 @@ public record LookupResult(String version, Batch rows, long @Nullable [] expiryN
     /** Added to the time of a read, it gives the expiry of a row without a time to live. */
     public static final long UNLIMITED_NANOS = TimeUnit.DAYS.toNanos(36_500);
 
-    public LookupResult(String version, Batch rows) {
-        this(version, rows, null);
+    public LookupResult(Batch rows) {
+        this(rows, null);
     }
 
     public long getStatus(int row) {

@@ -14,8 +14,6 @@ import java.util.concurrent.CompletableFuture;
  * error code is retryable. Thread-safe.
  */
 public interface LookupSource extends AutoCloseable {
-    /** The version of a table whose changes the store cannot report. Queries then share no cached rows by default. */
-    String UNKNOWN_VERSION = "";
 
     /** The most rows of a batch. */
     int RETAINED_CHANGE_COUNT = 1 << 16;
@@ -37,14 +35,6 @@ public interface LookupSource extends AutoCloseable {
     default Set<String> findServerIds(Projection projection, Batch keys) {
         return Set.of();
     }
-
-    /** Returns false if {@link #fetchVersion} gives {@link #UNKNOWN_VERSION} without asking the store. */
-    default boolean hasVersions() {
-        return true;
-    }
-
-    /** Returns the data version of one shard of a table. It changes whenever a row does, and never repeats. */
-    CompletableFuture<String> fetchVersion(String tableName, int shardIndex, Duration timeout);
 
     /**
      * Looks up the keys, none of them NULL, in the only column of {@code keys}, which is valid during this call alone.

@@ -4,6 +4,7 @@ import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchEncoder;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Payloads;
 import dev.zaffre.transport.RequestType;
 import io.netty.buffer.ByteBuf;
@@ -15,11 +16,10 @@ public final class SimulatorProtocol {
 
     public static final RequestType<Shard, Tables> DESCRIBE =
             new RequestType<>("lookup.describe", Shard.class, Tables.class);
-    public static final RequestType<GetVersion, Version> GET_VERSION =
-            new RequestType<>("lookup.get_version", GetVersion.class, Version.class);
+
     /** The payloads are frames: the keys, and the rows of a {@link LookupResult}. */
-    public static final RequestType<GetRows, Version> GET_ROWS =
-            new RequestType<>("lookup.get_rows", GetRows.class, Version.class);
+    public static final RequestType<GetRows, Empty> GET_ROWS =
+            new RequestType<>("lookup.get_rows", GetRows.class, Empty.class);
     /** The payload of the response is a frame of the changed keys, if any. With {@code hasRows}, the columns of their rows follow. */
     public static final RequestType<GetChanges, Barrier> GET_CHANGES =
             new RequestType<>("lookup.get_changes", GetChanges.class, Barrier.class);
@@ -29,10 +29,6 @@ public final class SimulatorProtocol {
 
     public record Tables(List<TableSchema> tables) {}
 
-    public record GetVersion(Shard shard, String tableName) {}
-
-    public record Version(String version) {}
-
     public record GetRows(Shard shard, Projection projection) {}
 
     public record GetChanges(Shard shard, ChangeRequest request) {}
@@ -40,11 +36,6 @@ public final class SimulatorProtocol {
     public record Barrier(StreamPosition position, boolean isGap, boolean hasRows) {}
 
     private SimulatorProtocol() {}
-
-    /** Returns the data version of a table at {@code position}. */
-    public static String formatVersion(StreamPosition position) {
-        return position.epoch() + ":" + position.changeCount();
-    }
 
     public static ByteBuf encodeFrame(BatchEncoder encoder, Batch batch) {
         int maxSize = Math.toIntExact(BatchEncoder.getMaxEncodedSize(batch));

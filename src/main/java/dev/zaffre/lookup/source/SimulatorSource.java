@@ -10,14 +10,13 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.source.SimulatorProtocol.Barrier;
 import dev.zaffre.lookup.source.SimulatorProtocol.GetChanges;
 import dev.zaffre.lookup.source.SimulatorProtocol.GetRows;
-import dev.zaffre.lookup.source.SimulatorProtocol.GetVersion;
 import dev.zaffre.lookup.source.SimulatorProtocol.Shard;
 import dev.zaffre.lookup.source.SimulatorProtocol.Tables;
-import dev.zaffre.lookup.source.SimulatorProtocol.Version;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Priority;
 import dev.zaffre.transport.Response;
 import dev.zaffre.transport.Transport;
@@ -58,13 +57,6 @@ public final class SimulatorSource implements LookupSource {
     }
 
     @Override
-    public CompletableFuture<String> fetchVersion(String tableName, int shardIndex, Duration timeout) {
-        GetVersion header = new GetVersion(new Shard(shardIndex, endpoints.size()), tableName);
-        return callShard(shardIndex, connection -> connection.call(SimulatorProtocol.GET_VERSION, header, timeout))
-                .thenApply(Version::version);
-    }
-
-    @Override
     public CompletableFuture<LookupResult> fetchRows(
             LookupRequest request, Batch keys, MemoryContext memory, Duration timeout) {
         GetRows header = new GetRows(new Shard(request.shardIndex(), endpoints.size()), request.projection());
@@ -100,9 +92,8 @@ public final class SimulatorSource implements LookupSource {
         });
     }
 
-    private static LookupResult decodeResult(Response<Version> response, Projection projection, MemoryContext memory) {
-        return new LookupResult(
-                response.header().version(), decodeFrame(response.payload(), listRowTypes(projection), memory));
+    private static LookupResult decodeResult(Response<Empty> response, Projection projection, MemoryContext memory) {
+        return new LookupResult(decodeFrame(response.payload(), listRowTypes(projection), memory));
     }
 
     private static Changes decodeChanges(Response<Barrier> response, Projection projection, MemoryContext memory) {

@@ -1,6 +1,8 @@
 package dev.zaffre.lookup.table;
 
 import dev.zaffre.memory.NativeMemory;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
@@ -13,6 +15,7 @@ final class PackedBuckets {
     static final int SLOT_COUNT = 8;
     static final int BYTE_COUNT = SLOT_COUNT * Long.BYTES;
     private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
+    private static final VarHandle WORD = ValueLayout.JAVA_LONG.varHandle();
 
     /** Keeps the compiler from removing the reads of a prefetch. */
     @SuppressWarnings("UnusedVariable")
@@ -46,6 +49,12 @@ final class PackedBuckets {
             NativeMemory.setLong(getFirstSlot(bucket, matches), (tag << tagShift) | entry);
         }
         return matches != 0;
+    }
+
+    /** Sets REFERENCED on {@code taggedEntry}, unless the writer has replaced it. */
+    static void markReferenced(long bucket, long taggedEntry) {
+        long slot = getFirstSlot(bucket, matchEntries(bucket, -1, taggedEntry));
+        var _ = (boolean) WORD.compareAndSet(NativeMemory.ALL, slot, taggedEntry, taggedEntry | RowHeader.REFERENCED);
     }
 
     static boolean isFull(long bucket) {

@@ -92,6 +92,10 @@ public final class PackedLayout {
         return Arrays.equals(shifts, other.shifts);
     }
 
+    boolean holdsKey(long key) {
+        return (PackedKeys.getTag(key) & ~getMask(getColumnCount())) == 0;
+    }
+
     int getTagShift() {
         return shifts[getColumnCount()];
     }

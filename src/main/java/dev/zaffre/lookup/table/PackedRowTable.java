@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
  * bucket or, only if that is full, in an alternate one of the same page.
  *
  * <p>A word and its position always state a whole key and its row, so {@link #findEntries} may run beside one writer:
- * a race can hide, duplicate or restore an entry, but never pairs a key with another's row. {@link #dropPage} and a
+ * a race can hide an entry, but never restores one or pairs a key with another's row. {@link #dropPage} and a
  * {@link #setLayout} that moves bits need exclusive access.
  */
 public final class PackedRowTable {
@@ -78,7 +78,7 @@ public final class PackedRowTable {
         PackedBuckets.prefetchBuckets(keys.alternateBuckets, count);
     }
 
-    /** As {@link #putEntry} for each key, with overlapping cache misses. */
+    /** As {@link #putEntry} for each key whose entry is not 0, with overlapping cache misses. */
     public void putEntries(PackedKeys keys, int rowCount, long[] entries) {
         for (int startRow = 0; startRow < rowCount; startRow += CHUNK_KEY_COUNT) {
             putChunk(keys, startRow, Math.min(CHUNK_KEY_COUNT, rowCount - startRow), entries);
@@ -105,13 +105,32 @@ public final class PackedRowTable {
         return found;
     }
 
-    public void putEntry(long key, long entry) {
-        int tagShift = layout.getTagShift();
+    /** Returns the entry of {@code key}, or 0. */
+    public long findEntry(long key) {
+        if (!layout.holdsKey(key)) {
+            return 0;
+        }
         long tag = PackedKeys.getTag(key);
-        long home = pages.getHomeBucket(key);
-        if (!PackedBuckets.replaceEntry(home, tag, tagShift, entry)
-                && !PackedBuckets.replaceEntry(pages.getAlternateBucket(key), tag | ALTERNATE_BIT, tagShift, entry)) {
-            addEntry(key, home, (tag << tagShift) | entry, tagShift);
+        long entry = PackedBuckets.findEntry(pages.getHomeBucket(key), tag, layout.getTagShift());
+        return entry != 0
+                ? entry
+                : PackedBuckets.findEntry(pages.getAlternateBucket(key), tag | ALTERNATE_BIT, layout.getTagShift());
+    }
+
+    public void putEntry(long key, long entry) {
+        if (!replaceEntry(key, entry)) {
+            int tagShift = layout.getTagShift();
+            addEntry(key, pages.getHomeBucket(key), (PackedKeys.getTag(key) << tagShift) | entry, tagShift);
+        }
+    }
+
+    /** Replaces the entry of {@code key}, if it has one. Unless {@code entry} is resolved, a cached row is invalidated. */
+    public void updateEntry(long key, long entry) {
+        long previousEntry = findEntry(key);
+        if (previousEntry != 0 && RowHeader.isResolved(entry)) {
+            var _ = replaceEntry(key, entry | (previousEntry & RowHeader.REFERENCED));
+        } else if (RowHeader.isResolved(previousEntry)) {
+            var _ = replaceEntry(key, RowHeader.INVALIDATED);
         }
     }
 
@@ -138,6 +157,13 @@ public final class PackedRowTable {
 
     public void dropPage() {
         pages.dropPage();
+    }
+
+    private boolean replaceEntry(long key, long entry) {
+        int tagShift = layout.getTagShift();
+        long tag = PackedKeys.getTag(key);
+        return PackedBuckets.replaceEntry(pages.getHomeBucket(key), tag, tagShift, entry)
+                || PackedBuckets.replaceEntry(pages.getAlternateBucket(key), tag | ALTERNATE_BIT, tagShift, entry);
     }
 
     private void locateBuckets(PackedKeys keys, int startRow, int count) {
@@ -194,7 +220,7 @@ public final class PackedRowTable {
     }
 
     private void markReferenced(long bucket, long tag, long entry) {
-        PackedBuckets.replaceEntry(bucket, tag, layout.getTagShift(), entry | RowHeader.REFERENCED);
+        PackedBuckets.markReferenced(bucket, (tag << layout.getTagShift()) | entry);
     }
 
     private void putChunk(PackedKeys keys, int startRow, int count, long[] entries) {
@@ -203,8 +229,9 @@ public final class PackedRowTable {
         int alternateCount = 0;
         for (int index = 0; index < count; index++) {
             int row = startRow + index;
-            if (!PackedBuckets.replaceEntry(
-                    keys.homeBuckets[index], PackedKeys.getTag(keys.values[row]), tagShift, entries[row])) {
+            if (entries[row] != 0
+                    && !PackedBuckets.replaceEntry(
+                            keys.homeBuckets[index], PackedKeys.getTag(keys.values[row]), tagShift, entries[row])) {
                 listAlternateBucket(keys, row, alternateCount++);
             }
         }

@@ -51,6 +51,10 @@ public final class PackedRows implements LookupRows {
         rowCount = count;
     }
 
+    public PackedLayout getLayout() {
+        return layout;
+    }
+
     @Override
     public int getRowCount() {
         return rowCount;

@@ -43,6 +43,11 @@ public final class PartitionedKeys {
         Hashing.combineColumn(keys, rowCount, hashesByRow);
     }
 
+    /** As {@link #hashKeys}, for one key of the LONG layout. */
+    public static long hashKey(long key) {
+        return Hashing.combine(SEED, key);
+    }
+
     public static int getShardIndex(long hash, int shardCount) {
         return (int) (((hash & ((1L << SHARD_BIT_COUNT) - 1)) * shardCount) >>> SHARD_BIT_COUNT);
     }

@@ -12,6 +12,9 @@ public final class RowHeader {
     /** Set when a cached row is read, and cleared by eviction. */
     public static final int REFERENCED = 4;
 
+    /** A PENDING entry without a group, which therefore counts as a miss. */
+    public static final int INVALIDATED = PENDING;
+
     public static final int MAX_PENDING_ROW_COUNT = 1 << 16;
 
     static final int HAS_HEAP_STRINGS = 8;

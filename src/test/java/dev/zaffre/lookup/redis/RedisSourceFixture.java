@@ -13,7 +13,6 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.lookup.LookupService;
 import dev.zaffre.lookup.LookupSettings;
-import dev.zaffre.lookup.LookupVersions;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
@@ -162,7 +161,7 @@ abstract class RedisSourceFixture {
         PlanNode.LookupJoin join =
                 new PlanNode.LookupJoin(input, JoinType.INNER, table.name(), 0, columns, null, List.of(), outputs);
         try (OperatorHarness harness = new OperatorHarness(1024)) {
-            OperatorFactory factory = service.createJoinFactory(join, LookupVersions.NONE, harness.getFragment());
+            OperatorFactory factory = service.createJoinFactory(join, harness.getFragment());
             try {
                 List<? extends List<?>> rows = keys.stream().map(List::of).toList();
                 return harness.run(OperatorHarness.createSource(List.of(keyType), rows), factory);

@@ -449,11 +449,14 @@ class RedisSourceTest extends RedisSourceFixture {
         server.runCommands(
                 "EVAL \"for id = 0, 99 do redis.call('HSET', 'p:' .. id, 'name', string.rep('x', 50000)) end\" 0");
         joinProfiles(LongStream.range(100, 1000).boxed().toList(), "name");
-        server.runCommands("CONFIG RESETSTAT");
+        // CONFIG RESETSTAT would be a gap in the change stream.
+        String callCount =
+                server.runCommands("INFO commandstats").replaceAll("(?s).*cmdstat_hmget:calls=(\\d+).*", "$1");
 
         assertThat(joinProfiles(LongStream.range(0, 100).boxed().toList(), "name"))
                 .hasSize(100);
-        assertThat(server.runCommands("INFO commandstats")).contains("cmdstat_hmget:calls=100,");
+        assertThat(server.runCommands("INFO commandstats"))
+                .contains("cmdstat_hmget:calls=" + (Long.parseLong(callCount) + 100) + ",");
     }
 
     @Test

@@ -19,20 +19,16 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class VersionCheckTest {
+class CachedLookupTest {
     private static final String QUERY =
             "SELECT count(c.city) FROM sales s JOIN customer_profile c ON s.customer_id = c.customer_id";
 
     @Test
-    void cachedQueryOnManyWorkersCostsTheStoreOneRequest(@TempDir Path dataDirectory, @TempDir Path stateDirectory)
+    void cachedQueryOnManyWorkersReadsNoRowFromTheStore(@TempDir Path dataDirectory, @TempDir Path stateDirectory)
             throws Exception {
         new DatasetGenerator(new DatasetSpec(5, 50_000, 1_000, 2_000), Shard.WHOLE).generate(dataDirectory, 2);
         try (TestCluster cluster = TestCluster.start(
-                        dataDirectory,
-                        stateDirectory,
-                        3,
-                        List.of("customer_profile:customer_id"),
-                        Map.of("lookup.max_checking_workers", "0"));
+                        dataDirectory, stateDirectory, 3, List.of("customer_profile:customer_id"), Map.of());
                 ZaffreClient client = cluster.createClient()) {
             long rowCount = QueryRows.fetchCount(client, QUERY);
             long requestCount = cluster.sumMetric("zaffre_lookup_requests_total");
@@ -40,7 +36,9 @@ class VersionCheckTest {
             assertThat(QueryRows.fetchCount(client, QUERY)).isPositive().isEqualTo(rowCount);
 
             assertThat(cluster.sumMetric("zaffre_lookup_requests_total")).isEqualTo(requestCount);
-            assertThat(cluster.sumMetric("zaffre_lookup_version_checks_total")).isEqualTo(2);
+            assertThat(cluster.sumMetric("zaffre_lookup_keys_total"))
+                    .isLessThanOrEqualTo(
+                            2 * QueryRows.fetchCount(client, "SELECT count(DISTINCT customer_id) FROM sales"));
         }
     }
 

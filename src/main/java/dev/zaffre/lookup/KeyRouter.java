@@ -1,0 +1,156 @@
+package dev.zaffre.lookup;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.lookup.change.ChangeFeed;
+import dev.zaffre.lookup.table.PartitionedKeys;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Sends each missing key of one cache to its owner, or to the store if this worker is the owner, the owner is unavailable or
+ * the cache is not tracked. An owner with a new cache first asks the workers that would own its keys otherwise. Thread-safe.
+ */
+final class KeyRouter {
+    /** A refill ends once the peers have had less than a tenth of this many keys. */
+    private static final int REFILL_WINDOW_KEY_COUNT = 20_000;
+
+    private static final int MIN_REFILL_HIT_DIVISOR = 10;
+
+    private final StoreClient client;
+    private final OwnerLinks owners;
+    private final RowCache cache;
+    private final RequestPacker packer;
+    private final Map<OwnerQueue.Target, OwnerQueue> queuesByTarget = new ConcurrentHashMap<>();
+    private volatile boolean isRefilling = true;
+
+    /** Completes when the feed has started, and the groups that waited for it have been routed in their order. */
+    private volatile CompletableFuture<?> backlog;
+
+    @GuardedBy("this")
+    private int refillKeyCount;
+
+    @GuardedBy("this")
+    private int refillHitCount;
+
+    KeyRouter(StoreClient client, OwnerLinks owners, RowCache cache) {
+        this.client = client;
+        this.owners = owners;
+        this.cache = cache;
+        packer = new RequestPacker(client, cache);
+        ChangeFeed feed = cache.getFeed();
+        backlog = feed == null ? CompletableFuture.completedFuture(true) : feed.whenStarted();
+    }
+
+    /** Requests the keys of {@code group}. */
+    void addGroup(KeyGroup group) {
+        if (backlog.isDone()) {
+            routeKeys(group);
+            return;
+        }
+        synchronized (this) {
+            backlog = backlog.thenRun(() -> routeDelayedGroup(group));
+        }
+    }
+
+    /** See {@link RequestPacker#flushRequests}. */
+    void flushRequests() {
+        packer.flushRequests();
+    }
+
+    /** Requests keys from the store, after {@code target} has failed to deliver them. */
+    void fallBack(OwnerQueue.Target target, List<StoreRequest.Part> parts) {
+        if (target.isRefill()) {
+            isRefilling = false;
+        }
+        for (StoreRequest.Part part : parts) {
+            if (part.group().tryRetain()) {
+                try {
+                    packer.addKeys(part.group(), part.keyIndexes());
+                    owners.countFallbackKeys(target.isRefill() ? 0 : part.keyIndexes().length);
+                } finally {
+                    part.group().release();
+                }
+            }
+        }
+        packer.flushRequests();
+    }
+
+    synchronized void recordRefill(int keyCount, int hitCount) {
+        refillKeyCount += keyCount;
+        refillHitCount += hitCount;
+        if (refillKeyCount >= REFILL_WINDOW_KEY_COUNT) {
+            isRefilling = isRefilling && refillHitCount >= refillKeyCount / MIN_REFILL_HIT_DIVISOR;
+            refillKeyCount = 0;
+            refillHitCount = 0;
+        }
+    }
+
+    private void routeDelayedGroup(KeyGroup group) {
+        if (group.tryRetain()) {
+            try {
+                routeKeys(group);
+            } catch (RuntimeException e) {
+                group.fail(e);
+            } finally {
+                group.release();
+            }
+        }
+    }
+
+    private void routeKeys(KeyGroup group) {
+        PeerTopology topology = owners.getTopology();
+        List<NodeAddress> addresses = topology.listOwners();
+        int keyCount = group.getRows().getRowCount();
+        ChangeFeed feed = cache.getFeed();
+        if (feed == null
+                || !feed.isAvailable()
+                || group.getRoute() == ProbeOptions.Route.STORE
+                || addresses.size() < (topology.getOwnIndex() == 0 ? 2 : 1)
+                || cache.estimateRowBytes() > OwnerProtocol.MAX_ROW_BYTES) {
+            packer.addKeys(group, RequestPacker.listIndexes(keyCount));
+            return;
+        }
+        // The destinations are the owners, then their refills, then the store.
+        int storeIndex = 2 * addresses.size();
+        int[] destinations = chooseDestinations(group, topology, storeIndex);
+        int[][] indexesByDestination = RequestPacker.groupIndexes(
+                RequestPacker.listIndexes(keyCount), index -> destinations[index], storeIndex + 1);
+        for (int destination = 0; destination <= storeIndex; destination++) {
+            int[] keyIndexes = indexesByDestination[destination];
+            if (keyIndexes.length == 0) {
+                continue;
+            }
+            NodeAddress address = addresses.get(destination % addresses.size());
+            if (destination == storeIndex || !owners.getLink(address).checkAvailability()) {
+                packer.addKeys(group, keyIndexes);
+            } else {
+                OwnerQueue.Target target = new OwnerQueue.Target(
+                        address, topology.getFingerprint(), group.isInteractive(), destination >= addresses.size());
+                queuesByTarget
+                        .computeIfAbsent(target, _ -> new OwnerQueue(client, cache, target, owners.getLink(address)))
+                        .addKeys(group, keyIndexes);
+            }
+        }
+    }
+
+    private int[] chooseDestinations(KeyGroup group, PeerTopology topology, int storeIndex) {
+        long[] hashes = new long[group.getRows().getRowCount()];
+        PartitionedKeys.hashKeys(group.getKeys(), hashes.length, hashes);
+        int ownerCount = topology.listOwners().size();
+        boolean usesRefill = isRefilling && ownerCount > 1;
+        boolean usesOwners = group.getRoute() == ProbeOptions.Route.OWNERS;
+        int[] destinations = new int[hashes.length];
+        for (int index = 0; index < hashes.length; index++) {
+            int ownerIndex = topology.getOwnerIndex(hashes[index]);
+            if (ownerIndex != topology.getOwnIndex()) {
+                destinations[index] = usesOwners ? ownerIndex : storeIndex;
+            } else {
+                destinations[index] = usesRefill ? ownerCount + topology.getSuccessorIndex(hashes[index]) : storeIndex;
+            }
+        }
+        return destinations;
+    }
+}

@@ -1,0 +1,97 @@
+package dev.zaffre.lookup;
+
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.Priority;
+import dev.zaffre.transport.TransportException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+
+/**
+ * The calls to one owner. A late response may be due to the store, which a fallback would only load twice, so a ping decides:
+ * if it fails, so do all calls, and the owner is avoided until it answers one. Thread-safe.
+ */
+final class OwnerLink {
+    private static final long CHECK_INTERVAL_MILLIS = 100;
+    private static final Duration PING_TIMEOUT = Duration.ofMillis(400);
+    private static final long RECOVERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Covers the queue of a store that throttles. */
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+
+    private record Call(CompletableFuture<?> response, long sendNanos) {}
+
+    private final Supplier<Connection> connection;
+    private final ScheduledExecutorService scheduler;
+    private final Set<Call> calls = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean isChecking = new AtomicBoolean();
+    private volatile boolean isAvailable = true;
+    private volatile long lastPingNanos = System.nanoTime();
+
+    OwnerLink(Supplier<Connection> connection, ScheduledExecutorService scheduler) {
+        this.connection = connection;
+        this.scheduler = scheduler;
+    }
+
+    /** Returns whether the owner answered its last ping. If not, it is pinged again from time to time. */
+    boolean checkAvailability() {
+        if (!isAvailable && System.nanoTime() - lastPingNanos > RECOVERY_INTERVAL_NANOS) {
+            scheduleCheck();
+        }
+        return isAvailable;
+    }
+
+    CompletableFuture<OwnerProtocol.Rows> fetchRows(OwnerProtocol.GetRows request) {
+        Priority priority = request.isInteractive() ? Priority.INTERACTIVE : Priority.BULK;
+        CompletableFuture<OwnerProtocol.Rows> response =
+                connection.get().call(OwnerProtocol.GET_ROWS, request, priority, CALL_TIMEOUT);
+        Call call = new Call(response, System.nanoTime());
+        calls.add(call);
+        scheduleCheck();
+        return response.whenComplete((_, failure) -> {
+            calls.remove(call);
+            if (failure != null && ZaffreException.from(failure) instanceof TransportException) {
+                isAvailable = false;
+            }
+        });
+    }
+
+    private void scheduleCheck() {
+        if (isChecking.compareAndSet(false, true)) {
+            var _ = scheduler.schedule(this::checkOwner, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void checkOwner() {
+        long lateNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(CHECK_INTERVAL_MILLIS);
+        if (isAvailable && calls.stream().allMatch(call -> call.sendNanos() - lateNanos > 0)) {
+            finishCheck();
+            return;
+        }
+        var _ = connection
+                .get()
+                .call(OwnerProtocol.PING, Empty.INSTANCE, PING_TIMEOUT)
+                .whenComplete((_, failure) -> {
+                    isAvailable = failure == null;
+                    lastPingNanos = System.nanoTime();
+                    if (failure != null) {
+                        calls.forEach(call -> call.response().completeExceptionally(failure));
+                    }
+                    finishCheck();
+                });
+    }
+
+    private void finishCheck() {
+        isChecking.set(false);
+        if (!calls.isEmpty()) {
+            scheduleCheck();
+        }
+    }
+}

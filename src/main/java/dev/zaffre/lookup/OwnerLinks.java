@@ -1,0 +1,42 @@
+package dev.zaffre.lookup;
+
+import dev.zaffre.common.Metrics;
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.transport.Connection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+
+/** A worker's current topology, and its links to the owners. Thread-safe. */
+final class OwnerLinks {
+    private final Function<NodeAddress, Connection> connections;
+    private final ScheduledExecutorService scheduler;
+    private final LongAdder fallbackKeyCount;
+    private final Map<NodeAddress, OwnerLink> linksByAddress = new ConcurrentHashMap<>();
+    private volatile PeerTopology topology = PeerTopology.ALONE;
+
+    OwnerLinks(Function<NodeAddress, Connection> connections, ScheduledExecutorService scheduler, Metrics metrics) {
+        this.connections = connections;
+        this.scheduler = scheduler;
+        fallbackKeyCount = metrics.registerCounter(
+                "zaffre_lookup_fallback_keys_total", "Keys requested from the store after their owner had failed.");
+    }
+
+    PeerTopology getTopology() {
+        return topology;
+    }
+
+    void setTopology(PeerTopology newTopology) {
+        topology = newTopology;
+    }
+
+    OwnerLink getLink(NodeAddress address) {
+        return linksByAddress.computeIfAbsent(address, _ -> new OwnerLink(() -> connections.apply(address), scheduler));
+    }
+
+    void countFallbackKeys(int keyCount) {
+        fallbackKeyCount.add(keyCount);
+    }
+}

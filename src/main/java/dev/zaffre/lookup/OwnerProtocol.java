@@ -1,0 +1,43 @@
+package dev.zaffre.lookup;
+
+import dev.zaffre.lookup.source.Projection;
+import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.RequestType;
+import java.util.List;
+
+/** The requests that an owner of keys serves to other workers. */
+final class OwnerProtocol {
+    /** The rows were current when the request arrived, or later, exactly as the store's would be. */
+    static final RequestType<GetRows, Rows> GET_ROWS =
+            new RequestType<>("lookup.get_owned_rows", GetRows.class, Rows.class);
+
+    static final RequestType<Empty, Empty> PING = new RequestType<>("lookup.ping_owner", Empty.class, Empty.class);
+
+    static final int MAX_KEY_COUNT = 4096;
+
+    /** Larger rows are read from the store, since few of them fit a cache. */
+    static final int MAX_ROW_BYTES = 1024;
+
+    /**
+     * A request for the rows of some keys.
+     *
+     * @param fingerprint the caller's {@link PeerTopology#getFingerprint}
+     * @param minCacheAgeNanos positive if the caller owns the keys and refills its cache. Only an older cache answers.
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record GetRows(
+            Projection projection, byte[] keyFrame, boolean isInteractive, long fingerprint, long minCacheAgeNanos) {}
+
+    /**
+     * The rows of a request. A TTL counts from its arrival.
+     *
+     * @param rowFrame in the layout of {@link LookupResult#rows}
+     * @param hitCount the keys that the owner had cached
+     * @param cacheTtlNanos no row expires sooner, except {@code expiringRows}
+     * @param expiringTtlNanos none of those expires sooner
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record Rows(byte[] rowFrame, int hitCount, long cacheTtlNanos, List<Integer> expiringRows, long expiringTtlNanos) {}
+
+    private OwnerProtocol() {}
+}

@@ -1,0 +1,156 @@
+package dev.zaffre.lookup;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.VectorBuilder;
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.lookup.StoreRequest.Part;
+import dev.zaffre.lookup.change.Frames;
+import dev.zaffre.lookup.source.LookupResult;
+import dev.zaffre.memory.MemoryContext;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The keys of one cache for one owner. They leave at once while few requests are in flight, and share one otherwise. Thread-safe. */
+final class OwnerQueue {
+    private static final int MAX_IN_FLIGHT_COUNT = 32;
+    private static final int MAX_SMALL_KEY_COUNT = 128;
+
+    /** A cache that is older by less than this has little that the refilling one lacks. */
+    private static final long MIN_AGE_DIFFERENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** With {@code isRefill}, this worker owns the keys, and {@code address} is their successor. */
+    record Target(NodeAddress address, long fingerprint, boolean isInteractive, boolean isRefill) {}
+
+    private final StoreClient client;
+    private final RowCache cache;
+    private final Target target;
+    private final OwnerLink link;
+
+    @GuardedBy("this")
+    private final Deque<Part> queuedParts = new ArrayDeque<>();
+
+    @GuardedBy("this")
+    private int queuedKeyCount;
+
+    @GuardedBy("this")
+    private int inFlightCount;
+
+    OwnerQueue(StoreClient client, RowCache cache, Target target, OwnerLink link) {
+        this.client = client;
+        this.cache = cache;
+        this.target = target;
+        this.link = link;
+    }
+
+    void addKeys(KeyGroup group, int[] keyIndexes) {
+        synchronized (this) {
+            for (int start = 0; start < keyIndexes.length; start += OwnerProtocol.MAX_KEY_COUNT) {
+                int end = Math.min(keyIndexes.length, start + OwnerProtocol.MAX_KEY_COUNT);
+                queuedParts.add(new Part(group, Arrays.copyOfRange(keyIndexes, start, end)));
+            }
+            queuedKeyCount += keyIndexes.length;
+        }
+        sendRequests();
+    }
+
+    private void sendRequests() {
+        for (List<Part> parts = takeParts(); !parts.isEmpty(); parts = takeParts()) {
+            CompletableFuture<?> completion = sendRequest(parts);
+            if (completion.isDone()) {
+                finishRequest();
+            } else {
+                var _ = completion.whenComplete((_, _) -> {
+                    finishRequest();
+                    sendRequests();
+                });
+            }
+        }
+    }
+
+    private synchronized List<Part> takeParts() {
+        List<Part> parts = new ArrayList<>();
+        if (inFlightCount
+                < (queuedKeyCount <= MAX_SMALL_KEY_COUNT ? client.maxSmallRequestCount() : MAX_IN_FLIGHT_COUNT)) {
+            int keyCount = 0;
+            while (!queuedParts.isEmpty()
+                    && keyCount + queuedParts.element().keyIndexes().length <= OwnerProtocol.MAX_KEY_COUNT) {
+                parts.add(queuedParts.remove());
+                keyCount += parts.getLast().keyIndexes().length;
+            }
+            queuedKeyCount -= keyCount;
+            inFlightCount += parts.isEmpty() ? 0 : 1;
+        }
+        return parts;
+    }
+
+    private synchronized void finishRequest() {
+        inFlightCount--;
+    }
+
+    /** Whatever fails is left to the store, which also reports the errors that are its own. */
+    private CompletableFuture<?> sendRequest(List<Part> parts) {
+        long sendNanos = System.nanoTime();
+        List<Part> sentParts = new ArrayList<>();
+        try (MemoryContext memory = client.bufferMemory().createChild()) {
+            VectorBuilder keys = new VectorBuilder(cache.getProjection().keyType(), memory);
+            for (Part part : parts) {
+                if (part.group().appendKeys(part.keyIndexes(), keys)) {
+                    sentParts.add(part);
+                }
+            }
+            if (sentParts.isEmpty() || !link.checkAvailability()) {
+                cache.getRouter().fallBack(target, sentParts);
+                return CompletableFuture.completedFuture(true);
+            }
+            long ageNanos = sendNanos - cache.getFreshness().getCreationNanos();
+            return link.fetchRows(new OwnerProtocol.GetRows(
+                            cache.getProjection(),
+                            Frames.encodeBatch(new Batch(keys.getRowCount(), List.of(keys.build())), memory),
+                            target.isInteractive(),
+                            target.fingerprint(),
+                            target.isRefill() ? ageNanos + MIN_AGE_DIFFERENCE_NANOS : 0))
+                    .thenAccept(rows -> storeRows(rows, sentParts, sendNanos))
+                    .exceptionally(_ -> {
+                        cache.getRouter().fallBack(target, sentParts);
+                        return null;
+                    });
+        } catch (RuntimeException _) {
+            cache.getRouter().fallBack(target, parts);
+            return CompletableFuture.completedFuture(true);
+        }
+    }
+
+    private void storeRows(OwnerProtocol.Rows response, List<Part> parts, long sendNanos) {
+        try (MemoryContext memory = client.bufferMemory().createChild()) {
+            Batch rows =
+                    Frames.decodeRows(response.rowFrame(), cache.getProjection().columns(), memory);
+            cache.getFreshness().limitExpiry(sendNanos + response.cacheTtlNanos());
+            if (target.isRefill()) {
+                cache.getRouter().recordRefill(rows.rowCount(), response.hitCount());
+            }
+            LookupResult result = new LookupResult(rows, computeExpiries(response, rows.rowCount(), sendNanos));
+            int firstRow = 0;
+            for (Part part : parts) {
+                var _ = part.group().storeRows(part.keyIndexes(), result, firstRow);
+                firstRow += part.keyIndexes().length;
+            }
+        }
+    }
+
+    private static long @Nullable [] computeExpiries(OwnerProtocol.Rows response, int rowCount, long sendNanos) {
+        if (response.expiringRows().isEmpty()) {
+            return null;
+        }
+        long[] expiryNanos = new long[rowCount];
+        Arrays.fill(expiryNanos, sendNanos + Freshness.MAX_TTL_NANOS);
+        response.expiringRows().forEach(row -> expiryNanos[row] = sendNanos + response.expiringTtlNanos());
+        return expiryNanos;
+    }
+}

@@ -1,0 +1,230 @@
+package dev.zaffre.lookup;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Metrics;
+import dev.zaffre.common.NodeSettings;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.lookup.change.Frames;
+import dev.zaffre.lookup.source.LookupResult;
+import dev.zaffre.lookup.table.LookupRows;
+import dev.zaffre.lookup.table.RowHeader;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** Answers other workers from this one's cache. Each request is like a query: it needs a barrier, and fetches what it misses. */
+final class OwnerServer implements AutoCloseable {
+    private final CacheRegistry registry;
+    private final OwnerLinks owners;
+    private final MemoryContext memory;
+    private final LongAdder servedKeyCount;
+    private final ExecutorService interactiveExecutor;
+    private final ExecutorService bulkExecutor;
+
+    /** Served keys are not counted as this worker's hits and misses. */
+    private final ThreadLocal<CacheProber> probers =
+            ThreadLocal.withInitial(() -> new CacheProber(LookupMetrics.register(new Metrics())));
+
+    /** A ping fails if the store has answered no request for this long while one of a peer has been waiting. */
+    private final long maxSilenceNanos;
+
+    private final Set<Call> calls = ConcurrentHashMap.newKeySet();
+    private volatile long lastResponseNanos = System.nanoTime();
+
+    OwnerServer(
+            CacheRegistry registry,
+            OwnerLinks owners,
+            MemoryContext memory,
+            Configuration configuration,
+            Metrics metrics) {
+        this.registry = registry;
+        this.owners = owners;
+        this.memory = memory;
+        servedKeyCount = metrics.registerCounter("zaffre_lookup_served_keys_total", "Keys served to other workers.");
+        int threadCount = Math.ceilDiv(configuration.get(NodeSettings.CPU_COUNT), 2);
+        ThreadFactory threads =
+                Thread.ofPlatform().name("zaffre-lookup-owner-", 0).daemon().factory();
+        interactiveExecutor = Executors.newFixedThreadPool(threadCount, threads);
+        bulkExecutor = Executors.newFixedThreadPool(threadCount, threads);
+        maxSilenceNanos = configuration.get(LookupSettings.TIMEOUT).toNanos() * 2 / 5;
+    }
+
+    CompletableFuture<OwnerProtocol.Rows> serveRows(OwnerProtocol.GetRows request) {
+        long arrivalNanos = System.nanoTime();
+        Executor executor = request.isInteractive() ? interactiveExecutor : bulkExecutor;
+        return CompletableFuture.completedFuture(request)
+                .thenComposeAsync(_ -> startCall(request, arrivalNanos, executor), executor);
+    }
+
+    /** Throws if this worker may be cut off from the store, which the caller may still reach. */
+    void checkProgress() {
+        long silenceStartNanos = System.nanoTime() - maxSilenceNanos;
+        if (lastResponseNanos - silenceStartNanos < 0
+                && calls.stream().anyMatch(call -> call.options.freshNanos() - silenceStartNanos < 0)) {
+            throw new ZaffreException(ErrorCode.BUSY, "The lookup store does not answer the owner");
+        }
+    }
+
+    @Override
+    public void close() {
+        interactiveExecutor.shutdown();
+        bulkExecutor.shutdown();
+    }
+
+    private CompletableFuture<OwnerProtocol.Rows> startCall(
+            OwnerProtocol.GetRows request, long arrivalNanos, Executor executor) {
+        if (!memory.canGrow(0)) {
+            throw new ZaffreException(ErrorCode.BUSY, "The owner has no free " + LookupSettings.BUFFER_LIMIT.key());
+        }
+        // If the workers disagree on the owners, each could otherwise wait for the other.
+        boolean isOwner = request.minCacheAgeNanos() == 0
+                && request.fingerprint() == owners.getTopology().getFingerprint();
+        ProbeOptions options = new ProbeOptions(
+                arrivalNanos, request.isInteractive(), isOwner ? ProbeOptions.Route.REFILL : ProbeOptions.Route.STORE);
+        MemoryContext callMemory = memory.createChild();
+        CacheLease lease = new CacheLease(registry, request.projection(), arrivalNanos);
+        CompletableFuture<OwnerProtocol.Rows> response;
+        try {
+            Call call = new Call(request, options, lease, callMemory);
+            calls.add(call);
+            response = CompletableFuture.completedFuture(true)
+                    .thenCompose(_ -> call.advance(executor))
+                    .whenComplete((_, _) -> {
+                        calls.remove(call);
+                        call.result.releaseDependencies();
+                    });
+        } catch (RuntimeException e) {
+            response = CompletableFuture.failedFuture(e);
+        }
+        return response.whenComplete((_, _) -> {
+            callMemory.close();
+            lease.close();
+        });
+    }
+
+    /** One request. Its steps run one after another, on any thread of its executor. */
+    private final class Call {
+        private final OwnerProtocol.GetRows request;
+        private final ProbeOptions options;
+        private final CacheLease lease;
+        private final MemoryContext callMemory;
+        private final Batch keys;
+        private final ProbeResult result;
+        private boolean isProbed;
+
+        Call(OwnerProtocol.GetRows request, ProbeOptions options, CacheLease lease, MemoryContext callMemory) {
+            this.request = request;
+            this.options = options;
+            this.lease = lease;
+            this.callMemory = callMemory;
+            keys = Frames.decodeBatch(
+                    request.keyFrame(), List.of(request.projection().keyType()), callMemory);
+            result = new ProbeResult(lease.getBinding().cache(), callMemory);
+        }
+
+        CompletableFuture<OwnerProtocol.Rows> advance(Executor executor) {
+            CompletableFuture<?> blocker = findBlocker();
+            return blocker == null
+                    ? CompletableFuture.completedFuture(encodeRows())
+                    : blocker.thenComposeAsync(_ -> advance(executor), executor);
+        }
+
+        private @Nullable CompletableFuture<?> findBlocker() {
+            while (true) {
+                CacheLease.Binding binding = lease.getBinding();
+                RowCache cache = binding.cache();
+                checkCache(cache);
+                boolean isFresh = lease.isFresh(cache);
+                if (!isProbed
+                        || !result.getCache().equals(cache)
+                        || result.hasExpiredRows()
+                        || (isFresh
+                                && result.isSpeculative()
+                                && !probers.get().confirmRows(keys.getColumn(0), keys.rowCount(), result))) {
+                    probers.get().probeKeys(cache, keys.getColumn(0), keys.rowCount(), options, result);
+                    cache.getRouter().flushRequests();
+                    isProbed = true;
+                    continue;
+                }
+                CompletableFuture<?> blocker = isFresh ? result.findBlocker() : binding.barrier();
+                if (blocker != null || (!result.hasExpiredRows() && lease.isFresh(cache))) {
+                    return blocker;
+                }
+            }
+        }
+
+        private void checkCache(RowCache cache) {
+            long ageNanos = System.nanoTime() - cache.getFreshness().getCreationNanos();
+            if (cache.getFeed() == null
+                    || ageNanos < request.minCacheAgeNanos()
+                    || cache.estimateRowBytes() > 4 * OwnerProtocol.MAX_ROW_BYTES) {
+                throw new ZaffreException(ErrorCode.BUSY, "The owner has no suitable cache of " + request.projection());
+            }
+        }
+
+        private OwnerProtocol.Rows encodeRows() {
+            LookupRows rows = result.getRows();
+            List<Integer> expiringRows = new ArrayList<>();
+            int hitCount = listExpiringRows(rows, expiringRows);
+            long expiringTtlNanos = result.listDependencies().stream()
+                    .mapToLong(group -> group.getExpiryNanos() - options.freshNanos())
+                    .min()
+                    .orElse(0);
+            if (hitCount < keys.rowCount()) {
+                lastResponseNanos = System.nanoTime();
+            }
+            probers.get().installRows(result);
+            result.resolveRows();
+            RowCache cache = result.getCache();
+            List<Vector> columns = new ArrayList<>();
+            for (int index :
+                    cache.getProjection().findColumnIndexes(request.projection().columns())) {
+                Type type = cache.getProjection().columns().get(index).type();
+                columns.add(rows.decodeColumn(index, new ScratchVector(type, callMemory)));
+            }
+            Buffer statuses = callMemory.allocate(8L * keys.rowCount());
+            for (int row = 0; row < keys.rowCount(); row++) {
+                boolean isFound = RowHeader.getState(rows.getHeader(row)) == RowHeader.FOUND;
+                statuses.setLong(row, isFound ? LookupResult.FOUND : LookupResult.ABSENT);
+            }
+            columns.add(new Vector(Type.INTEGER, statuses, null, null));
+            servedKeyCount.add(keys.rowCount());
+            return new OwnerProtocol.Rows(
+                    Frames.encodeBatch(new Batch(keys.rowCount(), columns), callMemory),
+                    hitCount,
+                    cache.getFreshness().getExpiryNanos() - options.freshNanos(),
+                    expiringRows,
+                    expiringTtlNanos);
+        }
+
+        /** Returns the number of rows that were cached. */
+        private int listExpiringRows(LookupRows rows, List<Integer> expiringRows) {
+            int hitCount = 0;
+            for (int row = 0; row < keys.rowCount(); row++) {
+                long header = rows.getHeader(row);
+                if (RowHeader.isResolved(header)) {
+                    hitCount++;
+                } else if (result.getGroup((int) RowHeader.getGroupId(header))
+                        .isExpiring(RowHeader.getKeyIndex(header))) {
+                    expiringRows.add(row);
+                }
+            }
+            return hitCount;
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package dev.zaffre.lookup.change;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.lookup.source.StreamPosition;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A position in one stream. Its requests may overlap and end in any order, but each change is passed to the sink once and
+ * in order, starting with a gap. Confined to the executor of the feed.
+ */
+abstract class ChangeCursor {
+    /** Returns the sets of a response without its first {@code skippedCount} changes. It completes on the executor. */
+    @FunctionalInterface
+    interface ChangeReader {
+        CompletableFuture<List<ChangeSet>> readChanges(int skippedCount);
+    }
+
+    private final Consumer<ChangeSet> sink;
+    private @Nullable StreamPosition position;
+    private String serverSetId = "";
+
+    /** Completes when the sink has all changes before {@link #position}. */
+    private CompletableFuture<Void> delivery = CompletableFuture.completedFuture(null);
+
+    ChangeCursor(Consumer<ChangeSet> sink) {
+        this.sink = sink;
+    }
+
+    /** Returns a future that completes when the sink has every change that the store confirmed before this call. */
+    final CompletableFuture<Void> fetchChanges(List<Column> columns) {
+        try {
+            return sendRequest(position, columns);
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /** Returns the {@link Changes#serverSetId} at the position. */
+    final String getServerSetId() {
+        return serverSetId;
+    }
+
+    /** Returns the result of {@link #acceptResponse}. */
+    abstract CompletableFuture<Void> sendRequest(@Nullable StreamPosition start, List<Column> columns);
+
+    /** {@code reader} is null for a gap. */
+    final CompletableFuture<Void> acceptResponse(
+            @Nullable StreamPosition start,
+            List<Column> columns,
+            StreamPosition barrier,
+            String barrierServerSetId,
+            @Nullable ChangeReader reader) {
+        StreamPosition current = position;
+        if (current != null) {
+            if (current.epoch().equals(barrier.epoch()) && barrier.changeCount() <= current.changeCount()) {
+                return delivery;
+            }
+            if (start == null || !start.epoch().equals(current.epoch())) {
+                // Another response has started an epoch, and this one may be from an earlier epoch.
+                return fetchChanges(columns);
+            }
+        }
+        CompletableFuture<List<ChangeSet>> sets = reader == null || start == null || current == null
+                ? CompletableFuture.completedFuture(List.of(ChangeSet.GAP))
+                : reader.readChanges(Math.toIntExact(current.changeCount() - start.changeCount()))
+                        .exceptionally(_ -> List.of(ChangeSet.GAP));
+        position = barrier;
+        serverSetId = barrierServerSetId;
+        delivery = delivery.thenAcceptBoth(sets, (_, changes) -> changes.forEach(sink));
+        return delivery;
+    }
+}

@@ -1,0 +1,299 @@
+package dev.zaffre.lookup.change;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.Timers;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.MemoryContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the changes of one table to a worker's caches, and passes them on to the workers that follow this one. A barrier
+ * is a request to a parent for all changes so far, which the parent answers behind a barrier of its own.
+ *
+ * <p>The feed takes changes from one parent, the active one, and keeps a position at the other. It switches when the active
+ * one fails, is late or reports a gap, so only a gap at both empties the caches. Times are values of System.nanoTime.
+ * Public methods are thread-safe, and the others run on the executor.
+ */
+public final class ChangeFeed {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ChangeFeed.class);
+
+    /** Bounds the changes that a query after an idle period waits for, and those that a switch invalidates again. */
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+    /** A round is late, or fails, after this many average round trips, but not before the following minimums. */
+    private static final int LATENCY_FACTOR = 3;
+
+    private static final long MIN_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long MIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MAX_ATTEMPT_COUNT = 6;
+
+    private final FeedId id;
+    private final FeedServices services;
+    private final ChangeListener listener;
+    private final BarrierRounds rounds;
+    private final RecentChanges recentChanges = new RecentChanges();
+    private final RelayLog log = new RelayLog();
+    private final CompletableFuture<Boolean> start = new CompletableFuture<>();
+    private final Map<Optional<NodeAddress>, Upstream> upstreamsByAddress = new LinkedHashMap<>();
+    private final Map<Column, Long> requestNanosByColumn = new HashMap<>();
+    private @Nullable Upstream active;
+    private long confirmedNanos = System.nanoTime();
+    private volatile boolean isAvailable = true;
+    private volatile String serverSetId = "";
+
+    public ChangeFeed(FeedId id, FeedServices services, ChangeListener listener) {
+        this.id = id;
+        this.services = services;
+        this.listener = listener;
+        rounds = new BarrierRounds(services.executor(), this::sendRound);
+        var _ = Timers.scheduleRepeatedly(services.executor(), Duration.ZERO, POLL_INTERVAL, this::pollParents);
+    }
+
+    public RecentChanges getRecentChanges() {
+        return recentChanges;
+    }
+
+    /** Returns the {@link Changes#serverSetId} of the last barrier. */
+    public String getServerSetId() {
+        return serverSetId;
+    }
+
+    /** Returns false from the failure of a round until the next barrier. */
+    public boolean isAvailable() {
+        return isAvailable;
+    }
+
+    /** Rows must not be read for a cache before this completes, since their changes could precede the stream. */
+    public CompletableFuture<?> whenStarted() {
+        return start;
+    }
+
+    /** Returns whether a barrier from {@code nanos} or later was confirmed to the listener. The future never fails. */
+    public CompletableFuture<Boolean> requestBarrier(long nanos) {
+        return isAvailable ? rounds.joinRound(nanos) : CompletableFuture.completedFuture(false);
+    }
+
+    /** Answers a worker that follows this one. */
+    public CompletableFuture<RelayLog.Suffix> relayChanges(RelayLog.GetChanges request) {
+        long arrivalNanos = System.nanoTime();
+        return CompletableFuture.runAsync(
+                        () -> request.columns().forEach(column -> requestNanosByColumn.put(column, arrivalNanos)),
+                        services.executor())
+                .thenCompose(_ -> requestBarrier(arrivalNanos))
+                .thenApplyAsync(
+                        isConfirmed -> {
+                            if (!isConfirmed) {
+                                throw new ZaffreException(
+                                        ErrorCode.UNSUPPORTED, "The worker has no change stream for " + id.tableName());
+                            }
+                            return log.readSuffix(request.start(), serverSetId);
+                        },
+                        services.executor());
+    }
+
+    private void pollParents() {
+        List<Upstream> upstreams = listUpstreams();
+        Upstream preferred = chooseUpstream(upstreams);
+        for (Upstream upstream : upstreams) {
+            if (!upstream.equals(preferred)) {
+                services.counters().barriers().increment();
+                var _ = upstream.fetchChanges(List.of())
+                        .whenCompleteAsync(
+                                (_, failure) -> {
+                                    if (failure == null) {
+                                        upstream.recordResponse();
+                                    } else {
+                                        upstream.recordSuspicion();
+                                    }
+                                },
+                                services.executor());
+            }
+        }
+        var _ = rounds.joinRound(System.nanoTime());
+    }
+
+    /** Returns the parents in order of preference. A former parent stays while it is active. */
+    private List<Upstream> listUpstreams() {
+        List<Optional<NodeAddress>> parents = services.parents().get();
+        upstreamsByAddress
+                .entrySet()
+                .removeIf(entry ->
+                        !parents.contains(entry.getKey()) && !entry.getValue().equals(active));
+        List<Upstream> upstreams = new ArrayList<>();
+        for (Optional<NodeAddress> parent : parents) {
+            upstreams.add(upstreamsByAddress.computeIfAbsent(
+                    parent, _ -> new Upstream(services, id, parent, this::acceptSet)));
+        }
+        if (active != null && !upstreams.contains(active)) {
+            upstreams.add(active);
+        }
+        return upstreams;
+    }
+
+    private Upstream chooseUpstream(List<Upstream> upstreams) {
+        return Collections.min(
+                upstreams,
+                Comparator.comparing(Upstream::isSuspected)
+                        .thenComparing(upstream -> !upstream.equals(active) && !upstream.isContinuous()));
+    }
+
+    private void sendRound(CompletableFuture<Boolean> result) {
+        long lateNanos = LATENCY_FACTOR * rounds.getLatencyNanos();
+        long timeoutNanos = Math.min(
+                Math.max(MIN_TIMEOUT_NANOS, lateNanos), services.timeout().toNanos() / 2);
+        runUnlessDone(result, timeoutNanos, () -> failRound(result));
+        List<Upstream> upstreams = listUpstreams();
+        Upstream upstream = chooseUpstream(upstreams);
+        if (upstreams.size() > 1) {
+            runUnlessDone(result, Math.max(MIN_HEDGE_NANOS, lateNanos), () -> {
+                upstream.recordSuspicion();
+                Upstream alternative = chooseUpstream(listUpstreams());
+                if (!alternative.equals(upstream)) {
+                    sendAttempt(alternative, result, 1);
+                }
+            });
+        }
+        sendAttempt(upstream, result, 1);
+    }
+
+    private void runUnlessDone(CompletableFuture<Boolean> result, long delayNanos, Runnable action) {
+        Future<?> timer = services.executor().schedule(action, delayNanos, TimeUnit.NANOSECONDS);
+        var _ = result.thenRun(() -> timer.cancel(false));
+    }
+
+    private void sendAttempt(Upstream upstream, CompletableFuture<Boolean> result, int attemptCount) {
+        long sendNanos = System.nanoTime();
+        services.counters().barriers().increment();
+        var _ = upstream.fetchChanges(listColumns(sendNanos))
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            if (failure == null) {
+                                upstream.recordResponse();
+                                rounds.recordLatency(System.nanoTime() - sendNanos);
+                                acceptBarrier(upstream, sendNanos, result);
+                            } else {
+                                upstream.recordSuspicion();
+                                retryRound(ZaffreException.from(failure), result, attemptCount);
+                            }
+                        },
+                        services.executor());
+    }
+
+    private void retryRound(ZaffreException failure, CompletableFuture<Boolean> result, int attemptCount) {
+        Upstream next = chooseUpstream(listUpstreams());
+        if (result.isDone()) {
+            return;
+        }
+        if (attemptCount < MAX_ATTEMPT_COUNT && !next.isSuspected()) {
+            sendAttempt(next, result, attemptCount + 1);
+        } else if (attemptCount < MAX_ATTEMPT_COUNT
+                && isAvailable
+                && failure.getCode().isRetryable()) {
+            runUnlessDone(
+                    result,
+                    TimeUnit.MILLISECONDS.toNanos(1L << attemptCount),
+                    () -> sendAttempt(next, result, attemptCount + 1));
+        } else {
+            LOGGER.debug("A barrier of lookup table {} failed: {}", id.tableName(), failure.getMessage());
+            failRound(result);
+        }
+    }
+
+    private void failRound(CompletableFuture<Boolean> result) {
+        isAvailable = false;
+        start.complete(false);
+        result.complete(false);
+    }
+
+    /** Returns the columns that this worker and its followers would like to receive. */
+    private List<Column> listColumns(long nowNanos) {
+        requestNanosByColumn.values().removeIf(nanos -> nowNanos - nanos > 8 * POLL_INTERVAL.toNanos());
+        return Stream.concat(listener.listPushedColumns().stream(), requestNanosByColumn.keySet().stream())
+                .distinct()
+                .toList();
+    }
+
+    private void acceptSet(Upstream upstream, ChangeSet set) {
+        if (upstream.equals(active)) {
+            if (set.isGap()) {
+                active = null;
+            } else {
+                applySet(set);
+            }
+        }
+    }
+
+    private void acceptBarrier(Upstream upstream, long sendNanos, CompletableFuture<Boolean> result) {
+        if (sendNanos - confirmedNanos <= 0) {
+            return;
+        }
+        if (!upstream.equals(active)) {
+            List<Upstream> upstreams = listUpstreams();
+            Upstream alternative = chooseUpstream(upstreams);
+            boolean avoidsGap = !upstream.isContinuous()
+                    && !alternative.isSuspected()
+                    && alternative.getServerSetId().equals(upstream.getServerSetId())
+                    && (alternative.equals(active) || alternative.isContinuous());
+            // The backlog of a former parent is no longer complete.
+            if (avoidsGap || !upstreams.contains(upstream)) {
+                sendAttempt(alternative, result, 1);
+                return;
+            }
+            // No row has been read before the start. Later, rows of the backlog could be older than the cached ones.
+            if (start.isDone() && serverSetId.equals(upstream.getServerSetId())) {
+                upstream.listBacklog().forEach(this::applySet);
+            } else if (start.isDone()) {
+                applySet(ChangeSet.GAP);
+            }
+            serverSetId = upstream.getServerSetId();
+            active = upstream;
+        }
+        confirmedNanos = sendNanos;
+        upstreamsByAddress.values().forEach(parent -> parent.trimBacklog(sendNanos));
+        listener.confirmBarrier(sendNanos);
+        isAvailable = true;
+        start.complete(true);
+        rounds.completeRounds(sendNanos);
+    }
+
+    private void applySet(ChangeSet set) {
+        log.appendSet(set);
+        if (set.isGap()) {
+            applyGap();
+            return;
+        }
+        try (MemoryContext memory = services.memory().createChild()) {
+            Batch keys = Frames.decodeBatch(set.keyFrame(), List.of(id.keyType()), memory);
+            Batch rows = set.columns().isEmpty() ? null : Frames.decodeRows(set.rowFrame(), set.columns(), memory);
+            recentChanges.applyChange(
+                    keys.getColumn(0), keys.rowCount(), () -> listener.applyChanges(keys, set.columns(), rows));
+            services.counters().changedKeys().add(keys.rowCount());
+        } catch (RuntimeException | OutOfMemoryError e) {
+            LOGGER.warn("Emptying the cache of lookup table {}: {}", id.tableName(), e.toString());
+            applyGap();
+        }
+    }
+
+    private void applyGap() {
+        services.counters().gaps().increment();
+        listener.applyGap();
+    }
+}

@@ -1,0 +1,55 @@
+package dev.zaffre.lookup.change;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.lookup.source.StreamPosition;
+import dev.zaffre.transport.RequestType;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The sets that a worker has applied most recently, for the workers that follow it. A position counts sets. Not thread-safe. */
+public final class RelayLog {
+    /** The response has every change that the store confirmed before the request arrived. */
+    public static final RequestType<GetChanges, Suffix> GET_CHANGES =
+            new RequestType<>("lookup.relay_changes", GetChanges.class, Suffix.class);
+
+    private static final long MAX_BYTE_COUNT = 4 << 20;
+    private static final int SET_OVERHEAD_BYTES = 80;
+
+    /** The caller would like the changed rows with {@code columns}. */
+    public record GetChanges(FeedId id, @Nullable StreamPosition start, List<Column> columns) {}
+
+    public record Suffix(StreamPosition end, String serverSetId, boolean isGap, List<ChangeSet> sets) {}
+
+    private final Deque<ChangeSet> sets = new ArrayDeque<>();
+    private final String epoch = UUID.randomUUID().toString();
+    private long setCount;
+    private long byteCount;
+    private boolean hasReaders;
+
+    RelayLog() {}
+
+    void appendSet(ChangeSet set) {
+        if (hasReaders) {
+            sets.add(set);
+            setCount++;
+            byteCount += SET_OVERHEAD_BYTES + set.getByteCount();
+            while (byteCount > MAX_BYTE_COUNT) {
+                byteCount -= SET_OVERHEAD_BYTES + sets.remove().getByteCount();
+            }
+        }
+    }
+
+    Suffix readSuffix(@Nullable StreamPosition start, String serverSetId) {
+        hasReaders = true;
+        StreamPosition end = new StreamPosition(epoch, setCount);
+        if (start == null || !start.epoch().equals(epoch) || setCount - start.changeCount() > sets.size()) {
+            return new Suffix(end, serverSetId, /* isGap= */ true, List.of());
+        }
+        List<ChangeSet> suffix =
+                sets.reversed().stream().limit(setCount - start.changeCount()).toList();
+        return new Suffix(end, serverSetId, /* isGap= */ false, suffix.reversed());
+    }
+}

@@ -1,0 +1,85 @@
+package dev.zaffre.lookup.change;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.common.Futures;
+import dev.zaffre.common.NodeAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * One parent of a feed: the store or a worker. Its backlog has every change before its position that the feed's last barrier
+ * may not cover, so the feed can continue from here without a gap. Confined to the executor of the feed.
+ */
+final class Upstream {
+    private static final int MAX_BACKLOG_SET_COUNT = 1024;
+
+    private record Entry(ChangeSet set, long arrivalNanos) {}
+
+    private final List<ChangeCursor> cursors;
+    private final Deque<Entry> backlog = new ArrayDeque<>();
+    private boolean hasResponded;
+    private boolean isSuspected;
+
+    Upstream(FeedServices services, FeedId id, Optional<NodeAddress> address, BiConsumer<Upstream, ChangeSet> sink) {
+        Consumer<ChangeSet> cursorSink = set -> {
+            boolean isFull = backlog.size() == MAX_BACKLOG_SET_COUNT;
+            if (isFull) {
+                backlog.clear();
+            }
+            backlog.add(new Entry(isFull ? ChangeSet.GAP : set.withoutRows(), System.nanoTime()));
+            sink.accept(this, set);
+        };
+        cursors = address.isPresent()
+                ? List.of(new PeerCursor(services, id, address.get(), cursorSink))
+                : IntStream.range(0, services.source().getShardCount())
+                        .<ChangeCursor>mapToObj(index -> new StoreCursor(services, id, index, cursorSink))
+                        .toList();
+    }
+
+    /** See {@link ChangeCursor#fetchChanges}. */
+    CompletableFuture<Void> fetchChanges(List<Column> columns) {
+        return Futures.whenAllSucceed(
+                cursors.stream().map(cursor -> cursor.fetchChanges(columns)).toList());
+    }
+
+    String getServerSetId() {
+        return cursors.stream().map(ChangeCursor::getServerSetId).collect(Collectors.joining(","));
+    }
+
+    void recordResponse() {
+        hasResponded = true;
+        isSuspected = false;
+    }
+
+    /** Records that a request has failed or is late. */
+    void recordSuspicion() {
+        isSuspected = true;
+    }
+
+    boolean isSuspected() {
+        return isSuspected;
+    }
+
+    /** Returns whether the feed would lose no cached row by continuing from here. */
+    boolean isContinuous() {
+        return hasResponded && backlog.stream().noneMatch(entry -> entry.set().isGap());
+    }
+
+    List<ChangeSet> listBacklog() {
+        return backlog.stream().map(Entry::set).toList();
+    }
+
+    /** A change that arrived before {@code barrierNanos} happened before it, so a barrier of that time has covered it. */
+    void trimBacklog(long barrierNanos) {
+        while (!backlog.isEmpty() && barrierNanos - backlog.element().arrivalNanos() > 0) {
+            backlog.remove();
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package dev.zaffre.lookup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.JavaValues;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Futures;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.JoinType;
+import dev.zaffre.plan.PlanNode;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Runs queries on several workers while rows change, messages are delayed and reordered, barriers fail, the stream has gaps
+ * and workers restart. A row's value is the number of its changes, and it is absent while that is a multiple of 5.
+ */
+class FreshnessStressTest {
+    private static final int KEY_COUNT = 400;
+    private static final int WORKER_COUNT = 5;
+    private static final int QUERY_COUNT = Integer.getInteger("stressQueryCount", 150);
+    private static final List<Column> COLUMNS =
+            List.of(new Column("first", Type.BIGINT), new Column("second", Type.INTEGER));
+
+    private final FakeStore store = new FakeStore(1, 100);
+    private final AtomicIntegerArray changeCounts = new AtomicIntegerArray(KEY_COUNT);
+
+    /** A change counts here once the store has confirmed it. */
+    private final AtomicIntegerArray confirmedCounts = new AtomicIntegerArray(KEY_COUNT);
+
+    @ParameterizedTest
+    @CsvSource({"1, BIGINT, true", "2, BIGINT, false", "3, VARCHAR, true", "4, VARCHAR, false"})
+    void noQuerySeesARowThatWasSupersededBeforeItBegan(long seed, String keyTypeName, boolean pushesRows)
+            throws Exception {
+        Type keyType = keyTypeName.equals("BIGINT") ? Type.BIGINT : Type.VARCHAR;
+        Random random = new Random(seed);
+        configureStore(random, pushesRows);
+        try (LookupWorkers workers = new LookupWorkers(store, WORKER_COUNT, Map.of("lookup.owner_count", "3"));
+                ExecutorService clients = Executors.newCachedThreadPool()) {
+            // Worker 0 and 1 are restarted, so they run no queries.
+            CompletableFuture<Void> queries = Futures.whenAllSucceed(IntStream.range(0, 6)
+                    .mapToObj(index -> CompletableFuture.runAsync(
+                            () -> runQueries(workers.getWorker(2 + index % 3), keyType, new Random(100 * seed + index)),
+                            clients))
+                    .toList());
+            while (!queries.isDone()) {
+                changeRow(keyType, random);
+                switch (random.nextInt(1_500)) {
+                    case 0 -> store.changeLog.startEpoch();
+                    case 1, 2 -> workers.restartWorker(random.nextInt(2));
+                    default -> LockSupport.parkNanos(300_000);
+                }
+            }
+            queries.get();
+            assertThat(workers.getWorker(2).readCounter("zaffre_lookup_cache_hits_total"))
+                    .isPositive();
+        }
+    }
+
+    private void configureStore(Random random, boolean pushesRows) {
+        Supplier<CompletableFuture<?>> delays = () -> new CompletableFuture<Boolean>()
+                .completeOnTimeout(
+                        true, random.nextInt(50) == 0 ? 60_000 : random.nextInt(2_000), TimeUnit.MICROSECONDS);
+        store.pushesRows = pushesRows;
+        store.isPresent = key -> changeCounts.get(toIndex(key)) % 5 != 0;
+        store.valueFunction = (key, column) -> JavaValues.fromLong(column.type(), changeCounts.get(toIndex(key)));
+        store.barrierGate = delays;
+        store.barrierResponseGate = () -> random.nextInt(20) == 0
+                ? CompletableFuture.failedFuture(new ZaffreException(ErrorCode.BUSY, "Injected"))
+                : delays.get();
+        store.requestAction = request -> {
+            var _ = delays.get()
+                    .thenApply(_ -> request.readRows(request.keys.size()))
+                    .thenCompose(result -> delays.get().thenRun(() -> request.result.complete(result)));
+        };
+    }
+
+    private void changeRow(Type keyType, Random random) {
+        int keyIndex = drawKeyIndex(random);
+        int count = changeCounts.incrementAndGet(keyIndex);
+        store.changeLog.appendKey(toKey(keyIndex, keyType));
+        confirmedCounts.set(keyIndex, count);
+    }
+
+    private void runQueries(LookupFixture worker, Type keyType, Random random) {
+        for (int run = 0; run < QUERY_COUNT; run++) {
+            List<Object> keys = Stream.generate(() -> toKey(drawKeyIndex(random), keyType))
+                    .limit(1 + random.nextInt(200))
+                    .toList();
+            int firstColumn = random.nextInt(2);
+            PlanNode.LookupJoin join =
+                    LookupFixture.createJoin(JoinType.LEFT, keyType, COLUMNS.subList(firstColumn, firstColumn + 1));
+            int[] minCounts =
+                    IntStream.range(0, KEY_COUNT).map(confirmedCounts::get).toArray();
+
+            List<List<Object>> rows = worker.runJoin(join, keys, 32);
+
+            assertThat(rows).map(List::getFirst).isEqualTo(keys);
+            for (List<Object> row : rows) {
+                int keyIndex = toIndex(row.getFirst());
+                int minCount = minCounts[keyIndex];
+                int count = row.get(1) == null ? 5 * Math.ceilDiv(minCount, 5) : ((Number) row.get(1)).intValue();
+                assertThat(count).as("The row %s", row).isBetween(minCount, changeCounts.get(keyIndex));
+            }
+        }
+    }
+
+    private static int drawKeyIndex(Random random) {
+        return random.nextInt(1 + random.nextInt(KEY_COUNT));
+    }
+
+    private static Object toKey(int keyIndex, Type keyType) {
+        return keyType.equals(Type.BIGINT) ? (Object) (long) keyIndex : String.valueOf(keyIndex);
+    }
+
+    private static int toIndex(Object key) {
+        return Integer.parseInt(key.toString());
+    }
+}

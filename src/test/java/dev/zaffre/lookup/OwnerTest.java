@@ -1,0 +1,153 @@
+package dev.zaffre.lookup;
+
+import static dev.zaffre.lookup.LookupFixture.createExpectedRows;
+import static dev.zaffre.lookup.LookupFixture.createKeys;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.lookup.table.PartitionedKeys;
+import dev.zaffre.testing.Polling;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OwnerTest {
+    private static final List<Long> KEYS = createKeys(0, 3_000);
+
+    private final FakeStore store = new FakeStore(2, 1000);
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 40})
+    void theStoreServesEachKeyOnceAndOnlyTwoWorkersFollowIt(int workerCount) {
+        store.valueFunction = (_, _) -> "same";
+        try (LookupWorkers workers = new LookupWorkers(store, workerCount, Map.of())) {
+            for (int index = 0; index < workerCount; index++) {
+                assertThat(workers.getWorker(index).runJoin(KEYS))
+                        .hasSameSizeAs(KEYS)
+                        .allMatch(row -> row.contains("same"));
+            }
+
+            assertThat(store.listRequestedKeys()).hasSizeBetween(KEYS.size(), 2 * KEYS.size());
+            assertThat(store.subscriberIds).hasSize(2 * store.getShardCount());
+        }
+    }
+
+    @Test
+    void ownersThatMissTheSameKeysDoNotWaitForEachOther() {
+        CompletableFuture<Boolean> gate = store.holdBarriers();
+        try (LookupWorkers workers = new LookupWorkers(store, 2, Map.of());
+                LookupFixture.Query first = workers.getWorker(0).startQuery(4096);
+                LookupFixture.Query second = workers.getWorker(1).startQuery(4096)) {
+            first.addKeys(KEYS);
+            second.addKeys(KEYS);
+            gate.complete(true);
+
+            assertThat(first.readRows()).isEqualTo(second.readRows()).isEqualTo(createExpectedRows("v1", KEYS));
+            assertThat(workers.getWorker(0).readCounter("zaffre_lookup_served_keys_total"))
+                    .isPositive();
+            assertThat(workers.getWorker(0).readCounter("zaffre_lookup_fallback_keys_total"))
+                    .isZero();
+        }
+    }
+
+    @Test
+    void aRestartedWorkerRefillsFromItsPeersAndTheyKeepTheirRows() {
+        try (LookupWorkers workers = new LookupWorkers(store, 3, Map.of())) {
+            IntStream.range(0, 3).forEach(index -> workers.getWorker(index).runJoin(KEYS));
+            awaitPolls();
+            store.requests.clear();
+
+            workers.restartWorker(0);
+
+            for (int index = 0; index < 3; index++) {
+                assertThat(workers.getWorker(index).runJoin(KEYS)).isEqualTo(createExpectedRows("v1", KEYS));
+            }
+            assertThat(store.listRequestedKeys()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostOrPausedOwnerAndRootCostsNoChangeAndNoCachedRow(boolean isPaused) {
+        CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+        List<Long> newKeys = createKeys(5_000, 6_000);
+        try (LookupWorkers workers = new LookupWorkers(store, 3, Map.of())) {
+            workers.getWorker(2).runJoin(KEYS);
+            awaitPolls();
+            store.requests.clear();
+            try {
+                if (isPaused) {
+                    workers.pauseWorker(0, resumption);
+                } else {
+                    workers.disconnectWorker(0);
+                }
+                store.isPresent = key -> !key.equals(7L);
+                store.changeLog.appendKey(7L);
+
+                assertThat(workers.getWorker(2).runJoin(KEYS))
+                        .filteredOn(row -> row.get(1) == null)
+                        .containsExactly(Arrays.asList(7L, null));
+                assertThat(store.listRequestedKeys()).isSubsetOf(7L);
+                assertThat(workers.getWorker(2).runJoin(newKeys)).isEqualTo(createExpectedRows("v1", newKeys));
+            } finally {
+                resumption.complete(true);
+            }
+        }
+    }
+
+    @Test
+    void copiesOfARowThatExpiresSoonAreNotCached() {
+        store.ttlFunction = key -> (Long) key < 20 ? Duration.ofMinutes(1) : null;
+        try (LookupWorkers workers = new LookupWorkers(store, 3, Map.of())) {
+            workers.getWorker(2).runJoin(KEYS);
+            store.isPresent = key -> (Long) key >= 20;
+
+            assertThat(workers.getWorker(2).runJoin(KEYS))
+                    .filteredOn(row -> row.get(1) == null)
+                    .hasSize(20);
+        }
+    }
+
+    @Test
+    void replacingAnOwnerMovesFewKeys() {
+        List<String> workerIds =
+                IntStream.range(0, 300).mapToObj(index -> "worker-" + index).toList();
+        List<NodeAddress> addresses = IntStream.range(0, 300)
+                .mapToObj(index -> new NodeAddress("localhost", index + 1))
+                .toList();
+        PeerTopology before = new PeerTopology(workerIds, addresses, 0, 8);
+        NodeAddress lostAddress = before.listOwners().get(3);
+        List<String> remainingIds = new ArrayList<>(workerIds);
+        remainingIds.remove(addresses.indexOf(lostAddress));
+        PeerTopology after = new PeerTopology(
+                remainingIds,
+                addresses.stream()
+                        .filter(address -> !address.equals(lostAddress))
+                        .toList(),
+                0,
+                8);
+
+        assertThat(LongStream.range(0, 10_000)
+                        .map(PartitionedKeys::hashKey)
+                        .filter(hash -> !before.listOwners()
+                                .get(before.getOwnerIndex(hash))
+                                .equals(after.listOwners().get(after.getOwnerIndex(hash))))
+                        .count())
+                .isBetween(500L, 3_500L);
+    }
+
+    /** Waits until the caches are old enough for a refill, and each feed could continue from its second parent. */
+    private static void awaitPolls() {
+        long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
+        Polling.waitUntil("four polls have passed", () -> System.nanoTime() - endNanos > 0);
+    }
+}
