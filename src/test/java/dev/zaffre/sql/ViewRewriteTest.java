@@ -2,7 +2,6 @@ package dev.zaffre.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import dev.zaffre.common.TimeZones;
 import dev.zaffre.sql.function.Session;
 import java.time.Instant;
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks which view a plan scans. The differential test of views checks the answers. */
 class ViewRewriteTest {
@@ -109,6 +109,16 @@ class ViewRewriteTest {
         String plan = catalog.explain(new SqlStatement(TOP_PRODUCTS));
         assertThat(plan.lines().filter(line -> line.contains("Join"))).as(plan).hasSize(1);
         assertThat(plan.lastIndexOf("limit=10")).as(plan).isPositive().isLessThan(plan.indexOf("Join"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"JOIN", "LEFT JOIN"})
+    void smallViewProbesTheSharedImageOfALargerDimension(String join) {
+        catalog.addView("small", 5_000, "SELECT product_id, max(amount) FROM sales GROUP BY 1");
+        String sql = "SELECT brand, max(amount) FROM sales " + join + " product USING (product_id) GROUP BY 1";
+        assertThat(catalog.explain(new SqlStatement(sql))).contains("Scan small[", "shared product[").doesNotContain("Scan product[");
+        catalog.setUncoveredRows(10);
+        assertThat(catalog.explain(new SqlStatement(sql))).contains("Scan small[", "Scan sales[").doesNotContain("Scan product[");
     }
 
     @Test

@@ -2,7 +2,6 @@ package dev.zaffre.sql.binder;
 
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static dev.zaffre.sql.logical.SqlErrors.locateErrors;
-
 import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -124,6 +123,7 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
         TableSchema table = TableResolver.resolveTable(context.catalog, name);
         MaterializedView view = context.catalog.findView(table.name());
         if (view != null) {
+            view.tables().forEach(TableResolver::requireReadable);
             // The definition's own aggregation is then answered from the view's states, like any other.
             ViewRelations.Rows rows =
                     new ViewRelations(view.definition(), context.columns).createOutputRows(view.tables(), context.zone);

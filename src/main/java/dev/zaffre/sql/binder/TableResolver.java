@@ -22,12 +22,16 @@ public final class TableResolver {
         if (table == null) {
             throw new UnknownTableException(name.position(), "Table '" + name + "' not found");
         }
+        requireReadable(table);
+        return table;
+    }
+
+    static void requireReadable(TableSchema table) {
         String failure = table.failure();
         if (failure != null) {
             throw new ZaffreException(
                     table.lookupKey() == null ? ErrorCode.DATA_CORRUPT : ErrorCode.INVALID_SQL, failure);
         }
-        return table;
     }
 
     public static boolean isInPublicSchema(QualifiedName name) {

@@ -1,7 +1,6 @@
 package dev.zaffre.sql.optimizer;
 
 import static dev.zaffre.sql.logical.Scalars.isCall;
-
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
 import dev.zaffre.columnar.JavaValues;
@@ -16,6 +15,7 @@ import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.ScanProperties;
+import dev.zaffre.plan.ScanScopes;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.sql.logical.ColumnRegistry;
@@ -100,6 +100,7 @@ public final class Estimator {
     /** Returns whether a join should probe the shared image of the whole table of {@code scan}. */
     public boolean shouldShareImage(Scan scan) {
         return scan.table().lookupKey() == null
+                && !ScanScopes.isScope(scan.table().version())
                 && (isShareable(scan.table())
                         || estimateRowCount(scan)
                                 > SELECTIVE_FRACTION * scan.table().rowCount());
@@ -189,7 +190,7 @@ public final class Estimator {
     }
 
     boolean isShareable(TableSchema table) {
-        return table.rowCount() <= sharedRowLimit;
+        return table.rowCount() <= sharedRowLimit && !ScanScopes.isScope(table.version());
     }
 
     /** Returns the bytes of a value of {@code column}. */

@@ -3,12 +3,12 @@ package dev.zaffre.sql.optimizer;
 import static dev.zaffre.sql.logical.Scalars.FALSE;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static dev.zaffre.sql.logical.Scalars.readsOnly;
-
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.plan.ScanScopes;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Comparisons;
 import dev.zaffre.sql.logical.JoinKey;
@@ -86,6 +86,7 @@ final class JoinOrderer {
         // A lookup table on the left must stay movable, so that a later join can supply its keys.
         return leftSize >= 0
                 && Relations.isRepeatable(join.right())
+                && !(readsScope(join.left()) && isDimensionOf(join.right(), join.left(), join.conditions()))
                 && (measure(join.right()) > MIN_SWAP_RATIO * leftSize
                         || (join.kind() == JoinKind.FULL && !Relations.isRepeatable(join.left())));
     }
@@ -328,16 +329,22 @@ final class JoinOrderer {
     private boolean isDimensionOf(Relation table, Relation result, List<Expression> conditions) {
         if (!(table instanceof Scan scan)
                 || isLookup(scan)
-                || result instanceof Scan
+                || (result instanceof Scan && !readsScope(result))
                 || !estimator.isShareable(scan.table())) {
             return false;
         }
         BitSet resultIds = Relations.findOutputs(result);
         double rowCount = (double) scan.table().rowCount();
-        return rowCount < Estimator.countLargestTable(result)
+        return (rowCount < Estimator.countLargestTable(result) || readsScope(result))
                 && JoinKey.list(conditions, Relations.findOutputs(scan)).stream()
                         .anyMatch(key -> readsOnly(key.left(), resultIds)
                                 && 2 * estimator.estimateDistinctCount(key.right()) >= rowCount);
+    }
+
+    /** The states of a view and its uncovered rows stand for a larger table, and have no shared image. */
+    private static boolean readsScope(Relation relation) {
+        return Relations.containsNode(
+                relation, node -> node instanceof Scan scan && ScanScopes.isScope(scan.table().version()));
     }
 
     /** Returns the rows that an image of {@code relation} would hold. A table's filter does not shrink its shared image; a lookup table gives -1. */

@@ -2,7 +2,6 @@ package dev.zaffre.sql.view;
 
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static java.util.Objects.requireNonNull;
-
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
@@ -112,6 +111,12 @@ final class KeyRewriter {
         }
         if (!(value instanceof Call call)) {
             return fetchDependentColumn((ColumnReference) value);
+        }
+        // The simplifier moves NOT into its operand.
+        ColumnReference negatedKey =
+                call.type().equals(Type.BOOLEAN) ? keyColumnsByValue.get(equalColumns.normalize(Scalars.not(call))) : null;
+        if (negatedKey != null) {
+            return Scalars.not(negatedKey);
         }
         for (Map.Entry<Expression, ColumnReference> key : keyColumnsByValue.entrySet()) {
             Expression derived = key.getKey() instanceof Call
