@@ -2,7 +2,7 @@ package dev.zaffre.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
+import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Cancellation;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
@@ -11,6 +11,7 @@ import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanningBudget;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.binder.ParameterDescription;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LargeStatementTest {
     private static final QueryPlanner PLANNER = new QueryPlanner(new RetailCatalog(), Configuration.DEFAULTS);
@@ -64,6 +66,30 @@ class LargeStatementTest {
 
         // The budget reports its total once for each megabyte.
         assertThat(largeByteCount).isBetween(smallByteCount + 1, 2 * (smallByteCount + (1 << 20)));
+    }
+
+    @Test
+    void nestedWithQueriesAreNotBoundExponentiallyOften() {
+        String sql = "SELECT store_id FROM store WHERE region = $1 AND store_id > $2";
+        for (int depth = 0; depth < 40; depth++) {
+            sql = "WITH w AS (" + sql + ") SELECT store_id FROM w";
+        }
+
+        assertThat(PLANNER.describe(sql).parameters())
+                .map(ParameterDescription::type)
+                .containsExactly(Type.VARCHAR, Type.INTEGER);
+        assertThat(PLANNER.plan(SqlStatement.create(sql, List.of("a", "1"))).collectTableNames()).containsExactly("store");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT (%s) FROM store GROUP BY ALL", "SELECT (%s) AS k, 1 FROM store GROUP BY ALL HAVING count(*) > 0"})
+    void nestedImplicitGroupKeysAreNotBoundExponentiallyOften(String template) {
+        String sql = "SELECT 1";
+        for (int depth = 0; depth < 25; depth++) {
+            sql = "SELECT k FROM (" + template.formatted(sql) + ") t(k)";
+        }
+
+        assertThat(measurePlanningBytes(sql)).isLessThan(16 << 20);
     }
 
     private static long measurePlanningBytes(String sql) {

@@ -1,7 +1,6 @@
 package dev.zaffre.sql.binder;
 
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
-
 import com.google.common.collect.Sets;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Catalog;
@@ -9,6 +8,7 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.PlanningBudget;
 import dev.zaffre.sql.ast.Query;
+import dev.zaffre.sql.ast.QueryBody.Select;
 import dev.zaffre.sql.function.FunctionBinder;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Relation;
@@ -22,6 +22,7 @@ import dev.zaffre.sql.optimizer.Estimator;
 import dev.zaffre.sql.view.ViewRewriter;
 import java.time.ZoneId;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 
@@ -50,6 +51,12 @@ final class BindContext {
     final QueryProperties knownProperties;
 
     final QueryProperties foundProperties = new QueryProperties();
+
+    /** The WITH queries that have decided the types of their parameters. Each reference to an enclosing one reaches them again. */
+    final Set<Query.WithQuery> typedWithQueries = Sets.newIdentityHashSet();
+
+    /** Whether the items of each GROUP BY ALL read a column of their own query. Finding out binds their subqueries once more. */
+    final IdentityHashMap<Select, Boolean> implicitKeysReadRows = new IdentityHashMap<>(0);
 
     boolean hasReadSystemCatalog;
     int integerDivisionCount;

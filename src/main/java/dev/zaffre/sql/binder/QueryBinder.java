@@ -2,7 +2,6 @@ package dev.zaffre.sql.binder;
 
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
-
 import com.google.common.primitives.Longs;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
@@ -95,7 +94,7 @@ record QueryBinder(BindContext context) {
                 throw createInvalidError(
                         withQuery.name().position(), "Duplicate WITH query name '" + withQuery.name() + "'");
             }
-            if (context.parameters.mayInferMoreTypes()) {
+            if (context.parameters.mayInferMoreTypes() && context.typedWithQueries.add(withQuery)) {
                 // As in PostgreSQL, the definition decides the type of a parameter before the body does.
                 context.bindAndDiscard(() -> bindWithQuery(definition));
             }

@@ -2,7 +2,6 @@ package dev.zaffre.sql.binder;
 
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
-
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Untyped;
@@ -165,10 +164,19 @@ final class SelectBinder {
                         node -> node instanceof FunctionCall call
                                 && (call.window() != null || FunctionNames.isAggregate(call))))
                 .toList();
-        int readCount = values.scope.getReadCount();
-        context.bindAndDiscard(() -> new ExpressionBinder(context, values, rows).bindAll(keys));
         // Without keys, an aggregate also has a row for an empty input.
-        return hasAggregate && values.scope.getReadCount() == readCount ? List.of() : keys;
+        return hasAggregate && !readRows(keys) ? List.of() : keys;
+    }
+
+    private boolean readRows(List<SqlExpression> implicitKeys) {
+        Boolean isRead = context.implicitKeysReadRows.get(select);
+        if (isRead == null) {
+            int readCount = values.scope.getReadCount();
+            context.bindAndDiscard(() -> new ExpressionBinder(context, values, rows).bindAll(implicitKeys));
+            isRead = values.scope.getReadCount() > readCount;
+            context.implicitKeysReadRows.put(select, isRead);
+        }
+        return isRead;
     }
 
     /** Returns the columns of the items and then of the order keys, which can read only the items. */
