@@ -2,7 +2,6 @@ package dev.zaffre.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.zaffre.client.JsonRowsDecoder;
 import dev.zaffre.client.QueryRequest;
@@ -117,6 +116,8 @@ class SessionTest {
         try (ZaffreClient client = cluster.createClient()) {
             QueryRows.fetchAll(client, "CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM numbers");
             assertThat(runSql(sql)).asString().contains("Scan total[");
+            assertThat(runSql("SELECT pg_get_viewdef(c.oid, true) FROM pg_class c WHERE relkind = 'm'"))
+                    .containsExactly("SELECT sum(id) FROM numbers");
             runSql("SET use_materialized_views = off");
             assertThat(runSql(sql)).contains(rejection);
             QueryRequest request = QueryRequest.of(sql).withSettings(Map.of("use_materialized_views", "off"));
