@@ -8,6 +8,8 @@ import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Catalog;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.sql.ast.ParsedStatement;
 import dev.zaffre.sql.ast.Query;
@@ -30,6 +32,7 @@ import dev.zaffre.sql.system.PostgresCatalog;
 import dev.zaffre.sql.view.ViewRewriter;
 import dev.zaffre.transport.codec.RecordCodec;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -98,8 +101,19 @@ public final class QueryPlanner {
 
     /** Plans a {@code query} that is a part of {@code statement}, which supplies its parameters and its session. */
     public QueryPlan planQuery(Query query, SqlStatement statement) {
-        return runPhases(query, createInputs(statement, new RecordingCatalog(catalog), /* isDescribed= */ false))
-                .plan();
+        return planQuery(query, statement, _ -> {});
+    }
+
+    /** As {@link #planQuery(Query, SqlStatement)}. {@code checkOutputs} receives each column of the result, or its value if that is constant. */
+    public QueryPlan planQuery(Query query, SqlStatement statement, Consumer<List<Expression>> checkOutputs) {
+        BindInputs inputs = createInputs(statement, new RecordingCatalog(catalog), /* isDescribed= */ false);
+        Planning planning = runPhases(query, inputs);
+        checkOutputs.accept(requireNonNull(planning.bound()).query().outputs().stream()
+                .map(column -> inputs.columns().findDefinition(column) instanceof Literal constant
+                        ? constant
+                        : (Expression) column)
+                .toList());
+        return planning.plan();
     }
 
     /** Returns the plan of {@code statement} for after one of its build sides has proved too large to broadcast. */

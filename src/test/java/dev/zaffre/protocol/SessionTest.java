@@ -2,6 +2,7 @@ package dev.zaffre.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.zaffre.client.JsonRowsDecoder;
 import dev.zaffre.client.QueryRequest;

@@ -2,6 +2,7 @@ package dev.zaffre.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Cancellation;
 import dev.zaffre.common.Configuration;
@@ -78,11 +79,16 @@ class LargeStatementTest {
         assertThat(PLANNER.describe(sql).parameters())
                 .map(ParameterDescription::type)
                 .containsExactly(Type.VARCHAR, Type.INTEGER);
-        assertThat(PLANNER.plan(SqlStatement.create(sql, List.of("a", "1"))).collectTableNames()).containsExactly("store");
+        assertThat(PLANNER.plan(SqlStatement.create(sql, List.of("a", "1"))).collectTableNames())
+                .containsExactly("store");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SELECT (%s) FROM store GROUP BY ALL", "SELECT (%s) AS k, 1 FROM store GROUP BY ALL HAVING count(*) > 0"})
+    @ValueSource(
+            strings = {
+                "SELECT (%s) FROM store GROUP BY ALL",
+                "SELECT (%s) AS k, 1 FROM store GROUP BY ALL HAVING count(*) > 0"
+            })
     void nestedImplicitGroupKeysAreNotBoundExponentiallyOften(String template) {
         String sql = "SELECT 1";
         for (int depth = 0; depth < 25; depth++) {

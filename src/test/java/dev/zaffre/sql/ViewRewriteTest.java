@@ -2,6 +2,7 @@ package dev.zaffre.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.zaffre.common.TimeZones;
 import dev.zaffre.sql.function.Session;
 import java.time.Instant;
@@ -116,9 +117,13 @@ class ViewRewriteTest {
     void smallViewProbesTheSharedImageOfALargerDimension(String join) {
         catalog.addView("small", 5_000, "SELECT product_id, max(amount) FROM sales GROUP BY 1");
         String sql = "SELECT brand, max(amount) FROM sales " + join + " product USING (product_id) GROUP BY 1";
-        assertThat(catalog.explain(new SqlStatement(sql))).contains("Scan small[", "shared product[").doesNotContain("Scan product[");
+        assertThat(catalog.explain(new SqlStatement(sql)))
+                .contains("Scan small[", "shared product[")
+                .doesNotContain("Scan product[");
         catalog.setUncoveredRows(10);
-        assertThat(catalog.explain(new SqlStatement(sql))).contains("Scan small[", "Scan sales[").doesNotContain("Scan product[");
+        assertThat(catalog.explain(new SqlStatement(sql)))
+                .contains("Scan small[", "Scan sales[")
+                .doesNotContain("Scan product[");
     }
 
     @Test

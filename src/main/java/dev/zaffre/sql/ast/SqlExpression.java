@@ -92,8 +92,19 @@ public sealed interface SqlExpression {
             implements SqlExpression {}
 
     /** CAST, TRY_CAST, {@code ::}, and a typed literal such as {@code DATE '2026-01-01'} or {@code INTERVAL '3' DAY}. */
-    record TypeCast(Position position, SqlExpression operand, TypeReference type, boolean isTry)
-            implements SqlExpression {}
+    record TypeCast(Position position, SqlExpression operand, TypeReference type, CastKind kind)
+            implements SqlExpression {
+        public TypeCast(Position position, SqlExpression operand, TypeReference type) {
+            this(position, operand, type, CastKind.EXPLICIT);
+        }
+    }
+
+    /** ASSIGNMENT converts a value to the type of the column that stores it, and accepts fewer types. */
+    enum CastKind {
+        EXPLICIT,
+        TRY,
+        ASSIGNMENT
+    }
 
     /**
      * A call of any kind of function. The standard's keyword syntax becomes ordinary arguments: {@code extract('year', x)},

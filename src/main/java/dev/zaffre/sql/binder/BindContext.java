@@ -1,6 +1,7 @@
 package dev.zaffre.sql.binder;
 
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+
 import com.google.common.collect.Sets;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Catalog;

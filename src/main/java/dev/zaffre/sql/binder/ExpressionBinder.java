@@ -22,6 +22,7 @@ import dev.zaffre.sql.ast.SqlExpression.BinaryLiteral;
 import dev.zaffre.sql.ast.SqlExpression.BinaryOperation;
 import dev.zaffre.sql.ast.SqlExpression.BooleanLiteral;
 import dev.zaffre.sql.ast.SqlExpression.CaseExpression;
+import dev.zaffre.sql.ast.SqlExpression.CastKind;
 import dev.zaffre.sql.ast.SqlExpression.Collate;
 import dev.zaffre.sql.ast.SqlExpression.ColumnName;
 import dev.zaffre.sql.ast.SqlExpression.DefaultValue;
@@ -53,6 +54,7 @@ import dev.zaffre.sql.function.TypeName;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.logical.Types;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -232,9 +234,14 @@ final class ExpressionBinder {
 
     Expression applyCast(TypeCast cast, Expression value) {
         TypeName target = toTypeName(cast.type());
-        return locateErrors(
-                cast.position(),
-                () -> cast.isTry() ? functions.bindTryCast(value, target) : functions.bindCast(value, target));
+        return locateErrors(cast.position(), () -> {
+            if (cast.kind() == CastKind.ASSIGNMENT) {
+                Types.requireAssignable(Scalars.resolveText(value), FunctionBinder.resolveType(target));
+            }
+            return cast.kind() == CastKind.TRY
+                    ? functions.bindTryCast(value, target)
+                    : functions.bindCast(value, target);
+        });
     }
 
     private Expression bindOperator(String name, SqlExpression node) {

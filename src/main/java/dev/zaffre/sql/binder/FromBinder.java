@@ -2,6 +2,7 @@ package dev.zaffre.sql.binder;
 
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static dev.zaffre.sql.logical.SqlErrors.locateErrors;
+
 import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;

@@ -2,6 +2,7 @@ package dev.zaffre.sql.binder;
 
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
+
 import com.google.common.primitives.Longs;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;

@@ -2,6 +2,7 @@ package dev.zaffre.sql.binder;
 
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Untyped;

@@ -83,7 +83,7 @@ final class Syntax {
         return name.equals("date")
                         && arguments.size() == 1
                         && !(arguments.getFirst() instanceof SqlExpression.Parameter)
-                ? new TypeCast(call.position(), arguments.getFirst(), new TypeReference(call.position(), name), false)
+                ? new TypeCast(call.position(), arguments.getFirst(), new TypeReference(call.position(), name))
                 : node;
     }
 }

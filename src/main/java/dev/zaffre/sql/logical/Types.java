@@ -1,8 +1,11 @@
 package dev.zaffre.sql.logical;
 
+import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 
 import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Literal;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +104,17 @@ public final class Types {
                     : Type.TIMESTAMP;
         }
         return null;
+    }
+
+    /** Throws unless a column of type {@code target} can store {@code value}, by PostgreSQL's assignment casts. Constant text fits any. */
+    public static void requireAssignable(Expression value, Type target) {
+        Type source = value.type();
+        if (!target.equals(Type.VARCHAR)
+                && findCommonType(source, target) == null
+                && !(value instanceof Literal && source.equals(Type.VARCHAR))) {
+            throw createInvalidError("A column of type %s cannot store a value of type %s without a cast"
+                    .formatted(target.getCastName(), source.getCastName()));
+        }
     }
 
     /** Returns whether equal values of two comparable types are stored alike, as join keys must be. */

@@ -1,6 +1,7 @@
 package dev.zaffre.sql.optimizer;
 
 import static dev.zaffre.sql.logical.Scalars.isCall;
+
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
 import dev.zaffre.columnar.JavaValues;

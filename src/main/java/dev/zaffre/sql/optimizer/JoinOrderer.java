@@ -3,6 +3,7 @@ package dev.zaffre.sql.optimizer;
 import static dev.zaffre.sql.logical.Scalars.FALSE;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static dev.zaffre.sql.logical.Scalars.readsOnly;
+
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -344,7 +345,9 @@ final class JoinOrderer {
     /** The states of a view and its uncovered rows stand for a larger table, and have no shared image. */
     private static boolean readsScope(Relation relation) {
         return Relations.containsNode(
-                relation, node -> node instanceof Scan scan && ScanScopes.isScope(scan.table().version()));
+                relation,
+                node -> node instanceof Scan scan
+                        && ScanScopes.isScope(scan.table().version()));
     }
 
     /** Returns the rows that an image of {@code relation} would hold. A table's filter does not shrink its shared image; a lookup table gives -1. */

@@ -12,6 +12,7 @@ import dev.zaffre.sql.ast.SqlExpression.BinaryLiteral;
 import dev.zaffre.sql.ast.SqlExpression.BinaryOperation;
 import dev.zaffre.sql.ast.SqlExpression.BooleanLiteral;
 import dev.zaffre.sql.ast.SqlExpression.CaseExpression;
+import dev.zaffre.sql.ast.SqlExpression.CastKind;
 import dev.zaffre.sql.ast.SqlExpression.Collate;
 import dev.zaffre.sql.ast.SqlExpression.ColumnName;
 import dev.zaffre.sql.ast.SqlExpression.DefaultValue;
@@ -190,7 +191,7 @@ final class ExpressionParser {
 
     private SqlExpression parsePostfix(Position position, SqlExpression operand) {
         if (tokens.accept("::")) {
-            return new TypeCast(position, operand, types.parseType(), false);
+            return new TypeCast(position, operand, types.parseType());
         }
         tokens.expect("[");
         SqlExpression index = parseExpression();
@@ -358,20 +359,20 @@ final class ExpressionParser {
                     : new ColumnName(name);
         }
         return switch (keyword) {
-            case "cast", "try_cast" -> parseCast(position, keyword.equals("try_cast"));
+            case "cast", "try_cast" -> parseCast(position, keyword.equals("cast") ? CastKind.EXPLICIT : CastKind.TRY);
             case "exists" -> new Exists(position, queries.parseParenthesizedQuery());
             case "row" -> new RowConstructor(position, tokens.readParenthesizedList(this::parseExpression));
             default -> calls.parseCall(name);
         };
     }
 
-    private SqlExpression parseCast(Position position, boolean isTry) {
+    private SqlExpression parseCast(Position position, CastKind kind) {
         tokens.expect("(");
         SqlExpression operand = parseExpression();
         tokens.expect("as");
         TypeReference type = types.parseType();
         tokens.expect(")");
-        return new TypeCast(position, operand, type, isTry);
+        return new TypeCast(position, operand, type, kind);
     }
 
     private SqlExpression parseCase(Position position) {

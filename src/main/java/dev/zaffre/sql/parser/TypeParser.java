@@ -74,7 +74,7 @@ final class TypeParser {
             }
             type = new TypeReference(type.position(), type.name(), type.modifiers(), field, false);
         }
-        return new TypeCast(type.position(), new StringLiteral(position, text), type, false);
+        return new TypeCast(type.position(), new StringLiteral(position, text), type);
     }
 
     /** Returns the last field of an optional qualifier. A leading precision, as in {@code DAY (3)}, has no effect. */

@@ -9,6 +9,7 @@ import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.sql.ast.SqlExpression;
+import dev.zaffre.sql.ast.SqlExpression.CastKind;
 import dev.zaffre.sql.ast.SqlExpression.Collate;
 import dev.zaffre.sql.ast.SqlExpression.FunctionCall;
 import dev.zaffre.sql.ast.SqlExpression.NullLiteral;
@@ -148,7 +149,7 @@ public final class PostgresCatalog implements SystemCatalog {
         if (baseName != null) {
             TypeReference baseType =
                     new TypeReference(type.position(), baseName, type.modifiers(), null, type.isArray());
-            return binder.apply(new TypeCast(cast.position(), cast.operand(), baseType, cast.isTry()));
+            return binder.apply(new TypeCast(cast.position(), cast.operand(), baseType, cast.kind()));
         }
         if (isAliasCast(cast)) {
             Expression operand = binder.apply(cast.operand());
@@ -196,10 +197,10 @@ public final class PostgresCatalog implements SystemCatalog {
     }
 
     private static boolean isAliasCast(TypeCast cast) {
-        return ObjectNames.isAliasType(cast.type().name()) && !cast.type().isArray() && !cast.isTry();
+        return ObjectNames.isAliasType(cast.type().name()) && !cast.type().isArray() && cast.kind() != CastKind.TRY;
     }
 
     private static SqlExpression createCast(SqlExpression operand, String typeName) {
-        return new TypeCast(operand.position(), operand, new TypeReference(operand.position(), typeName), false);
+        return new TypeCast(operand.position(), operand, new TypeReference(operand.position(), typeName));
     }
 }

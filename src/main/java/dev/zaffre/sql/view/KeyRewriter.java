@@ -2,6 +2,7 @@ package dev.zaffre.sql.view;
 
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
@@ -113,8 +114,9 @@ final class KeyRewriter {
             return fetchDependentColumn((ColumnReference) value);
         }
         // The simplifier moves NOT into its operand.
-        ColumnReference negatedKey =
-                call.type().equals(Type.BOOLEAN) ? keyColumnsByValue.get(equalColumns.normalize(Scalars.not(call))) : null;
+        ColumnReference negatedKey = call.type().equals(Type.BOOLEAN)
+                ? keyColumnsByValue.get(equalColumns.normalize(Scalars.not(call)))
+                : null;
         if (negatedKey != null) {
             return Scalars.not(negatedKey);
         }

@@ -3,6 +3,7 @@ package dev.zaffre.sql.view;
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -148,8 +149,11 @@ final class ViewMatch {
         List<Source> sources = mapping.getDefinition().sources();
         for (int index = 1; index < sources.size(); index++) {
             if (sources.get(index).isOuter() && !matchOuterJoin(index)) {
-                return new Rejection("has an outer join with " + sources.get(index).tableName()
- + (mapping.operands().get(index).isPresent() ? " on other conditions" : " that the query lacks, and that may repeat rows"));
+                return new Rejection(
+                        "has an outer join with " + sources.get(index).tableName()
+                                + (mapping.operands().get(index).isPresent()
+                                        ? " on other conditions"
+                                        : " that the query lacks, and that may repeat rows"));
             }
         }
         EqualColumns queryColumns = new EqualColumns(block.conjuncts());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -24,6 +25,7 @@ import dev.zaffre.sql.binder.Names;
 import dev.zaffre.sql.binder.TableResolver;
 import dev.zaffre.sql.function.FunctionBinder;
 import dev.zaffre.sql.function.TypeName;
+import dev.zaffre.sql.logical.Types;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +33,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Matches the columns of one INSERT with those of its table. A value converts to its column's type as in an explicit cast. */
+/** Matches the columns of one INSERT with those of its table. A value converts to its column's type by an assignment cast. */
 final class InsertPlanner {
     private final WriteStatement.Insert insert;
     private final TableSchema table;
@@ -68,8 +70,7 @@ final class InsertPlanner {
     }
 
     WritePlan planInsertion(QueryPlanner planner, SqlStatement statement) {
-        QueryPlan query = planner.planQuery(createTypedQuery(), statement);
-        requireValueCount(query.columns().size());
+        QueryPlan query = planner.planQuery(createTypedQuery(), statement, this::checkValues);
         FunctionBinder functions = new FunctionBinder(statement.session());
         Map<String, Expression> valuesByName = new HashMap<>();
         for (int index = 0; index < query.columns().size(); index++) {
@@ -117,6 +118,21 @@ final class InsertPlanner {
                 query.withTies());
     }
 
+    private void checkValues(List<Expression> values) {
+        requireValueCount(values.size());
+        for (int index = 0; index < values.size(); index++) {
+            Type type = getTargetType(index);
+            try {
+                Types.requireAssignable(values.get(index), type);
+            } catch (ZaffreException e) {
+                throw insert.query()
+                        .position()
+                        .createError(
+                                e.getCode(), "Column '" + targets.get(index).name() + "': " + e.getMessage());
+            }
+        }
+    }
+
     private void requireValueCount(int valueCount) {
         if (valueCount > targets.size() || valueCount < insert.columnNames().size()) {
             throw insert.query()
@@ -147,7 +163,7 @@ final class InsertPlanner {
                 value.position(),
                 value instanceof SqlExpression.DefaultValue ? new SqlExpression.NullLiteral(value.position()) : value,
                 new TypeReference(value.position(), name.name(), name.parameters(), null, /* isArray= */ false),
-                /* isTry= */ false);
+                SqlExpression.CastKind.ASSIGNMENT);
     }
 
     private static TypeName toTypeName(Type type) {

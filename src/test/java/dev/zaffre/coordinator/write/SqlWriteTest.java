@@ -114,6 +114,9 @@ final class SqlWriteTest {
             INSERT INTO guarded (code) VALUES ('a')                              | INVALID_VALUE
             INSERT INTO guarded VALUES (1, 'abc')                                | INVALID_VALUE
             INSERT INTO guarded VALUES (1, 'a', 2)                               | INVALID_SQL
+            INSERT INTO guarded VALUES (true)                                    | INVALID_SQL
+            INSERT INTO guarded SELECT id::text FROM sales                       | INVALID_SQL
+            INSERT INTO guarded SELECT 'x', NULL FROM sales                      | INVALID_VALUE
             INSERT INTO guarded (id, code) SELECT 1                              | INVALID_SQL
             INSERT INTO guarded (id, id) VALUES (1, 2)                           | INVALID_SQL
             CREATE TABLE "GUARDED" (id int)                                      | INVALID_SQL
