@@ -65,6 +65,10 @@ public final class ControlMessages {
     public static final RequestType<StragglerSearch, WorkerIndexes> FIND_STRAGGLERS =
             new RequestType<>("control.find_stragglers", StragglerSearch.class, WorkerIndexes.class);
 
+    /** Down the tree. The response names the workers whose tasks wait for the lookup store. */
+    public static final RequestType<LookupWaitSearch, WorkerIndexes> FIND_LOOKUP_WAITS =
+            new RequestType<>("control.find_lookup_waits", LookupWaitSearch.class, WorkerIndexes.class);
+
     /** Down the tree. It is answered at once, with the usage so far. */
     public static final RequestType<AttemptId, Usage> GET_USAGE =
             new RequestType<>("control.get_usage", AttemptId.class, Usage.class);
@@ -232,6 +236,9 @@ public final class ControlMessages {
      * @param checksStreams whether every worker has acknowledged the attempt, so that the rows of all scans should have arrived
      */
     public record StragglerSearch(String attemptId, long timeoutNanos, boolean checksStreams) {}
+
+    /** The caller waits {@code timeoutNanos} for the response. Waits below {@code minWaitNanos} do not count. */
+    public record LookupWaitSearch(String attemptId, long timeoutNanos, long minWaitNanos) {}
 
     public record WorkerIndexes(Set<Integer> indexes) {}
 

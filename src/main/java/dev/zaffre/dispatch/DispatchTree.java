@@ -3,6 +3,7 @@ package dev.zaffre.dispatch;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.dispatch.ControlMessages.AttemptId;
+import dev.zaffre.dispatch.ControlMessages.LookupWaitSearch;
 import dev.zaffre.dispatch.ControlMessages.Start;
 import dev.zaffre.dispatch.ControlMessages.StragglerSearch;
 import dev.zaffre.dispatch.ControlMessages.Usage;
@@ -119,6 +120,16 @@ public final class DispatchTree {
                                 .call(ControlMessages.FIND_STRAGGLERS, search, timeout)
                                 .handle((found, failure) ->
                                         failure == null ? found.indexes() : Set.of(child.workerIndex())))
+                .toList());
+    }
+
+    /** Returns the workers below that have waited for the lookup store for {@code minWait}, and say so within {@code timeout}. */
+    public CompletableFuture<Set<Integer>> findLookupWaits(Duration timeout, Duration minWait) {
+        LookupWaitSearch search = new LookupWaitSearch(start.attemptId(), timeout.toNanos(), minWait.toNanos());
+        return uniteWorkers(children.stream()
+                .map(child -> child.connection()
+                        .call(ControlMessages.FIND_LOOKUP_WAITS, search, timeout)
+                        .handle((found, failure) -> failure == null ? found.indexes() : Set.<Integer>of()))
                 .toList());
     }
 

@@ -7,6 +7,7 @@ import dev.zaffre.dispatch.ControlMessages.Usage;
 import dev.zaffre.dispatch.layout.TaskGroup;
 import dev.zaffre.exchange.AttemptExchanges;
 import dev.zaffre.execution.FragmentContext;
+import dev.zaffre.execution.LookupWaits;
 import dev.zaffre.execution.Task;
 import dev.zaffre.execution.TaskScheduler;
 import dev.zaffre.plan.PlanStatistics;
@@ -130,6 +131,10 @@ public final class LocalAttempt {
 
     void checkBackpressure() {
         tasks.forEach(Task::checkBackpressure);
+    }
+
+    public LookupWaits getLookupWaits() {
+        return fragment.cpuAccount().getLookupWaits();
     }
 
     private void releaseResources() {

@@ -15,6 +15,7 @@ public final class CpuAccount {
     private volatile long turnStartNanos = startNanos;
     private final Workload workload;
     private final WorkClass workClass;
+    private final LookupWaits lookupWaits = new LookupWaits(System::nanoTime);
     private volatile boolean isStreaming;
 
     @GuardedBy("this")
@@ -42,6 +43,10 @@ public final class CpuAccount {
     /** Returns the System.nanoTime at which the query arrived on this node, or last used up a turn. */
     public long getTurnStartNanos() {
         return turnStartNanos;
+    }
+
+    public LookupWaits getLookupWaits() {
+        return lookupWaits;
     }
 
     public long getUsedNanos() {

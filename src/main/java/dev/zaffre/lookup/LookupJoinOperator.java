@@ -6,6 +6,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.CpuAccount;
+import dev.zaffre.execution.LookupWaits;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.lookup.table.RowBlock;
@@ -34,6 +35,7 @@ final class LookupJoinOperator implements Operator {
 
     private final List<Type> inputTypes;
     private final int keyColumnIndex;
+    private final LookupWaits lookupWaits;
     private final int batchSize;
     private final long maxQueuedBytes;
     private final MemoryContext memory;
@@ -68,6 +70,7 @@ final class LookupJoinOperator implements Operator {
             OperatorContext context) {
         this.inputTypes = node.input().getOutputTypes();
         this.keyColumnIndex = node.probeKey();
+        this.lookupWaits = context.getFragment().cpuAccount().getLookupWaits();
         this.batchSize = context.getBatchSize();
         this.maxQueuedBytes = maxQueuedBytes;
         this.memory = context.getMemory();
@@ -167,6 +170,7 @@ final class LookupJoinOperator implements Operator {
         if (needsInput() || isInputFinished || queue.size() == 1) {
             flushRequests();
         }
+        lookupWaits.recordWait(blocker);
         return blocker;
     }
 

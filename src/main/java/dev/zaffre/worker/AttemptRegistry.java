@@ -7,6 +7,7 @@ import dev.zaffre.common.Timers;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.AttemptIds;
+import dev.zaffre.dispatch.ControlMessages.LookupWaitSearch;
 import dev.zaffre.dispatch.ControlMessages.Start;
 import dev.zaffre.dispatch.ControlMessages.StragglerSearch;
 import dev.zaffre.dispatch.ControlMessages.Usage;
@@ -72,6 +73,10 @@ final class AttemptRegistry {
         transport.registerHandler(
                 ControlMessages.FIND_STRAGGLERS,
                 (_, search, _) -> findStragglers(search).thenApply(indexes -> Response.of(new WorkerIndexes(indexes))));
+        transport.registerHandler(
+                ControlMessages.FIND_LOOKUP_WAITS,
+                (_, search, _) ->
+                        findLookupWaits(search).thenApply(indexes -> Response.of(new WorkerIndexes(indexes))));
         Timers.scheduleRepeatedly(
                 transport.getScheduler(),
                 CHECK_INTERVAL,
@@ -128,6 +133,15 @@ final class AttemptRegistry {
                 ? CompletableFuture.failedFuture(new ZaffreException(
                         ErrorCode.WORKER_LOST, "Attempt " + search.attemptId() + " has not started"))
                 : entry.attempt().findStragglers(Duration.ofNanos(search.timeoutNanos() / 2), search.checksStreams());
+    }
+
+    private CompletableFuture<Set<Integer>> findLookupWaits(LookupWaitSearch search) {
+        Entry entry = entries.get(search.attemptId());
+        return entry == null
+                ? CompletableFuture.completedFuture(Set.of())
+                : entry.attempt()
+                        .findLookupWaits(
+                                Duration.ofNanos(search.timeoutNanos() / 2), Duration.ofNanos(search.minWaitNanos()));
     }
 
     private CompletableFuture<Usage> collectUsage(String attemptId) {

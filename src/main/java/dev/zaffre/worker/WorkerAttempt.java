@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's part of one attempt: its own tasks, and its children in the dispatch tree. */
@@ -80,6 +81,15 @@ final class WorkerAttempt {
                         ? tasks.thenCombine(view, WorkerAttempt::findUnreachableWorker)
                         : view.thenApply(
                                 members -> ownAcknowledgement.isDone() ? Set.of() : Set.of(members.getOwnIndex()))));
+    }
+
+    /** Returns those of this worker and the workers below it that have waited for the lookup store for {@code minWait}. */
+    CompletableFuture<Set<Integer>> findLookupWaits(Duration timeout, Duration minWait) {
+        boolean isWaiting = tasks.state() == Future.State.SUCCESS
+                && tasks.resultNow().getLookupWaits().isWaiting(minWait.toNanos());
+        return DispatchTree.uniteWorkers(List.of(
+                tree.thenCompose(children -> children.findLookupWaits(timeout, minWait)),
+                view.thenApply(members -> isWaiting ? Set.of(members.getOwnIndex()) : Set.of())));
     }
 
     void discardRetainedOutputs() {

@@ -173,6 +173,10 @@ public final class AdmissionQueue {
             return grant;
         }
 
+        public CompletableFuture<?> whenReleased() {
+            return release;
+        }
+
         /** If the request still waits, moves it before the others of its application. */
         public void promoteRequest() {
             synchronized (AdmissionQueue.this) {

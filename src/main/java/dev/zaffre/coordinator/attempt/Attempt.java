@@ -122,6 +122,10 @@ final class Attempt {
         return tree.findStragglers(timeout, acknowledgement.isDone());
     }
 
+    CompletableFuture<Set<Integer>> findLookupWaits(Duration timeout, Duration minWait) {
+        return tree.findLookupWaits(timeout, minWait);
+    }
+
     /** Sends the workers their tasks, and returns a future that completes when all have acknowledged them. */
     CompletableFuture<Void> startWorkers(DispatchTree.FailureListener listener) {
         var _ = tree.sendStart(workerIndexes.isEmpty() ? new byte[0] : spec.encode(), listener)

@@ -28,6 +28,6 @@ sealed interface AttemptEvent {
     /** A worker has no response from another, whose connection is still open. */
     record PeerUnresponsive(Failed failure) implements AttemptEvent {}
 
-    /** The result of {@link AttemptRace.Cluster#findStragglers}. */
-    record StragglersFound(Set<Integer> workerIndexes) implements AttemptEvent {}
+    /** The result of {@link AttemptRace.Cluster#findStragglers}. {@code waitingWorkers} wait for the lookup store. */
+    record StragglersFound(Set<Integer> workerIndexes, Set<Integer> waitingWorkers) implements AttemptEvent {}
 }

@@ -1,6 +1,8 @@
 package dev.zaffre.coordinator.attempt;
 
+import com.google.common.collect.Comparators;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Timeouts;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import dev.zaffre.coordinator.cluster.WorkerSession;
@@ -18,6 +20,7 @@ import dev.zaffre.dispatch.layout.BackupSpec;
 import dev.zaffre.dispatch.layout.WorkerStates;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.plan.PlanNode;
 import dev.zaffre.transport.Connection;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,11 +50,20 @@ public final class AttemptGroup implements AttemptRace.Cluster {
     /** With {@link HedgingMode#ALWAYS}, half of the primary root tasks start this late, so that their backups commit. */
     private static final Executor FORCED_DELAY = CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
 
+    private static final Duration MIN_WAIT_SEARCH_TIMEOUT = Duration.ofMillis(10);
+
+    /** An attempt with lookups is first checked for a slow store after this time, and then at doubling intervals. */
+    private static final Duration FIRST_STORE_CHECK_DELAY = Duration.ofMillis(200);
+
+    private static final Duration MAX_STORE_CHECK_DELAY = Duration.ofSeconds(1);
+    /** A wait for the store of this length releases the permit. The tasks of a query overlap shorter ones with their work. */
+    private static final Duration SLOW_STORE_WAIT = Duration.ofMillis(100);
+
     /**
      * The stage that the attempts belong to.
      *
      * @param target takes the rows of the attempt that commits
-     * @param permit is released when that attempt first waits for {@code target}
+     * @param permit is released when that attempt first waits for {@code target}, or a worker waits for a slow lookup store
      * @param acknowledgement is completed when all workers have acknowledged an attempt
      * @param canReschedule see {@link AttemptRace.Cluster#canReschedule}
      */
@@ -177,11 +189,20 @@ public final class AttemptGroup implements AttemptRace.Cluster {
 
     @Override
     public void findStragglers(Duration timeout) {
-        var _ = DispatchTree.uniteWorkers(Stream.of(attempts.getFirst(), attempts.getLast())
-                        .distinct()
+        List<Attempt> searchedAttempts =
+                Stream.of(attempts.getFirst(), attempts.getLast()).distinct().toList();
+        // A backup for a worker that does not respond waits for this search.
+        Duration waitSearchTimeout = Comparators.max(timeout.dividedBy(4), MIN_WAIT_SEARCH_TIMEOUT);
+        var _ = DispatchTree.uniteWorkers(searchedAttempts.stream()
                         .map(attempt -> attempt.findStragglers(timeout))
                         .toList())
-                .thenAccept(workers -> events.add(new AttemptEvent.StragglersFound(workers)));
+                .thenAcceptBoth(
+                        DispatchTree.uniteWorkers(searchedAttempts.stream()
+                                .filter(_ -> hasLookups())
+                                .map(attempt -> attempt.findLookupWaits(waitSearchTimeout, Duration.ZERO))
+                                .toList()),
+                        (stragglers, waitingWorkers) ->
+                                events.add(new AttemptEvent.StragglersFound(stragglers, waitingWorkers)));
     }
 
     @Override
@@ -212,6 +233,9 @@ public final class AttemptGroup implements AttemptRace.Cluster {
         Attempt primary =
                 startAttempt(placement, spec, isForced && random.nextBoolean() ? FORCED_DELAY : Runnable::run);
         monitor.setSource(primary::collectUsage);
+        if (hasLookups()) {
+            scheduleStoreCheck(primary, FIRST_STORE_CHECK_DELAY);
+        }
         if (isHedged) {
             var _ = primary.whenHalfAcknowledged().thenRun(() -> events.add(new AttemptEvent.QuorumReached()));
         }
@@ -219,6 +243,26 @@ public final class AttemptGroup implements AttemptRace.Cluster {
             int[] workerIndexes = primary.getWorkerIndexes().stream().toArray();
             race.forceBackup(workerIndexes[random.nextInt(workerIndexes.length)]);
         }
+    }
+
+    private boolean hasLookups() {
+        return spec.layout().fragments().stream()
+                .flatMap(fragment -> fragment.listSteps().stream())
+                .anyMatch(PlanNode.LookupJoin.class::isInstance);
+    }
+
+    /** An attempt that waits for the store costs no CPU, so it must neither keep others waiting nor time out as congestion. */
+    private void scheduleStoreCheck(Attempt attempt, Duration delay) {
+        Timeouts.runOnTimeout(owner.permit().whenReleased(), delay, () -> {
+            var _ = attempt.findLookupWaits(MAX_STORE_CHECK_DELAY, SLOW_STORE_WAIT)
+                    .thenAccept(waitingWorkers -> {
+                        if (waitingWorkers.isEmpty()) {
+                            scheduleStoreCheck(attempt, Comparators.min(delay.multipliedBy(2), MAX_STORE_CHECK_DELAY));
+                        } else {
+                            owner.permit().close();
+                        }
+                    });
+        });
     }
 
     private Attempt startAttempt(AttemptPlacement attemptPlacement, AttemptSpec attemptSpec, Executor rootStarter) {

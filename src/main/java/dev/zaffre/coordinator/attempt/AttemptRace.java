@@ -32,6 +32,9 @@ final class AttemptRace {
     /** If more than one in this many workers is late, the query is slow and not the workers. */
     private static final int WORKERS_PER_STRAGGLER = 8;
 
+    private static final long MIN_PARTITION_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int PARTITION_WAIT_FACTOR = 4;
+
     /** A check computes a layout, and each unresponsive worker is reported many times a second. */
     private static final long RESCHEDULE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -83,6 +86,7 @@ final class AttemptRace {
     private State state;
     private int committedIndex;
     private int shift;
+    private boolean hasWaitedForStore;
     private long quorumNanos;
     private long delayNanos;
     private long deadlineNanos;
@@ -126,7 +130,7 @@ final class AttemptRace {
     void handleEvent(AttemptEvent event) {
         switch (event) {
             case AttemptEvent.QuorumReached _ -> handleQuorum();
-            case AttemptEvent.StragglersFound found -> handleStragglers(found.workerIndexes());
+            case AttemptEvent.StragglersFound found -> handleStragglers(found.workerIndexes(), found.waitingWorkers());
             case AttemptEvent.Committed committed -> handleCommit(committed.attemptIndex());
             case AttemptEvent.Failed failed -> handleFailure(failed);
             case AttemptEvent.WorkerUnresponsive worker -> handleUnresponsiveWorker(worker.workerIndex());
@@ -166,15 +170,28 @@ final class AttemptRace {
         }
     }
 
-    private void handleStragglers(Set<Integer> stragglers) {
+    /** A worker that waits for the lookup store is not late: a backup would repeat its lookups, and wait as long. */
+    private void handleStragglers(Set<Integer> stragglers, Set<Integer> waitingWorkers) {
         if (state != State.FINDING_STRAGGLERS) {
             return;
         }
         HedgePolicy.Shape policy = requireNonNull(hedging);
-        if (policy.hasBudget() && tryHedge(stragglers)) {
+        Set<Integer> delayedWorkers = mayBePartitionedFromStore(waitingWorkers) ? Set.of() : waitingWorkers;
+        Set<Integer> lateWorkers = Sets.difference(stragglers, delayedWorkers);
+        hasWaitedForStore |= !waitingWorkers.isEmpty();
+        boolean isLate =
+                delayedWorkers.isEmpty() || !replacedByAttempt.getLast().containsAll(lateWorkers);
+        if (isLate && policy.hasBudget() && tryHedge(lateWorkers)) {
             policy.chargeHedge();
         }
         awaitNextDeadline();
+    }
+
+    /** A minority that waits many times as long as the others have needed probably cannot reach a store that its replicas can. */
+    private boolean mayBePartitionedFromStore(Set<Integer> waitingWorkers) {
+        return 2 * waitingWorkers.size() <= cluster.getWorkers(PRIMARY).cardinality()
+                && clock.getAsLong() - quorumNanos
+                        > MIN_PARTITION_WAIT_NANOS + PARTITION_WAIT_FACTOR * (quorumNanos - startNanos);
     }
 
     /** Leaves a new backup the time of a whole attempt. */
@@ -208,10 +225,10 @@ final class AttemptRace {
     }
 
     private void handleCommit(int attemptIndex) {
-        if (hedging != null && attemptIndex == PRIMARY) {
-            hedging.recordTail(state == State.AWAITING_QUORUM ? 0 : clock.getAsLong() - quorumNanos);
-        } else if (hedging != null) {
+        if (hedging != null && attemptIndex != PRIMARY) {
             hedging.recordBackupCommit();
+        } else if (hedging != null && !hasWaitedForStore) {
+            hedging.recordTail(state == State.AWAITING_QUORUM ? 0 : clock.getAsLong() - quorumNanos);
         }
         state = State.COMMITTED;
         committedIndex = attemptIndex;

@@ -77,6 +77,24 @@ class AttemptRaceTest {
     }
 
     @Example
+    void aWorkerThatWaitsForASlowStoreGetsNoBackup() {
+        SimulatedCluster cluster = new SimulatedCluster(new Random(5), 8);
+        cluster.delayLookups(4, 500 * MILLISECOND);
+
+        assertThat(cluster.runRace(new HedgePolicy(5))).isInstanceOf(AttemptOutcome.Completed.class);
+        assertThat(cluster.countBackups()).isZero();
+    }
+
+    @Example
+    void theOnlyWorkerThatGetsNoAnswerFromTheStoreIsReplaced() {
+        SimulatedCluster cluster = new SimulatedCluster(new Random(5), 8);
+        cluster.delayLookups(4, NEVER);
+
+        assertThat(cluster.runRace(new HedgePolicy(5))).isInstanceOf(AttemptOutcome.Completed.class);
+        cluster.assertEveryRowOnce();
+    }
+
+    @Example
     void theAttemptAfterAnExpiredBackupAvoidsTheFaultyWorker() {
         for (ErrorCode code : List.of(ErrorCode.DISK_FULL, ErrorCode.LOOKUP_FAILED)) {
             SimulatedCluster cluster = new SimulatedCluster(new Random(5), 8);

@@ -70,6 +70,7 @@ final class SimulatedCluster implements AttemptRace.Cluster {
     private final List<SimulatedAttempt> attempts = new ArrayList<>();
     private final PriorityQueue<Delivery> deliveries =
             new PriorityQueue<>(Comparator.comparingLong(Delivery::nanos).thenComparingLong(Delivery::sequence));
+    private final Set<Integer> waitingWorkers = new TreeSet<>();
     private AttemptRace race;
     private long nowNanos;
     private long deliveryCount;
@@ -87,6 +88,12 @@ final class SimulatedCluster implements AttemptRace.Cluster {
     void stallWorker(int workerIndex, long startNanos, long endNanos) {
         stallStarts[workerIndex] = startNanos;
         stallEnds[workerIndex] = endNanos;
+    }
+
+    /** The worker waits for the lookup store from the start until {@code endNanos}. */
+    void delayLookups(int workerIndex, long endNanos) {
+        stallWorker(workerIndex, 0, endNanos);
+        waitingWorkers.add(workerIndex);
     }
 
     /** The tasks of the worker fail with {@code code} from {@code nanos} on. */
@@ -173,7 +180,8 @@ final class SimulatedCluster implements AttemptRace.Cluster {
         Set<Integer> stragglers = new TreeSet<>();
         attempts.getFirst().addStragglers(TaskLayout.COORDINATOR, stragglers);
         attempts.getLast().addStragglers(TaskLayout.COORDINATOR, stragglers);
-        deliver(nowNanos + timeout.toNanos(), () -> race.handleEvent(new AttemptEvent.StragglersFound(stragglers)));
+        AttemptEvent event = new AttemptEvent.StragglersFound(stragglers, waitingWorkers);
+        deliver(nowNanos + timeout.toNanos(), () -> race.handleEvent(event));
     }
 
     @Override

@@ -1,0 +1,56 @@
+package dev.zaffre.execution;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.IdentityHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
+/** The waits of one query's tasks on one node for the lookup store. Thread-safe. */
+public final class LookupWaits {
+    /** A task needs time for the rows that it has awaited, so a wait counts for its duration divided by this beyond its end. */
+    private static final int RECOVERY_DIVISOR = 4;
+
+    private final LongSupplier clock;
+
+    @GuardedBy("this")
+    private final IdentityHashMap<CompletableFuture<?>, Long> startNanosByBlocker = new IdentityHashMap<>(0);
+
+    /** The ended wait that counts for longest. */
+    @GuardedBy("this")
+    private long endedWaitNanos;
+
+    @GuardedBy("this")
+    private long recoveryEndNanos;
+
+    LookupWaits(LongSupplier clock) {
+        this.clock = clock;
+        recoveryEndNanos = clock.getAsLong();
+    }
+
+    /** Records that a task waits for {@code blocker}. A repeated call continues the same wait. */
+    public void recordWait(CompletableFuture<?> blocker) {
+        synchronized (this) {
+            if (startNanosByBlocker.putIfAbsent(blocker, clock.getAsLong()) != null) {
+                return;
+            }
+        }
+        var _ = blocker.whenComplete((_, _) -> endWait(blocker));
+    }
+
+    /** Returns whether a wait of at least {@code minWaitNanos} continues, or has just ended. */
+    public synchronized boolean isWaiting(long minWaitNanos) {
+        long nowNanos = clock.getAsLong();
+        return (endedWaitNanos >= minWaitNanos && nowNanos - recoveryEndNanos < 0)
+                || startNanosByBlocker.values().stream().anyMatch(startNanos -> nowNanos - startNanos >= minWaitNanos);
+    }
+
+    private synchronized void endWait(CompletableFuture<?> blocker) {
+        long nowNanos = clock.getAsLong();
+        Long startNanos = startNanosByBlocker.remove(blocker);
+        long waitNanos = startNanos == null ? 0 : nowNanos - startNanos;
+        if (nowNanos + waitNanos / RECOVERY_DIVISOR - recoveryEndNanos > 0) {
+            endedWaitNanos = waitNanos;
+            recoveryEndNanos = nowNanos + waitNanos / RECOVERY_DIVISOR;
+        }
+    }
+}
