@@ -1,6 +1,7 @@
 package dev.zaffre.execution.sort;
 
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.BitPacking;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.execution.rows.RowCursor;
 import dev.zaffre.memory.Buffer;
@@ -22,6 +23,9 @@ final class RowSorter implements RowCursor {
     private static final int WORD_BIT_COUNT = 63;
     /** Fewer free bits than this do not amortize another pass over the rows. */
     private static final int MIN_FREE_BIT_COUNT = 6;
+
+    /** Words with this many more bits than their count needs are rarely equal, so packing a further key would be a wasted pass. */
+    private static final int DISTINCT_SURPLUS_BIT_COUNT = 6;
 
     private static final int MAX_INSERTION_SORT_COUNT = 24;
 
@@ -136,7 +140,11 @@ final class RowSorter implements RowCursor {
         Digit nextDigit = keys[digit.keyIndex()].hasNextDigit(digit.digitIndex(), compressor.getUnion())
                 ? new Digit(digit.keyIndex(), digit.digitIndex() + 1)
                 : getFirstDigit(digit.keyIndex() + 1);
-        if (nextDigit == null || remainingBitCount < MIN_FREE_BIT_COUNT) {
+        boolean mayBeDistinct =
+                WORD_BIT_COUNT - remainingBitCount >= BitPacking.countBits(end - start) + DISTINCT_SURPLUS_BIT_COUNT;
+        if (nextDigit == null
+                || remainingBitCount < MIN_FREE_BIT_COUNT
+                || (mayBeDistinct && nextDigit.keyIndex() > digit.keyIndex())) {
             sortByWords(start, end, nextDigit);
         } else {
             packDigit(start, end, nextDigit, remainingBitCount);

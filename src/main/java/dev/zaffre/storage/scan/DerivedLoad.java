@@ -176,7 +176,8 @@ final class DerivedLoad extends ColumnLoad {
     private void publishChunk(Chunk chunk) {
         ScanResources resources = load.getResources();
         resources.metrics.derivedChunks().increment();
-        resources.derivedStore.storeChunk(getSlot(), derivation.inputVersion(), getMapperVersion(), chunk);
+        resources.derivedStore.storeChunk(
+                getSlot(), derivation.inputVersion(), getMapperVersion(), chunk, /* isSummary= */ false);
         acceptChunk(chunk.copyTo(reserveMemory(true, chunk.getBytes().size())));
     }
 

@@ -48,7 +48,7 @@ public final class DerivedStore implements AutoCloseable {
     /** A cleanup lists every file, so it waits until this fraction of them has lost its data file, or the store is full. */
     private static final double MAX_ORPHANED_FRACTION = 0.05;
 
-    private static final long MAX_QUEUED_BYTES = 32 << 20;
+    private static final long MAX_QUEUED_BYTES = 64 << 20;
 
     /** The cleanup leaves a part of the limit free for new families. */
     private static final double CLEANUP_TARGET = 0.8;
@@ -140,9 +140,12 @@ public final class DerivedStore implements AutoCloseable {
                 new ChunkKey(split.getFileId(), split.indexInFile(), family).computeHash());
     }
 
-    /** Copies {@code chunk}, and replaces the content of {@code slot} by it in the background. */
-    void storeChunk(Slot slot, long inputVersion, long mapperVersion, Chunk chunk) {
-        if (queueMemory.getUsedBytes() > MAX_QUEUED_BYTES) {
+    /**
+     * Copies {@code chunk}, and replaces the content of {@code slot} by it in the background. While the disk lags, chunks are dropped; a
+     * summary last, because it saves the most for its size.
+     */
+    void storeChunk(Slot slot, long inputVersion, long mapperVersion, Chunk chunk, boolean isSummary) {
+        if (queueMemory.getUsedBytes() > (isSummary ? MAX_QUEUED_BYTES : MAX_QUEUED_BYTES / 2)) {
             return;
         }
         MemoryContext memory = queueMemory.createChild();

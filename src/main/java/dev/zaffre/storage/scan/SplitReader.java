@@ -91,8 +91,9 @@ final class SplitReader {
             return null;
         }
         Batch batch = readRows(load, outputs, rows);
-        if (threshold != null) {
-            threshold.addRows(batch);
+        if (threshold != null && threshold.addRows(batch) && load.getMask().countRows() > 2 * batchSize) {
+            threshold.retainCandidates(
+                    load.getColumn(threshold.getColumnIndex()).getChunk(), load.getMask());
         }
         return batch;
     }

@@ -156,7 +156,11 @@ final class SummaryLoad extends ColumnLoad {
         load.getResources()
                 .derivedStore
                 .storeChunk(
-                        getSlot(load, source), getDerivation(source).inputVersion(), getMapperVersion(source), summary);
+                        getSlot(load, source),
+                        getDerivation(source).inputVersion(),
+                        getMapperVersion(source),
+                        summary,
+                        /* isSummary= */ true);
     }
 
     private static boolean hasLongRuns(Vector values, int rowCount) {

@@ -108,8 +108,8 @@ public final class TopNThreshold {
         }
     }
 
-    /** Raises the threshold by the rows that the scan emits. */
-    synchronized void addRows(Batch batch) {
+    /** Raises the threshold by the rows that the scan emits, and returns whether it has changed. */
+    synchronized boolean addRows(Batch batch) {
         Vector keys = batch.getColumn(key.columnIndex());
         long threshold = minimumRank;
         for (int row = 0; row < batch.rowCount(); row++) {
@@ -119,7 +119,9 @@ public final class TopNThreshold {
                 threshold = rankCount == ranks.length ? discardLowRanks() : threshold;
             }
         }
+        boolean isRaised = threshold > minimumRank;
         minimumRank = threshold;
+        return isRaised;
     }
 
     /** Keeps the {@code limit} highest ranks, and returns the lowest of them. */

@@ -7,8 +7,8 @@ import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,21 +39,26 @@ public final class BlockValues {
     /** Takes the blocks of a split in order. */
     public static final class Writer {
         private final LongArrayList words = new LongArrayList();
-        private final LongOpenHashSet distinctValues = new LongOpenHashSet();
+        private final LongOpenHashSet seenValues = new LongOpenHashSet();
+        private final LongArrayList distinctValues = new LongArrayList();
 
         /** Adds a block that has the first {@code rowCount} of {@code values}, in any order and number. */
         public void addBlock(Vector values, int rowCount) {
+            seenValues.clear();
             distinctValues.clear();
             int flags = 0;
             for (int row = 0; row < rowCount; row++) {
+                long value = values.getLong(row);
                 if (values.isNull(row)) {
                     flags = HAS_NULL;
-                } else {
-                    distinctValues.add(values.getLong(row));
+                } else if ((distinctValues.isEmpty() || value != distinctValues.getLong(distinctValues.size() - 1))
+                        && seenValues.add(value)) {
+                    distinctValues.add(value);
                 }
             }
+            // The values of an ordered split come in a few ascending runs, which a merge sort only copies.
             long[] sortedValues = distinctValues.toLongArray();
-            Arrays.sort(sortedValues);
+            LongArrays.mergeSort(sortedValues);
             words.add((long) sortedValues.length << FLAG_COUNT | flags);
             for (int index = 0; index < sortedValues.length; index++) {
                 words.add(sortedValues[index] - (index == 0 ? 0 : sortedValues[index - 1]));
