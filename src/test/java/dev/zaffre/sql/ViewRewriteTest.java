@@ -2,7 +2,6 @@ package dev.zaffre.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import dev.zaffre.common.TimeZones;
 import dev.zaffre.sql.function.Session;
 import java.time.Instant;
@@ -124,6 +123,18 @@ class ViewRewriteTest {
         assertThat(catalog.explain(new SqlStatement(sql)))
                 .contains("Scan small[", "Scan sales[")
                 .doesNotContain("Scan product[");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1 | SELECT brand, sum(revenue), sum(sale_count), max(sale_date) FROM by_product JOIN product USING (product_id) GROUP BY 1
+            2 | SELECT channel, max(revenue) FROM by_product GROUP BY 1
+            2 | SELECT channel, sum(revenue) FROM by_product WHERE sale_count > 1 GROUP BY 1
+            2 | SELECT channel, sum(revenue), count(*) FROM by_product GROUP BY 1
+            """)
+    void statesAreMergedOnceUnlessTheQueryNeedsTheViewsGroups(int mergeCount, String sql) {
+        String plan = catalog.explain(new SqlStatement(sql));
+        assertThat(plan.lines().filter(line -> line.startsWith("  Aggregate keys"))).as(plan).hasSize(mergeCount);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.zaffre.sql.optimizer;
 
+
+
 /**
  * The cost function of the planner, in nanoseconds of CPU over all nodes. Its coefficients are rounded measurements;
  * journal/physical-planner.md.
@@ -24,6 +26,12 @@ public final class CostModel {
 
     /** The cost of a lookup that misses its worker's cache, times the share of a worker's distinct keys that do. */
     private static final double LOOKUP_KEY_COST = 30;
+
+    /** Testing a row's packed values against a scan's filter. */
+    private static final double FILTERED_ROW_COST = 0.5;
+
+    /** Finding a row's match in an image, and reading its columns. */
+    private static final double JOINED_ROW_COST = 8;
 
     private static final double ROWS_PER_TASK = 100_000;
     private static final int TASKS_PER_WORKER = 4;
@@ -57,6 +65,11 @@ public final class CostModel {
         double groupCost = groupsPerWorker <= MAX_CACHED_GROUP_COUNT ? CACHED_GROUP_ROW_COST : UNCACHED_GROUP_ROW_COST;
         double exchangeCost = rows.isColocated() ? LOCAL_EXCHANGE_ROW_COST : EXCHANGE_ROW_COST;
         return STAGE_COST + rows.rowCount() * groupCost + rows.sumKeys(rows.countTasks()) * (exchangeCost + groupCost);
+    }
+
+    /** Returns the cost of filtering {@code scannedRowCount} rows, and of joining and grouping the {@code selectedRowCount} that pass. */
+    public static double estimateStarQueryCost(double scannedRowCount, double selectedRowCount, int joinCount) {
+        return scannedRowCount * FILTERED_ROW_COST + selectedRowCount * (CACHED_GROUP_ROW_COST + joinCount * JOINED_ROW_COST);
     }
 
     /** Returns the cost of looking up {@code rows} on the workers that have them. */

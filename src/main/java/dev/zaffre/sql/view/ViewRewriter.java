@@ -1,13 +1,14 @@
 package dev.zaffre.sql.view;
 
 import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.Sets;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.Decomposition;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Aggregate;
 import dev.zaffre.sql.logical.Relation.Join;
@@ -16,6 +17,7 @@ import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.optimizer.AggregationBelowExpand;
+import dev.zaffre.sql.optimizer.CostModel;
 import dev.zaffre.sql.optimizer.Estimator;
 import dev.zaffre.sql.optimizer.Optimizer;
 import java.util.ArrayList;
@@ -29,16 +31,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the aggregations of one statement from materialized views, where their structure allows it and that costs less. */
 public final class ViewRewriter {
-    /** The costs for each row that passes a scan's filter, in units of a scanned row. */
-    private static final double AGGREGATION_COST = 2;
-
-    private static final double JOIN_COST = 3;
-
     /** The estimates are rough, and a view has fewer columns and a layout for its groups. So base rows must be clearly cheaper. */
     private static final double VIEW_PREFERENCE = 2;
 
-    /** Below this, a view is not worth comparing with its base table, which has many more files to prune. */
-    private static final double NEGLIGIBLE_COST = 100_000;
+    /** Below this many nanoseconds, a view is not worth comparing with its base table, which has many more files to prune. */
+    private static final double NEGLIGIBLE_COST = 1_000_000;
 
     private record Candidate(MaterializedView view, Relation rows, double cost) {}
 
@@ -48,6 +45,7 @@ public final class ViewRewriter {
     private final UniqueKeys uniqueKeys;
     private final boolean isEnabled;
     private final Map<String, TableSchema> scannedTablesByName = new HashMap<>();
+    private final Set<Relation> viewMerges = Sets.newIdentityHashSet();
     private final Map<String, String> reasonsByView = new HashMap<>();
 
     public ViewRewriter(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys, boolean isEnabled) {
@@ -118,6 +116,9 @@ public final class ViewRewriter {
             case Join join when !join.kind().emitsRightColumns() -> answerExistenceTest(join);
             default -> null;
         };
+        if (answer == null && current instanceof Aggregate aggregate && !viewMerges.isEmpty()) {
+            return new RedundantMerges(aggregate, viewMerges::contains).rewrite();
+        }
         return Objects.requireNonNullElse(answer, current);
     }
 
@@ -204,7 +205,11 @@ public final class ViewRewriter {
                             ? "is not needed by the final plan"
                             : "costs more than " + winnerName);
         }
-        return isCheaper ? best.rows() : null;
+        if (!isCheaper) {
+            return null;
+        }
+        viewMerges.add(Decomposition.of(best.rows()).base());
+        return best.rows();
     }
 
     private ViewMatch.Result matchView(
@@ -224,6 +229,6 @@ public final class ViewRewriter {
     private double estimateCost(Scan scan, int joinCount) {
         double scannedRowCount =
                 (double) Math.min(scan.table().rowCount(), catalog.countCandidateRows(scan.toPlanNode(List.of())));
-        return scannedRowCount + estimator.estimateRowCount(scan) * (AGGREGATION_COST + JOIN_COST * joinCount);
+        return CostModel.estimateStarQueryCost(scannedRowCount, estimator.estimateRowCount(scan), joinCount);
     }
 }
