@@ -2,6 +2,7 @@ package dev.zaffre.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.zaffre.common.TimeZones;
 import dev.zaffre.sql.function.Session;
 import java.time.Instant;
@@ -134,7 +135,9 @@ class ViewRewriteTest {
             """)
     void statesAreMergedOnceUnlessTheQueryNeedsTheViewsGroups(int mergeCount, String sql) {
         String plan = catalog.explain(new SqlStatement(sql));
-        assertThat(plan.lines().filter(line -> line.startsWith("  Aggregate keys"))).as(plan).hasSize(mergeCount);
+        assertThat(plan.lines().filter(line -> line.startsWith("  Aggregate keys")))
+                .as(plan)
+                .hasSize(mergeCount);
     }
 
     @Test

@@ -1,7 +1,5 @@
 package dev.zaffre.sql.optimizer;
 
-
-
 /**
  * The cost function of the planner, in nanoseconds of CPU over all nodes. Its coefficients are rounded measurements;
  * journal/physical-planner.md.
@@ -69,7 +67,8 @@ public final class CostModel {
 
     /** Returns the cost of filtering {@code scannedRowCount} rows, and of joining and grouping the {@code selectedRowCount} that pass. */
     public static double estimateStarQueryCost(double scannedRowCount, double selectedRowCount, int joinCount) {
-        return scannedRowCount * FILTERED_ROW_COST + selectedRowCount * (CACHED_GROUP_ROW_COST + joinCount * JOINED_ROW_COST);
+        return scannedRowCount * FILTERED_ROW_COST
+                + selectedRowCount * (CACHED_GROUP_ROW_COST + joinCount * JOINED_ROW_COST);
     }
 
     /** Returns the cost of looking up {@code rows} on the workers that have them. */

@@ -2,6 +2,7 @@ package dev.zaffre.sql.view;
 
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -71,7 +72,8 @@ record RedundantMerges(Aggregate aggregate, Predicate<Aggregate> isViewMerge) {
         Map<ColumnReference, Expression> partials = new LinkedHashMap<>();
         merge.aggregations().forEach((result, aggregation) -> {
             ColumnReference partial = requireNonNull(aggregation.argument());
-            partials.put(result, aggregation.startsAtZero() ? Scalars.coalesce(partial, Scalars.toLiteral(0)) : partial);
+            partials.put(
+                    result, aggregation.startsAtZero() ? Scalars.coalesce(partial, Scalars.toLiteral(0)) : partial);
         });
         return Relations.extend(merge.input(), partials);
     }

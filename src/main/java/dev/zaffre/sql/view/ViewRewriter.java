@@ -1,6 +1,7 @@
 package dev.zaffre.sql.view;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression.ColumnReference;
