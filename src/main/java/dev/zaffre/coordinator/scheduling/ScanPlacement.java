@@ -46,27 +46,16 @@ public final class ScanPlacement {
 
         /** Returns the selected splits of one file. */
         List<Split> listSplits(int fileIndex) {
-            PartIndex part = placement.getPart();
-            List<Split> splits = new ArrayList<>();
-            for (int index = part.getFirstSplitIndex(fileIndex);
-                    index < part.getFirstSplitIndex(fileIndex + 1);
-                    index++) {
-                if (splitIndexes.get(index)) {
-                    splits.add(part.createSplit(firstSplitId, fileIndex, index));
-                }
-            }
-            return splits;
+            return toSplits().listSplits(fileIndex);
         }
 
         /** Visits the index of each file that has a selected split. */
         void forEachFile(IntConsumer action) {
-            PartIndex part = placement.getPart();
-            int splitIndex = splitIndexes.nextSetBit(0);
-            while (splitIndex >= 0) {
-                int fileIndex = part.findFileOfSplit(splitIndex);
-                action.accept(fileIndex);
-                splitIndex = splitIndexes.nextSetBit(part.getFirstSplitIndex(fileIndex + 1));
-            }
+            toSplits().listFileIndexes().forEach(action::accept);
+        }
+
+        private PartSplits toSplits() {
+            return new PartSplits(placement.getPart(), firstSplitId, splitIndexes);
         }
     }
 

@@ -54,8 +54,22 @@ record GatherTree(TaskLayout layout, List<TaskGroupBuilder> producers, TaskGroup
         LayoutSpec spec = layout.getSpec();
         int workerIndex =
                 consumer.workerIndex == TaskLayout.COORDINATOR ? spec.findHead(range) : spec.findWorker(range, 0);
-        TaskGroupBuilder parent = layout.addGroup(workerIndex, 1, children.getFirst().fragment, innerChain);
+        TaskGroupBuilder parent =
+                layout.addGroup(preferChild(workerIndex, children), 1, children.getFirst().fragment, innerChain);
         new Hop(output, List.of(parent)).connect(children);
         return parent;
+    }
+
+    /** Keeps a scan of few files on their workers, unless the parent must be in the consumer's column. */
+    private int preferChild(int headIndex, List<TaskGroupBuilder> children) {
+        boolean mayLeaveColumn =
+                consumer.workerIndex == TaskLayout.COORDINATOR || layout.listNearWorkers(producers).length > 0;
+        if (!mayLeaveColumn || children.stream().anyMatch(child -> child.workerIndex == headIndex)) {
+            return headIndex;
+        }
+        int[] nearWorkers = layout.listNearWorkers(children);
+        return nearWorkers.length == 0
+                ? headIndex
+                : nearWorkers[(int) (layout.getSpec().getColumn() * nearWorkers.length)];
     }
 }

@@ -134,6 +134,24 @@ class TaskLayoutTest {
     }
 
     @Test
+    void theRelaysOfAScanOfSomeWorkersRunOnThoseWorkers() {
+        WorkerStates workers = createStates(300);
+        byte[] taskCounts = new byte[300];
+        int[] holders = IntStream.range(0, 43).map(index -> 7 * index + 1).toArray();
+        IntStream.of(holders).forEach(index -> taskCounts[index] = 4);
+        List<Fragment> fragments = List.of(
+                createSpec(GATHER, 100, workers, DEFAULT_LIMITS, 0).fragments().getFirst(),
+                new Fragment(1, new PlanNode.RemoteSource(List.of(0), TYPES), Placement.ROOT, GATHER, 100, null));
+        Map<Integer, ScanSpec> scans = Map.of(0, new ScanSpec(taskCounts, List.of(), SplitSet.EMPTY));
+        for (int seed = 0; seed < 10; seed++) {
+            TaskLayout layout =
+                    new TaskLayout(new LayoutSpec(fragments, scans, Map.of(), workers, DEFAULT_LIMITS, seed));
+            assertThat(layout.hasConsumerOnWorker()).isTrue();
+            assertThat(layout.findWorkers().stream().toArray()).isEqualTo(holders);
+        }
+    }
+
+    @Test
     void aSplitGoesToAnUnresponsiveWorkerOnlyIfNoOtherHoldsIt() {
         byte[] shares = {WorkerStates.LOST, WorkerStates.UNRESPONSIVE, WorkerStates.AVOIDED, 1};
         WorkerStates workers = new WorkerStates(shares, shares, new byte[0]);
