@@ -49,6 +49,10 @@ final class UnitPolicy {
 
     /** The partitions and rows of some files. With several kinds of files, {@code kind} is the last one. */
     private record Summary(FileKind kind, String firstKey, String lastKey, long rowCount) {
+        boolean spansPartitions() {
+            return !firstKey.equals(lastKey);
+        }
+
         Summary combine(Summary other) {
             return new Summary(
                     Comparators.max(kind, other.kind),
@@ -126,20 +130,23 @@ final class UnitPolicy {
                 .toList();
     }
 
-    /** Returns the units of several large partitions, which rewrites of the fact table have combined. */
+    /** Returns the units that span several partitions, which have become too large to share one. */
     List<CoverageUnit> listOversizedUnits() {
-        return listUnits(FileKind.PARTITIONED).stream()
-                .filter(unit -> isOversized(unit.fact))
+        return groupOverlaps().stream()
+                .filter(this::isOversized)
+                .flatMap(List::stream)
+                .filter(unit -> unit.fact.spansPartitions())
                 .map(SizedUnit::unit)
                 .toList();
     }
 
-    private boolean isOversized(Summary fact) {
-        return !fact.firstKey.equals(fact.lastKey) && fact.rowCount > 2 * maxSharedRowCount;
+    private boolean isOversized(List<SizedUnit> units) {
+        Summary fact = units.stream().map(SizedUnit::fact).reduce(Summary::combine).orElseThrow();
+        return fact.spansPartitions() && fact.rowCount > 2 * maxSharedRowCount;
     }
 
-    /** Returns the units that have common partitions, together with their neighbors as long as all are small. */
-    private List<List<SizedUnit>> groupNeighbors() {
+    /** Returns the units that have common partitions. */
+    private List<List<SizedUnit>> groupOverlaps() {
         List<List<SizedUnit>> overlaps = new ArrayList<>();
         String lastKey = "";
         for (SizedUnit unit : listUnits(FileKind.PARTITIONED)) {
@@ -150,6 +157,11 @@ final class UnitPolicy {
             overlaps.getLast().add(unit);
             lastKey = Comparators.max(lastKey, unit.fact.lastKey, KEY_ORDER);
         }
+        return overlaps;
+    }
+
+    /** Returns the units that have common partitions, together with their neighbors as long as all are small. */
+    private List<List<SizedUnit>> groupNeighbors() {
         int bucketCount = stateProperties.distribution() == null
                 ? 0
                 : stateProperties.distribution().bucketCount();
@@ -157,7 +169,7 @@ final class UnitPolicy {
         List<List<SizedUnit>> groups = new ArrayList<>();
         long rowCount = 0;
         long stateCount = 0;
-        for (List<SizedUnit> units : overlaps) {
+        for (List<SizedUnit> units : groupOverlaps()) {
             long addedRowCount =
                     units.stream().mapToLong(unit -> unit.fact.rowCount).sum();
             long addedStateCount =
@@ -169,7 +181,7 @@ final class UnitPolicy {
                 rowCount = addedRowCount;
                 stateCount = addedStateCount;
             }
-            groups.getLast().addAll(units);
+            groups.getLast().addAll(isOversized(units) ? List.of() : units);
         }
         return groups;
     }

@@ -124,6 +124,16 @@ class ViewCoverageTest {
                 .satisfies(inputs -> assertThat(inputs).hasSize(4).doesNotContain(units.get(1)));
     }
 
+    @Test
+    void aUnitThatSpansLargePartitionsIsAggregatedAgainInsteadOfMerged() throws IOException {
+        CoverageUnit spanning = CoverageUnit.combineUnits(List.of(addUnit(1, 1, 10), addUnit(2, 1, 10)));
+        catalog.setUnits(List.of(spanning, addUnit(1, 20, 50), addUnit(2, 20, 50)));
+
+        UnitPolicy policy = new UnitPolicy(catalog.getView(), 1);
+        assertThat(policy.listOversizedUnits()).containsExactly(spanning);
+        assertThat(policy.selectMerges()).isEmpty();
+    }
+
     private CoverageUnit addUnit(int day, int factFileCount, int stateCount) throws IOException {
         List<Manifest.Entry> files = catalog.createFiles(day, factFileCount);
         List<Manifest.Entry> states = List.of(catalog.createFile(day, stateCount));
