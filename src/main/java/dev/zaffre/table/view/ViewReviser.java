@@ -42,6 +42,9 @@ final class ViewReviser {
     /** Bounds what one failure of the background maintenance discards. */
     private static final int MAX_BACKGROUND_UNIT_COUNT = 16;
 
+    /** Each failure follows the retries of a plan, so the remaining partitions would most likely fail too. */
+    private static final int MAX_FAILURE_COUNT = 2;
+
     /** Why a view is revised. */
     enum Cause {
         /** Every failure fails the statement. */
@@ -79,7 +82,7 @@ final class ViewReviser {
 
     private @Nullable UnitBuilder builder;
     private boolean isFirstAttempt = true;
-    private boolean hasFailed;
+    private int failureCount;
 
     ViewReviser(String viewName, Cause cause, Request request, MaintenancePlanner planner, StateWriter writer) {
         this.viewName = viewName;
@@ -103,7 +106,7 @@ final class ViewReviser {
         }
         // The background maintenance rebuilds a view that was invalid already, so that no other change waits for it.
         return !before.isCurrent()
-                || hasFailed
+                || failureCount > MAX_FAILURE_COUNT
                 || (builder == null
                         && after.isCurrent()
                         && after.getIntactUnits().size()
@@ -123,12 +126,10 @@ final class ViewReviser {
         try {
             return createRevision(attempt, view, definition);
         } catch (ZaffreException e) {
-            writer.checkCancellation();
             if (cause != Cause.TABLE_CHANGE) {
                 throw e;
             }
-            LOGGER.warn("The materialized view {} is left to the background maintenance: {}", viewName, e.getMessage());
-            hasFailed = true;
+            recordFailure(e);
             return null;
         } finally {
             isFirstAttempt = false;
@@ -306,17 +307,44 @@ final class ViewReviser {
                 && (cause == Cause.BACKGROUND || PartSubset.countRows(remainingFiles) <= getMaxPendingRowCount(view))) {
             return builtUnits;
         }
-        List<List<PartSubset>> groups =
-                new UnitPolicy(view, tables.getTables().getState().workerIds().size()).groupFiles(remainingFiles);
-        if (cause == Cause.BACKGROUND && request.discardedUnits.isEmpty()) {
-            // Most queries read the last partitions.
-            groups = groups.subList(Math.max(0, groups.size() - MAX_BACKGROUND_UNIT_COUNT), groups.size());
-        }
-        for (List<PartSubset> group : groups) {
+        List<List<PartSubset>> groups = new UnitPolicy(view, tables.getTables().getState().workerIds().size())
+                .groupFiles(remainingFiles);
+        boolean requiresAll = cause == Cause.CREATION || !request.discardedUnits.isEmpty();
+        List<List<PartSubset>> selected = requiresAll ? groups : selectGroups(groups);
+        for (List<PartSubset> group : selected) {
+            if (failureCount >= MAX_FAILURE_COUNT) {
+                break;
+            }
             attempt.releaseLocks.run();
-            builtUnits.add(units.aggregateFiles(tables, view.getFact(), group, cause != Cause.CREATION));
+            try {
+                builtUnits.add(units.aggregateFiles(tables, view.getFact(), group, cause != Cause.CREATION));
+            } catch (ZaffreException e) {
+                if (requiresAll) {
+                    throw e;
+                }
+                recordFailure(e);
+            }
+        }
+        if (cause == Cause.BACKGROUND && builtUnits.isEmpty() && !groups.isEmpty() && request.merges.isEmpty()) {
+            throw new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "No uncovered partition could be aggregated");
         }
         return builtUnits;
+    }
+
+    /** Leaves out the groups that would wait for absent workers. The background starts with the last ones, which most queries read. */
+    private List<List<PartSubset>> selectGroups(List<List<PartSubset>> groups) {
+        List<List<PartSubset>> available = groups.stream()
+                .filter(group -> !ViewCoverage.hasFileWithoutHolder(group, writer::getPlacement))
+                .toList();
+        return cause == Cause.BACKGROUND
+                ? available.subList(Math.max(0, available.size() - MAX_BACKGROUND_UNIT_COUNT), available.size())
+                : available;
+    }
+
+    private void recordFailure(ZaffreException failure) {
+        writer.checkCancellation();
+        LOGGER.warn("Rows of the materialized view {} stay uncovered for now: {}", viewName, failure.getMessage());
+        failureCount++;
     }
 
     private Manifest reviseStates(

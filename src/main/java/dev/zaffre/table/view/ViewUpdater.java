@@ -90,6 +90,8 @@ public final class ViewUpdater implements UpdateExtension {
             if (view == null) {
                 continue;
             }
+            // A concurrent commit could otherwise merge the states of a file that this one removes into a large unit.
+            update.requireUnchanged(EntryKind.TABLE, name);
             Cause cause = before.getTables().findView(name) == null ? Cause.CREATION : Cause.TABLE_CHANGE;
             ViewReviser reviser = revisersByName.computeIfAbsent(name, _ -> createReviser(name, cause, Request.NONE));
             Attempt attempt = new Attempt(

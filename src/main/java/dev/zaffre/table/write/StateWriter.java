@@ -1,5 +1,7 @@
 package dev.zaffre.table.write;
 
+import dev.zaffre.table.placement.PartPlacement;
+import dev.zaffre.table.metadata.PartIndex;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.QueryPlan;
@@ -65,6 +67,10 @@ public final class StateWriter {
 
     public List<List<@Nullable Object>> fetchRows(QueryPlan plan) {
         return job.runPlan(plan);
+    }
+
+    public PartPlacement getPlacement(PartIndex part) {
+        return services.locations().getPlacement(part);
     }
 
     public void checkCancellation() {

@@ -1,5 +1,8 @@
 package dev.zaffre.coordinator.write;
 
+import dev.zaffre.table.load.TableAdministration.TableChange;
+import dev.zaffre.table.load.TableAdministration.Source;
+import dev.zaffre.table.load.TableAdministration.Action;
 import static dev.zaffre.coordinator.write.ViewCluster.selectProducts;
 import static dev.zaffre.coordinator.write.ViewCluster.selectSales;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -109,6 +112,22 @@ class ViewBackgroundTest {
                 () -> views.countUncoveredRows("by_category") == 0
                         && views.getSummary("by_category").liveReplicaCount() == 2
                         && views.listFileIds("by_category").stream().noneMatch(lostIds::contains));
+        views.assertResults();
+    }
+
+    @Test
+    void aDimensionChangesWhileFactFilesAreUnavailable() {
+        views.createTablesAndViews(ViewCluster.SALES_LAYOUT);
+        views.changeTable(new TableChange(Action.REPLACE, "sales", new Source(
+                views.writeFile(selectSales(0, 40_000, "range // 1000")).toString(), false, 1)));
+        views.cluster.nodes.stopNode("worker-1");
+        Polling.waitUntil("files are unavailable", () -> views.getSummary("sales").liveReplicaCount() == 0);
+
+        views.replaceTable("product", selectProducts("'new'", "''"));
+        assertThat(views.countUncoveredRows("by_category")).isPositive();
+
+        views.cluster.nodes.startWorker("worker-1");
+        views.waitUntilCovered();
         views.assertResults();
     }
 

@@ -65,6 +65,33 @@ class ViewMaintenanceTest {
     }
 
     @Test
+    void aChangeOfTheLayoutKeepsTheStates() {
+        views.createTablesAndViews(Map.of("file_rows", "1000"));
+        Set<Long> fileIds = views.listFileIds("by_store");
+        views.fetchRows("INSERT INTO sales VALUES (-1, '2026-01-05', 9, 3, 1)");
+
+        views.fetchRows("ALTER TABLE sales SET (partition_by = 'day', distribute_by = 'hash(store)', bucket_count = 2)");
+
+        views.assertCovered();
+        assertThat(views.listFileIds("by_store")).containsAll(fileIds);
+        views.deleteRows("sales", "store = 9");
+        views.assertCovered();
+    }
+
+    @Test
+    void sumsThatOverflowTheirColumnFailNoAppend() {
+        views.fetchRows("CREATE TABLE t (k int, x decimal(38, 0)) WITH (file_rows = 1000)");
+        views.fetchRows("CREATE MATERIALIZED VIEW v AS SELECT k, sum(x) AS total FROM t GROUP BY 1");
+        String rows = "SELECT %d AS k, '9e37'::DOUBLE::DECIMAL(38, 0) AS x FROM range(1000)";
+
+        views.appendRows("t", rows.formatted(1), null);
+        views.appendRows("t", "SELECT 2 AS k, 1::DECIMAL(38, 0) AS x FROM range(1000)", null);
+
+        assertThat(views.getSummary("t").rowCount()).isEqualTo(2_000);
+        assertThat(views.fetchRows("SELECT sum(x)::BIGINT FROM t WHERE k = 2 GROUP BY k")).containsExactly("[1000]");
+    }
+
+    @Test
     void aDeleteAggregatesOnlyItsPartitionsAgain() {
         views.createTablesAndViews(ViewCluster.SALES_LAYOUT);
         Set<Long> fileIds = views.listFileIds("by_category");
@@ -105,6 +132,8 @@ class ViewMaintenanceTest {
         views.fetchRows("INSERT INTO product VALUES (7, 'duplicate', 1, ''), (101, NULL, 2, '')");
         views.assertCovered();
         views.deleteRows("product", "id % 3 = 0");
+        views.assertCovered();
+        views.deleteRows("product", "true");
         views.assertCovered();
         assertThat(views.getSummary("by_product").version()).isEqualTo(joinFreeVersion);
     }
@@ -168,6 +197,7 @@ class ViewMaintenanceTest {
         assertFailure(
                 ErrorCode.INVALID_REQUEST,
                 () -> views.fetchRows("CREATE MATERIALIZED VIEW v WITH (distribute_by = 'hash(missing)')" + query));
+        assertThatThrownBy(() -> views.fetchRows("ALTER TABLE by_store SET (cluster_by = 'store')")).hasMessageContaining("materialized view");
         assertFailure(ErrorCode.INVALID_REQUEST, () -> views.deleteRows("by_store", "true"));
         assertFailure(ErrorCode.INVALID_REQUEST, () -> views.appendRows("by_store", "SELECT 1 AS store", null));
         assertFailure(ErrorCode.INVALID_REQUEST, () -> views.replaceTable("by_store", "SELECT 1 AS store"));

@@ -1,0 +1,53 @@
+# Coverage of materialized views
+
+Problem: a view must count each fact row exactly once through appends, deletes, compactions, layout changes, drains and lost files. Several
+write paths exist and more will follow, so the design had to be right for one that knows nothing of views. At full size a table has 1.75M
+files in 730 partitions, and neither a query nor a commit may visit them all.
+
+## What a view records
+
+Only the last option was built.
+
+| option | verdict |
+| --- | --- |
+| A watermark of commits | A compaction that merges a covered and an uncovered file makes it wrong, so every rewrite would have to know of views |
+| A tag in each manifest entry | Covering a file rewrites its part of the fact manifest, so the background conflicts with appends. A rewrite that copies the tag wrongly counts rows twice |
+| A hash of the file ids of each partition | Right by construction and tiny. But one late file invalidates its partition unless the commit adjusts the hash, a tail file belongs to no partition, and a table without partitions is one cell |
+| Units: the ids of some fact files, and of the view's files that aggregate them | Chosen. Files are immutable and ids are random, so a unit is true for ever; it counts if both manifests have all of its ids. 8 bytes for each file and view |
+
+Ids are stored in sets of at most 4,096, one blob each, or inline up to 64. A coordinator keeps, for each part of a manifest, which set each
+file belongs to, and derives that from the previous version: it visits the changed parts, the changed sets and the uncovered files.
+
+A scan of the valid states or of the uncovered rows names a *scope*, a derived version of the table. The alternative, a field in the scan
+step, would have had to be carried through every place that copies a scan, and one omission would count rows twice. An unknown version fails
+instead.
+
+## Where maintenance runs
+
+It extends the update inside `CatalogChange.commitUpdate`, so loads, SQL writes, compaction and `ALTER TABLE` needed no code of their own.
+It loads the proposed tables, and runs ordinary plans over them. It releases the table's lock first, so small appends pass it; after the
+resulting conflict it reuses its files, and aggregates only what is new and above the bound.
+
+The design asked rewrites to combine only files of equal coverage. That would have coupled the layout's merges to the units of every view.
+Instead a rewrite unites the units of its inputs, after covering any uncovered input, and the background merges the united states or splits
+a unit that has grown over several large partitions. A distributed tail is not transferred: late rows of 30 dates would have chained 30
+partitions into one unit.
+
+A first version let an append commit without depending on its views' entries. Reading the code again showed a race: the background could
+merge a tail file's states into the only unit of an unpartitioned view between a compaction's check and its commit. No answer would have been
+wrong, but the whole view would have been rebuilt. Every commit now depends on the entries of its views.
+
+## Dimensions
+
+A view records each dimension's version and a fingerprint of the columns that it reads: the row count and two sums of row hashes. The hashes
+of the broadcast images were the other candidate, but they depend on the row order and exist only for columns that queries have used.
+Queries compare only the version, so a change that skips the fingerprint invalidates the view until the background has computed it.
+
+## Views without the partition column
+
+| option | verdict |
+| --- | --- |
+| One unit for each fact partition | Deletes stay cheap, but a view by product would store each product 730 times |
+| One unit, with deltas merged at a tenth | Chosen, because queries are the main job. A delete aggregates the whole table |
+
+Subtracting deleted rows would avoid that for `count` and exact sums, but not for `min` and `max`. It was not built.
