@@ -141,7 +141,8 @@ final class UnitPolicy {
     }
 
     private boolean isOversized(List<SizedUnit> units) {
-        Summary fact = units.stream().map(SizedUnit::fact).reduce(Summary::combine).orElseThrow();
+        Summary fact =
+                units.stream().map(SizedUnit::fact).reduce(Summary::combine).orElseThrow();
         return fact.spansPartitions() && fact.rowCount > 2 * maxSharedRowCount;
     }
 

@@ -1,6 +1,5 @@
 package dev.zaffre.table.view;
 
-import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.ViewDefinition;
 import dev.zaffre.plan.ViewDefinition.NamedValue;
@@ -9,9 +8,10 @@ import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.write.StateWriter;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the layout of a view's states from its properties and its fact table. */
@@ -28,14 +28,7 @@ final class ViewLayout {
                 .ifPresent(key -> values.putIfAbsent("partition_by", formatPartitioning(key, fact.properties())));
         TableProperties properties = writer.parseProperties(viewName, definition.listStoredColumns(), values, tables);
         if (!values.containsKey("cluster_by")) {
-            // Sorted keys compress well, and have narrow bounds.
-            List<String> leadingNames = properties.distribution() == null
-                    ? List.of()
-                    : properties.distribution().columns();
-            properties = properties.withClusteringKey(
-                    Stream.concat(leadingNames.stream(), Lists.transform(definition.keys(), NamedValue::name).stream())
-                            .distinct()
-                            .toList());
+            properties = properties.withClusteringKey(chooseClusteringKey(definition, properties));
         }
         return writer.createTable(
                 viewName,
@@ -43,6 +36,22 @@ final class ViewLayout {
                 owner == null ? properties : properties.withOwner(owner),
                 fact.replicaCount(),
                 tables);
+    }
+
+    /** Sorted keys compress well, and have narrow bounds. Most queries select a period, so a time leads unless partitions do. */
+    private static List<String> chooseClusteringKey(ViewDefinition definition, TableProperties properties) {
+        Set<String> names = new LinkedHashSet<>();
+        definition.keys().stream()
+                .filter(key -> properties.partitioning() == null
+                        && List.of(Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ)
+                                .contains(key.value().type()))
+                .findFirst()
+                .ifPresent(key -> names.add(key.name()));
+        if (properties.distribution() != null) {
+            names.addAll(properties.distribution().columns());
+        }
+        definition.keys().forEach(key -> names.add(key.name()));
+        return List.copyOf(names);
     }
 
     private static String formatPartitioning(NamedValue key, TableProperties fact) {

@@ -307,8 +307,8 @@ final class ViewReviser {
                 && (cause == Cause.BACKGROUND || PartSubset.countRows(remainingFiles) <= getMaxPendingRowCount(view))) {
             return builtUnits;
         }
-        List<List<PartSubset>> groups = new UnitPolicy(view, tables.getTables().getState().workerIds().size())
-                .groupFiles(remainingFiles);
+        List<List<PartSubset>> groups =
+                new UnitPolicy(view, tables.getTables().getState().workerIds().size()).groupFiles(remainingFiles);
         boolean requiresAll = cause == Cause.CREATION || !request.discardedUnits.isEmpty();
         List<List<PartSubset>> selected = requiresAll ? groups : selectGroups(groups);
         for (List<PartSubset> group : selected) {

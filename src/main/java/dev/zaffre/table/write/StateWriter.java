@@ -1,14 +1,14 @@
 package dev.zaffre.table.write;
 
-import dev.zaffre.table.placement.PartPlacement;
-import dev.zaffre.table.metadata.PartIndex;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.metadata.Manifest;
+import dev.zaffre.table.metadata.PartIndex;
 import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.table.placement.PartPlacement;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

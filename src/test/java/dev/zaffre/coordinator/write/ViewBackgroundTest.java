@@ -1,8 +1,5 @@
 package dev.zaffre.coordinator.write;
 
-import dev.zaffre.table.load.TableAdministration.TableChange;
-import dev.zaffre.table.load.TableAdministration.Source;
-import dev.zaffre.table.load.TableAdministration.Action;
 import static dev.zaffre.coordinator.write.ViewCluster.selectProducts;
 import static dev.zaffre.coordinator.write.ViewCluster.selectSales;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.zaffre.common.Futures;
 import dev.zaffre.storage.file.FileIndex;
 import dev.zaffre.storage.file.StorageDirectory;
+import dev.zaffre.table.load.TableAdministration.Action;
+import dev.zaffre.table.load.TableAdministration.Source;
+import dev.zaffre.table.load.TableAdministration.TableChange;
 import dev.zaffre.table.placement.WorkerAdministration;
 import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.QueryRows;
@@ -118,10 +118,14 @@ class ViewBackgroundTest {
     @Test
     void aDimensionChangesWhileFactFilesAreUnavailable() {
         views.createTablesAndViews(ViewCluster.SALES_LAYOUT);
-        views.changeTable(new TableChange(Action.REPLACE, "sales", new Source(
-                views.writeFile(selectSales(0, 40_000, "range // 1000")).toString(), false, 1)));
+        views.changeTable(new TableChange(
+                Action.REPLACE,
+                "sales",
+                new Source(
+                        views.writeFile(selectSales(0, 40_000, "range // 1000")).toString(), false, 1)));
         views.cluster.nodes.stopNode("worker-1");
-        Polling.waitUntil("files are unavailable", () -> views.getSummary("sales").liveReplicaCount() == 0);
+        Polling.waitUntil(
+                "files are unavailable", () -> views.getSummary("sales").liveReplicaCount() == 0);
 
         views.replaceTable("product", selectProducts("'new'", "''"));
         assertThat(views.countUncoveredRows("by_category")).isPositive();

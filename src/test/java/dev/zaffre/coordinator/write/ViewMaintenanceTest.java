@@ -70,7 +70,8 @@ class ViewMaintenanceTest {
         Set<Long> fileIds = views.listFileIds("by_store");
         views.fetchRows("INSERT INTO sales VALUES (-1, '2026-01-05', 9, 3, 1)");
 
-        views.fetchRows("ALTER TABLE sales SET (partition_by = 'day', distribute_by = 'hash(store)', bucket_count = 2)");
+        views.fetchRows(
+                "ALTER TABLE sales SET (partition_by = 'day', distribute_by = 'hash(store)', bucket_count = 2)");
 
         views.assertCovered();
         assertThat(views.listFileIds("by_store")).containsAll(fileIds);
@@ -88,7 +89,8 @@ class ViewMaintenanceTest {
         views.appendRows("t", "SELECT 2 AS k, 1::DECIMAL(38, 0) AS x FROM range(1000)", null);
 
         assertThat(views.getSummary("t").rowCount()).isEqualTo(2_000);
-        assertThat(views.fetchRows("SELECT sum(x)::BIGINT FROM t WHERE k = 2 GROUP BY k")).containsExactly("[1000]");
+        assertThat(views.fetchRows("SELECT sum(x)::BIGINT FROM t WHERE k = 2 GROUP BY k"))
+                .containsExactly("[1000]");
     }
 
     @Test
@@ -197,7 +199,8 @@ class ViewMaintenanceTest {
         assertFailure(
                 ErrorCode.INVALID_REQUEST,
                 () -> views.fetchRows("CREATE MATERIALIZED VIEW v WITH (distribute_by = 'hash(missing)')" + query));
-        assertThatThrownBy(() -> views.fetchRows("ALTER TABLE by_store SET (cluster_by = 'store')")).hasMessageContaining("materialized view");
+        assertThatThrownBy(() -> views.fetchRows("ALTER TABLE by_store SET (cluster_by = 'store')"))
+                .hasMessageContaining("a view");
         assertFailure(ErrorCode.INVALID_REQUEST, () -> views.deleteRows("by_store", "true"));
         assertFailure(ErrorCode.INVALID_REQUEST, () -> views.appendRows("by_store", "SELECT 1 AS store", null));
         assertFailure(ErrorCode.INVALID_REQUEST, () -> views.replaceTable("by_store", "SELECT 1 AS store"));
