@@ -34,7 +34,8 @@ import picocli.CommandLine.Option;
             WorkerLossCommand.class,
             CheckReportCommand.class,
             FaultsCommand.class,
-            CheckHistoryCommand.class
+            CheckHistoryCommand.class,
+            ProfilesCommand.class
         })
 final class BenchCommand {
     @Command(showDefaultValues = true, sortOptions = false)

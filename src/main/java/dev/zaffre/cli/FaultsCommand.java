@@ -6,6 +6,7 @@ import com.google.common.collect.Streams;
 import dev.zaffre.bench.audit.HistoryRecorder;
 import dev.zaffre.bench.change.ChangeLoad;
 import dev.zaffre.bench.change.ChangeSender;
+import dev.zaffre.bench.data.Dataset;
 import dev.zaffre.bench.history.Fault;
 import dev.zaffre.bench.history.Fault.Kind;
 import dev.zaffre.bench.history.Fault.Target;
@@ -14,11 +15,18 @@ import dev.zaffre.bench.history.Protocol;
 import dev.zaffre.bench.load.FlightTargets;
 import dev.zaffre.bench.load.MixOptions;
 import dev.zaffre.bench.load.RecordingClient;
+import dev.zaffre.bench.profile.ProfileReader;
+import dev.zaffre.bench.profile.ProfileStore;
+import dev.zaffre.bench.profile.RedisProfiles;
 import dev.zaffre.cli.cluster.ClusterState;
+import dev.zaffre.cli.cluster.CoordinatorClient;
 import dev.zaffre.cli.cluster.FaultInjector;
 import dev.zaffre.cli.cluster.FaultSchedule;
 import dev.zaffre.cli.cluster.Role;
 import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.lookup.redis.RedisConfiguration;
+import dev.zaffre.simulator.SimulatorProfiles;
 import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.load.TableAdministration.TableSummary;
 import dev.zaffre.transport.Empty;
@@ -29,6 +37,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -94,6 +103,26 @@ final class FaultsCommand extends BenchCommand.SteadyMixCommand {
     @Option(names = "--overlap", description = "Let faults of different roles overlap.")
     boolean isOverlapping;
 
+    @Option(
+            names = "--redis-file",
+            paramLabel = "FILE",
+            description = "Change profiles in this Redis store, and check that no query sees an outdated one.")
+    @Nullable
+    Path redisFile;
+
+    @Option(
+            names = "--update-rate",
+            paramLabel = "N",
+            description = "The profiles in --redis-file that change per second.")
+    int updateRate = 1000;
+
+    @Option(
+            names = "--simulator",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "For that check with --url: the RPC addresses of the lookup simulators, in shard order.")
+    List<NodeAddress> simulatorAddresses = new ArrayList<>();
+
     FaultsCommand() {
         checkInterval = 1;
     }
@@ -101,6 +130,7 @@ final class FaultsCommand extends BenchCommand.SteadyMixCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         MixOptions options = parseSteadyOptions();
+        Arguments.requireRange("--update-rate", updateRate, 0, 1_000_000);
         BenchTarget.Cluster cluster = target.resolveCluster();
         Path stateDirectory = target.stateDirectory;
         try (ZaffreClient client = target.createClient(cluster);
@@ -113,7 +143,7 @@ final class FaultsCommand extends BenchCommand.SteadyMixCommand {
             HistoryRecorder recorder =
                     new HistoryRecorder(recordingClient, changes, cluster.dataset(), cluster.urlsByNode());
             if (stateDirectory == null) {
-                recorder.recordRun(options, Thread::sleep);
+                recordRun(recorder, options, Thread::sleep);
                 return ExitCode.OK;
             }
             FaultSchedule.Options schedule =
@@ -123,10 +153,46 @@ final class FaultsCommand extends BenchCommand.SteadyMixCommand {
                 history.accept(fault);
                 printFault(fault);
             })) {
-                recorder.recordRun(options, injector);
+                recordRun(recorder, options, injector);
             }
         }
         return CheckHistoryCommand.checkHistory(List.of(historyFile), target.jsonFile);
+    }
+
+    private void recordRun(HistoryRecorder recorder, MixOptions options, HistoryRecorder.FaultSource faults)
+            throws IOException, InterruptedException {
+        Dataset dataset = Dataset.create(recorder.dataset());
+        ProfileStore store = openProfileStore(dataset);
+        if (store == null) {
+            recorder.recordRun(options, faults);
+            return;
+        }
+        try (ProfileReader profiles = new ProfileReader(store, recorder.recordingClient(), dataset)) {
+            if (store instanceof RedisProfiles redis) {
+                redis.startUpdates(updateRate, options.seed());
+            }
+            recorder.recordRun(options, duration -> {
+                profiles.startReads();
+                faults.injectFaults(duration);
+                profiles.stopReads();
+            });
+        }
+    }
+
+    private @Nullable ProfileStore openProfileStore(Dataset dataset) throws IOException {
+        if (redisFile != null) {
+            return new RedisProfiles(RedisConfiguration.read(redisFile), dataset);
+        }
+        List<NodeAddress> addresses = target.stateDirectory == null
+                ? simulatorAddresses
+                : ClusterState.read(target.stateDirectory).getNodes(Role.LOOKUP_SIMULATOR).stream()
+                        .map(node -> NodeAddress.parse(node.rpcAddress()))
+                        .toList();
+        return addresses.isEmpty()
+                ? null
+                : new SimulatorProfiles(
+                        CoordinatorClient.createTransport(changeTarget.secret.readSecret(), target.resolveCaFile()),
+                        addresses);
     }
 
     private List<TableSummary> listTables() throws IOException {

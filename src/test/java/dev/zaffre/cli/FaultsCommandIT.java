@@ -42,6 +42,7 @@ class FaultsCommandIT {
                         "--port=0",
                         "--workers=2",
                         "--lookup-table=customer_profile:customer_id",
+                        "--set=lookup_simulator.update_rate=1000",
                         "--set=spool.memory_limit=8MB",
                         "--set=spool.disk_limit=8MB")
                 .assertSuccess();
@@ -68,6 +69,7 @@ class FaultsCommandIT {
                 .extracting(change -> change.request().operation())
                 .contains(Operation.values());
         assertThat(history.reads()).isNotEmpty();
+        assertThat(history.profileReads()).anyMatch(read -> read.changedRowCount() > 0);
         assertThat(history.queries())
                 .anyMatch(trace -> trace.className().equals("slow export")
                         && trace.findLastPage().isPresent());

@@ -20,6 +20,9 @@ public final class AuditFormatter {
                 .append("\nIn the 10 s after each fault; dashboard milliseconds as p50 / p99 / max:\n")
                 .append(formatImpacts(report))
                 .append(formatChanges(report))
+                .append(format(
+                        "%n%,d reads of profiles, with %,d rows that had just changed%n",
+                        report.profileReadCount(), report.changedProfileCount()))
                 .append(format("%nErrors: %s%n", report.errors().isEmpty() ? "none" : report.errors()))
                 .append(format(
                         "Pages of SPOOLED results fetched during outages: %,d%n", report.spooledPagesInOutages()));

@@ -8,6 +8,7 @@ import dev.zaffre.bench.history.Fault;
 import dev.zaffre.bench.history.Fault.Target;
 import dev.zaffre.bench.history.History;
 import dev.zaffre.bench.history.Interval;
+import dev.zaffre.bench.history.ProfileRead;
 import dev.zaffre.bench.history.QueryTrace;
 import dev.zaffre.bench.history.Request;
 import dev.zaffre.bench.history.Request.Failure;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
  * The result of checking a history.
  *
  * @param tableReadCount the statements whose table version was checked
+ * @param changedProfileCount the checked profiles that had changed since the previous check
  * @param errors how often each error code failed a query
  * @param spooledPagesInOutages pages of SPOOLED results that were fetched during an outage, which exercise promise 3
  */
@@ -36,6 +38,8 @@ public record AuditReport(
         List<ClassCounts> classes,
         List<ChangeCounts> changes,
         int tableReadCount,
+        int profileReadCount,
+        long changedProfileCount,
         List<FaultImpact> impacts,
         Map<String, Long> errors,
         long spooledPagesInOutages,
@@ -84,6 +88,10 @@ public record AuditReport(
                 classes,
                 ChangeCounts.summarizeChanges(history.changes()),
                 history.reads().size(),
+                history.profileReads().size(),
+                history.profileReads().stream()
+                        .mapToLong(ProfileRead::changedRowCount)
+                        .sum(),
                 Stream.concat(Stream.of(measureBaseline(history)), impacts).toList(),
                 queries.stream()
                         .flatMap(trace -> findFailureBeforeLastRow(trace).stream())

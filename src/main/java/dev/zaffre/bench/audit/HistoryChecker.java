@@ -32,7 +32,14 @@ public final class HistoryChecker {
                         Guarantee.RECOVERY, fault.time().endMs(), fault.getLabel() + ": " + fault.error()));
         Stream<Violation> ofChanges = history.changes().stream().flatMap(new ChangeCheck(history)::findViolations);
         Stream<Violation> ofReads = new VersionCheck(history).findViolations();
-        return Stream.of(ofQueries.stream(), ofChanges, ofReads, ofFaults, releases.findLeaks())
+        Stream<Violation> ofProfiles = history.profileReads().stream()
+                .flatMap(read -> read.rows().stream()
+                        .filter(row -> !row.isCurrent())
+                        .map(row -> new Violation(
+                                Guarantee.CURRENT_LOOKUPS,
+                                read.time().endMs(),
+                                "query " + read.queryId() + " saw an outdated profile: " + row)));
+        return Stream.of(ofQueries.stream(), ofChanges, ofReads, ofProfiles, ofFaults, releases.findLeaks())
                 .flatMap(Function.identity())
                 .sorted(comparingLong(Violation::timeMs))
                 .toList();

@@ -18,7 +18,8 @@ public record Violation(Guarantee guarantee, long timeMs, String evidence) {
         RECOVERY,
         CURRENT_READS,
         ATOMIC_CHANGES,
-        CHANGE_PROGRESS
+        CHANGE_PROGRESS,
+        CURRENT_LOOKUPS
     }
 
     static Violation of(Guarantee guarantee, ChangeTrace change, String reason) {

@@ -58,11 +58,11 @@ public final class Customers {
         return "city_" + city.getInt(row, CITY_COUNT);
     }
 
-    int getBirthYear(long row) {
+    public int getBirthYear(long row) {
         return 1940 + birthYear.getInt(row, 68);
     }
 
-    long getLifetimeValue(long row) {
+    public long getLifetimeValue(long row) {
         return lifetimeValue.getInt(row, 5_000_000);
     }
 }

@@ -27,7 +27,7 @@ public final class SkewedDistribution {
         return (int) (rankOffset * (StrictMath.exp(fraction * logRange) - 1)) % size;
     }
 
-    int getIndex(int rank) {
+    public int getIndex(int rank) {
         return (int) (rank * SCATTER_MULTIPLIER % size);
     }
 

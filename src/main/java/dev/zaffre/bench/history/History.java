@@ -20,7 +20,18 @@ public record History(
         List<ChangeTrace> changes,
         List<TableRead> reads,
         List<Fault> faults,
-        List<Sample> samples) {
+        List<Sample> samples,
+        List<ProfileRead> profileReads) {
+    public History(
+            Header header,
+            List<QueryTrace> queries,
+            List<ChangeTrace> changes,
+            List<TableRead> reads,
+            List<Fault> faults,
+            List<Sample> samples) {
+        this(header, queries, changes, reads, faults, samples, List.of());
+    }
+
     /** Merges files of JSON lines, of which exactly one has the header. */
     public static History read(List<Path> files) throws IOException {
         List<Event> events = new ArrayList<>();
@@ -44,7 +55,8 @@ public record History(
                 selectEvents(events, ChangeTrace.class),
                 selectEvents(events, TableRead.class),
                 selectEvents(events, Fault.class),
-                selectEvents(events, Sample.class));
+                selectEvents(events, Sample.class),
+                selectEvents(events, ProfileRead.class));
     }
 
     public List<Fault> findFaults(Interval time) {

@@ -76,13 +76,18 @@ public record CoordinatorClient(
                 }));
     }
 
-    private <R> R useConnection(Function<Connection, CompletableFuture<R>> startCall) {
+    /** Returns a transport for the RPC ports of any nodes. The caller closes it. */
+    public static Transport createTransport(@Nullable String secret, @Nullable Path caFile) {
         Configuration configuration = caFile == null
                 ? Configuration.DEFAULTS
                 : new Configuration(Map.of(TlsSettings.CA_FILE.key(), caFile.toString()));
         NodeOptions options = new NodeOptions(
                 "command-line", Path.of(""), "127.0.0.1", "127.0.0.1", 0, 0, secret, List.of(), configuration);
-        try (Transport transport = new Transport(options, new Metrics())) {
+        return new Transport(options, new Metrics());
+    }
+
+    private <R> R useConnection(Function<Connection, CompletableFuture<R>> startCall) {
+        try (Transport transport = createTransport(secret, caFile)) {
             transport.registerSyncHandler(WriteProgress.REPORT_PROGRESS, (_, progress) -> {
                 System.err.println(progress.formatText());
                 return Empty.INSTANCE;

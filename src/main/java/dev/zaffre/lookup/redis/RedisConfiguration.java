@@ -10,7 +10,10 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
 import dev.zaffre.common.ZaffreException;
+import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisURI;
+import io.lettuce.core.SslOptions;
+import io.lettuce.core.TimeoutOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,6 +85,19 @@ public record RedisConfiguration(
         } catch (IllegalArgumentException e) {
             throw createError(file, String.valueOf(e.getMessage()));
         }
+    }
+
+    /** Returns the options of a client that neither reconnects nor times out by itself. */
+    public ClientOptions createClientOptions() {
+        SslOptions.Builder sslOptions = SslOptions.builder().jdkSslProvider();
+        if (caFile != null) {
+            sslOptions.trustManager(caFile.toFile());
+        }
+        return ClientOptions.builder()
+                .autoReconnect(false)
+                .timeoutOptions(TimeoutOptions.create())
+                .sslOptions(sslOptions.build())
+                .build();
     }
 
     private static RedisConfiguration parseContent(FileContent content, Path file) {

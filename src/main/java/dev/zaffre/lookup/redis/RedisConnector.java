@@ -7,8 +7,6 @@ import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.SocketOptions;
-import io.lettuce.core.SslOptions;
-import io.lettuce.core.TimeoutOptions;
 import io.lettuce.core.api.StatefulConnection;
 import io.lettuce.core.cluster.ClusterClientOptions;
 import io.lettuce.core.cluster.RedisClusterClient;
@@ -80,15 +78,7 @@ final class RedisConnector implements AutoCloseable {
 
     RedisConnector(RedisConfiguration configuration, long maxInFlightByteCount) {
         this.configuration = configuration;
-        SslOptions.Builder sslOptions = SslOptions.builder().jdkSslProvider();
-        if (configuration.caFile() != null) {
-            sslOptions.trustManager(configuration.caFile().toFile());
-        }
-        ClientOptions options = ClientOptions.builder()
-                .autoReconnect(false)
-                .timeoutOptions(TimeoutOptions.create())
-                .sslOptions(sslOptions.build())
-                .build();
+        ClientOptions options = configuration.createClientOptions();
         if (configuration.cluster()) {
             RedisClusterClient clusterClient = new EndpointClusterClient(
                     resources,

@@ -16,6 +16,7 @@ import dev.zaffre.bench.history.Fault.Target;
 import dev.zaffre.bench.history.Header;
 import dev.zaffre.bench.history.History;
 import dev.zaffre.bench.history.Interval;
+import dev.zaffre.bench.history.ProfileRead;
 import dev.zaffre.bench.history.Request.Failure;
 import dev.zaffre.bench.history.TableRead;
 import java.net.URI;
@@ -39,6 +40,7 @@ class TableHistoryTest {
 
     private final List<ChangeTrace> changes = new ArrayList<>();
     private final List<TableRead> reads = new ArrayList<>();
+    private final List<ProfileRead> profileReads = new ArrayList<>();
     private final List<Fault> faults = new ArrayList<>();
 
     @BeforeEach
@@ -176,9 +178,19 @@ class TableHistoryTest {
         assertThat(findViolations()).isEqualTo(Stream.ofNullable(expected).toList());
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, ", "7, ", "4, CURRENT_LOOKUPS", "8, CURRENT_LOOKUPS", "-1, CURRENT_LOOKUPS"})
+    void aProfileMustHaveAValueThatTheStoreHadDuringTheQuery(long seenValue, @Nullable Guarantee expected) {
+        profileReads.add(
+                new ProfileRead("query", new Interval(10, 20), 1, List.of(new ProfileRead.Row(1, 5, seenValue, 7))));
+        assertThat(findViolations()).isEqualTo(Stream.ofNullable(expected).toList());
+    }
+
     private List<Guarantee> findViolations() {
         Header header = new Header(new DatasetSpec(1, 1000, 100, 100), 1, 60_000, 0, Map.of());
-        return HistoryChecker.findViolations(new History(header, List.of(), changes, reads, faults, List.of())).stream()
+        return HistoryChecker.findViolations(
+                        new History(header, List.of(), changes, reads, faults, List.of(), profileReads))
+                .stream()
                 .map(Violation::guarantee)
                 .distinct()
                 .toList();
