@@ -6,7 +6,6 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.execution.expression.Predicate;
 import dev.zaffre.lookup.table.LookupRows;
-import dev.zaffre.lookup.table.RowHeader;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expressions;
@@ -81,9 +80,7 @@ final class JoinOutput {
             } else {
                 int cacheIndex = cacheColumnIndexes[index - input.columns().size()];
                 columns.add(
-                        readsAll
-                                ? rows.decodeColumn(cacheIndex, target)
-                                : rows.gatherColumn(cacheIndex, matchedRows, count, target));
+                        readsAll ? rows.decodeColumn(cacheIndex, target) : rows.decodeSelection(cacheIndex, target));
             }
         }
         return new Batch(count, columns, input.sourceId());
@@ -93,13 +90,7 @@ final class JoinOutput {
         if (matchedRows.length < rows.getRowCount()) {
             matchedRows = new int[rows.getRowCount()];
         }
-        int count = 0;
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            matchedRows[count] = row;
-            // FOUND is the only state whose successor carries into the third bit.
-            count += (RowHeader.getState(rows.getHeader(row)) + 1) >> 2;
-        }
-        return count;
+        return rows.selectFoundRows(matchedRows);
     }
 
     /** Narrows the matched rows. The residual sees found rows alone, so it raises no error for the others. */
@@ -109,6 +100,7 @@ final class JoinOutput {
         for (int index = 0; index < count; index++) {
             matchedRows[index] = matchedRows[selectedIndexes[index]];
         }
+        rows.selectRows(matchedRows, count);
         return count;
     }
 

@@ -42,10 +42,11 @@ import java.util.function.IntUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures one worker's lookup join against a simulator in another process, which serves {@code customer_profile} of
- * the {@code host} dataset. Arguments: data directory, {@code burst|sequential|misses|export}, the columns to fetch
+ * the {@code host} dataset. Arguments: data directory, {@code burst|sequential|misses|export|hits}, the columns to fetch
  * (comma-separated), the task count, then settings such as {@code lookup.endpoints=127.0.0.1:8480}. {@code sequential} is a shorter {@code burst}, for use with {@code lookup.max_in_flight_requests=1}.
  */
 public final class LookupBenchmark {
@@ -71,6 +72,7 @@ public final class LookupBenchmark {
     private final int tableRowCount;
     private final int taskCount;
     private Metrics metrics;
+    private @Nullable Buffer keyNulls;
 
     private LookupBenchmark(Path dataDirectory, List<String> columnNames, int taskCount, Map<String, String> settings) {
         this.taskCount = taskCount;
@@ -98,14 +100,7 @@ public final class LookupBenchmark {
                                 Expression.Literal.of(Type.VARCHAR, SEGMENT)),
                         Type.BOOLEAN);
         join = new PlanNode.LookupJoin(
-                input,
-                SEGMENT == null ? JoinType.LEFT : JoinType.INNER,
-                "customer_profile",
-                0,
-                columns,
-                residual,
-                List.of(0),
-                outputs);
+                input, JoinType.INNER, "customer_profile", 0, columns, residual, List.of(0), outputs);
     }
 
     public static void main(String[] arguments) {
@@ -120,6 +115,7 @@ public final class LookupBenchmark {
             case "burst" -> IntStream.range(0, 3).forEach(_ -> benchmark.measureBursts(400));
             case "sequential" -> benchmark.measureBursts(40);
             case "misses" -> benchmark.measureMisses();
+            case "hits" -> benchmark.measureHits();
             case "export" -> benchmark.measureExport();
             default -> throw new IllegalArgumentException("Unknown measurement " + arguments[1]);
         }
@@ -168,12 +164,31 @@ public final class LookupBenchmark {
         Buffer keys = memory.allocate(8L * 50_000_000);
         try (LookupService service = createService()) {
             for (int run = 0; run < 4; run++) {
-                fillKeys(keys, _ ->
-                        (int) (1000 * Math.expm1(random.nextDouble() * Math.log1p(tableRowCount / 1000.0))));
+                fillKeys(keys, _ -> drawSkewedRank());
                 reportThroughput("new keys", service, keys);
                 reportThroughput("repeated", service, keys);
             }
         }
+    }
+
+    /** Joins skewed and then uniform keys, a tenth of them NULL as in sales, once the whole table is cached. */
+    private void measureHits() {
+        Buffer keys = memory.allocate(8L * tableRowCount);
+        try (LookupService service = createService()) {
+            fillKeys(keys, index -> index);
+            reportThroughput("all misses", service, keys);
+            keyNulls = memory.allocateZeroed(BATCH_SIZE);
+            random.ints(BATCH_SIZE / 10, 0, BATCH_SIZE).forEach(row -> keyNulls.setByte(row, (byte) 1));
+            for (int run = 0; run < Integer.getInteger("runs", 12); run++) {
+                boolean isUniform = run % 4 == 3;
+                fillKeys(keys, _ -> isUniform ? random.nextInt(tableRowCount) : drawSkewedRank());
+                reportThroughput(isUniform ? "uniform" : "skewed", service, keys);
+            }
+        }
+    }
+
+    private int drawSkewedRank() {
+        return (int) (1000 * Math.expm1(random.nextDouble() * Math.log1p(tableRowCount / 1000.0)));
     }
 
     private LookupService createService() {
@@ -226,12 +241,12 @@ public final class LookupBenchmark {
             tasks.forEach(CompletableFuture::join);
             factory.close();
         }
-        if (SEGMENT == null && matchCount.sum() != taskRowCount * taskCount) {
+        if (SEGMENT == null && keyNulls == null && matchCount.sum() != taskRowCount * taskCount) {
             throw new IllegalStateException(matchCount + " rows matched, expected " + taskRowCount * taskCount);
         }
     }
 
-    private static void runTask(Buffer keys, OperatorFactory factory, FragmentContext fragment, LongAdder matchCount) {
+    private void runTask(Buffer keys, OperatorFactory factory, FragmentContext fragment, LongAdder matchCount) {
         Pipeline pipeline = new Pipeline();
         pipeline.addOperator(_ -> new KeySource(keys), fragment);
         pipeline.addOperator(factory, fragment);
@@ -253,7 +268,7 @@ public final class LookupBenchmark {
         pipeline.close().join();
     }
 
-    private static final class KeySource implements SourceOperator {
+    private final class KeySource implements SourceOperator {
         private final Buffer keys;
         private long offset;
 
@@ -265,7 +280,7 @@ public final class LookupBenchmark {
         public Batch getOutput() {
             Buffer values = keys.slice(offset, Math.min(8L * BATCH_SIZE, keys.size() - offset));
             offset += values.size();
-            return new Batch((int) (values.size() / 8), List.of(new Vector(Type.BIGINT, values, null, null)));
+            return new Batch((int) (values.size() / 8), List.of(new Vector(Type.BIGINT, values, keyNulls, null)));
         }
 
         @Override

@@ -21,6 +21,12 @@ public sealed interface LookupRows permits RowBlock, PackedRows {
     /** Returns one column, dictionary-encoded if all its strings have codes. Other strings point into this object. */
     Vector decodeColumn(int columnIndex, ScratchVector output);
 
-    /** As {@link #decodeColumn}, for the first {@code count} of {@code selectedRows}. */
-    Vector gatherColumn(int columnIndex, int[] selectedRows, int count, ScratchVector output);
+    /** Selects the FOUND rows, lists them in {@code rows}, and returns their number. */
+    int selectFoundRows(int[] rows);
+
+    /** Selects the first {@code count} of {@code rows}, which must not change while they are selected. */
+    void selectRows(int[] rows, int count);
+
+    /** As {@link #decodeColumn}, for the selected rows. */
+    Vector decodeSelection(int columnIndex, ScratchVector output);
 }

@@ -9,13 +9,18 @@ import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.NativeMemory;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteOrder;
 import java.util.Objects;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Rows that are the entries of a {@link PackedRowTable}. One that had to be fetched may not fit an entry, so its word is
  * negative and holds its state and its index in a {@link RowBlock}. Reusable; not thread-safe.
  */
 public final class PackedRows implements LookupRows {
+    private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
     private static final int INDEX_SHIFT = RowHeader.BIT_COUNT;
 
     private final MemoryContext memory;
@@ -32,6 +37,7 @@ public final class PackedRows implements LookupRows {
     private int pendingCount;
 
     private int rowCount;
+    private int selectedCount;
 
     public PackedRows(RowFormat format, MemoryContext memory) {
         this.format = format;
@@ -97,10 +103,33 @@ public final class PackedRows implements LookupRows {
     }
 
     @Override
-    public Vector gatherColumn(int columnIndex, int[] selectedRows, int count, ScratchVector output) {
+    public int selectFoundRows(int[] rows) {
+        selectedEntries = memory.grow(selectedEntries, 8L * rowCount);
+        selectedCount = compactFoundEntries(entries.address(), rowCount, selectedEntries.address(), rows);
+        return selectedCount;
+    }
+
+    @Override
+    public void selectRows(int[] rows, int count) {
         selectedEntries = memory.grow(selectedEntries, 8L * count);
-        Gather.gatherValues(1, entries, selectedRows, count, selectedEntries, 0);
-        return decodeEntries(columnIndex, selectedEntries, count, output);
+        Gather.gatherValues(1, entries, rows, count, selectedEntries, 0);
+        selectedCount = count;
+    }
+
+    @Override
+    public Vector decodeSelection(int columnIndex, ScratchVector output) {
+        return decodeEntries(columnIndex, selectedEntries, selectedCount, output);
+    }
+
+    private static int compactFoundEntries(long source, int count, long target, int[] rows) {
+        int foundCount = 0;
+        for (int row = 0; row < count; row++) {
+            long entry = NativeMemory.getLong(source + 8L * row);
+            NativeMemory.setLong(target + 8L * foundCount, entry);
+            rows[foundCount] = row;
+            foundCount += RowHeader.countFound(entry);
+        }
+        return foundCount;
     }
 
     private int getPendingRow(int index) {
@@ -130,14 +159,28 @@ public final class PackedRows implements LookupRows {
 
     /** Subtracts 1 from each code except that of NULL, and returns whether a row that was not fetched is NULL. */
     private static boolean decodeCodes(Buffer source, int count, long codeMask, int shift, Buffer values) {
-        long nullBits = 0;
-        for (int row = 0; row < count; row++) {
+        int vectorCount = SPECIES.loopBound(count);
+        long nullBits = decodeCodeVectors(source.address(), vectorCount, codeMask, shift, values.address());
+        for (int row = vectorCount; row < count; row++) {
             long entry = source.getLong(row);
             long value = ((entry & codeMask) >>> shift) - 1;
             values.setLong(row, value & ~(value >> 63));
             nullBits |= value & ~entry;
         }
         return nullBits < 0;
+    }
+
+    private static long decodeCodeVectors(long source, int count, long codeMask, int shift, long values) {
+        LongVector nullBits = LongVector.zero(SPECIES);
+        for (int row = 0; row < count; row += SPECIES.length()) {
+            LongVector words =
+                    LongVector.fromMemorySegment(SPECIES, NativeMemory.ALL, source + 8L * row, ByteOrder.nativeOrder());
+            LongVector codes =
+                    words.and(codeMask).lanewise(VectorOperators.LSHR, shift).sub(1);
+            codes.max(0).intoMemorySegment(NativeMemory.ALL, values + 8L * row, ByteOrder.nativeOrder());
+            nullBits = nullBits.or(codes.and(words.not()));
+        }
+        return nullBits.reduceLanes(VectorOperators.OR);
     }
 
     private static void decodeNumbers(Buffer values, int count) {

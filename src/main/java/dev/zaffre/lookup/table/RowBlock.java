@@ -18,6 +18,8 @@ public final class RowBlock implements LookupRows {
     private RowFormat format;
     private Buffer rows = Buffer.EMPTY;
     private int rowCount;
+    private int[] selectedRows = new int[0];
+    private int selectedCount;
 
     public RowBlock(RowFormat format, MemoryContext memory) {
         this(format, memory, StringHeap.MAX_BYTE_COUNT);
@@ -98,8 +100,25 @@ public final class RowBlock implements LookupRows {
     }
 
     @Override
-    public Vector gatherColumn(int columnIndex, int[] selectedRows, int count, ScratchVector output) {
-        return format.getField(columnIndex).decodeValues(this, selectedRows, count, output);
+    public int selectFoundRows(int[] foundRows) {
+        int count = 0;
+        for (int row = 0; row < rowCount; row++) {
+            foundRows[count] = row;
+            count += RowHeader.countFound(getHeader(row));
+        }
+        selectRows(foundRows, count);
+        return count;
+    }
+
+    @Override
+    public void selectRows(int[] newRows, int count) {
+        selectedRows = newRows;
+        selectedCount = count;
+    }
+
+    @Override
+    public Vector decodeSelection(int columnIndex, ScratchVector output) {
+        return format.getField(columnIndex).decodeValues(this, selectedRows, selectedCount, output);
     }
 
     RowField getField(int columnIndex) {

@@ -34,6 +34,11 @@ public final class RowHeader {
         return (header & ABSENT) != 0;
     }
 
+    /** Returns 1 for a FOUND row, and otherwise 0: FOUND is the only state whose successor carries into the third bit. */
+    static int countFound(long header) {
+        return (getState(header) + 1) >> 2;
+    }
+
     public static long createPending(long groupId, int keyIndex) {
         return (groupId << GROUP_SHIFT) | ((long) keyIndex << BIT_COUNT) | REFERENCED | PENDING;
     }
