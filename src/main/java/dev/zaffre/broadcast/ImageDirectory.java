@@ -1,5 +1,7 @@
 package dev.zaffre.broadcast;
 
+import dev.zaffre.join.image.SectionId.IndexSummary;
+import org.jspecify.annotations.Nullable;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.broadcast.cache.RouteServer;
 import dev.zaffre.broadcast.cache.SectionProtocol;
@@ -114,12 +116,18 @@ public final class ImageDirectory {
 
     /** Returns true if an image has shown that no two rows have equal non-NULL {@code columnNames}. */
     public boolean isUniqueKey(String tableName, String tableVersion, List<String> columnNames) {
+        IndexSummary index = findIndex(tableName, tableVersion, columnNames);
+        return index != null && index.uniqueKeys();
+    }
+
+    /** Returns what is known of the index of a table by {@code columnNames}; absent until a query has used it. */
+    public @Nullable IndexSummary findIndex(String tableName, String tableVersion, List<String> columnNames) {
         String imageId = SectionId.createImageId(tableName, tableVersion, columnNames);
         SharedImage image;
         synchronized (this) {
             image = sharedImages.get(imageId);
         }
-        return image != null && image.hasUniqueKeys();
+        return image == null ? null : image.getIndex();
     }
 
     private CompletableFuture<ImageDescriptor> resolve(
@@ -129,10 +137,8 @@ public final class ImageDirectory {
                 new SubqueryImage(cluster.withRunner(subqueryRunners.apply(spec.id())), subquery, leaseTimeout, closed)
                         .build();
             case TableImage table -> {
-                List<String> keyNames = table.keys().stream()
-                        .map(key -> table.columns().get(key).name())
-                        .toList();
-                String imageId = SectionId.createImageId(table.tableName(), table.tableVersion(), keyNames);
+                List<String> keyNames = table.listKeyNames();
+String imageId = SectionId.createImageId(table.tableName(), table.tableVersion(), keyNames);
                 preparer.recordUse(table, keyNames, imageId);
                 yield getSharedImage(imageId).resolve(new SharedImage.Request(table, cluster.runner(), false));
             }

@@ -74,12 +74,11 @@ final class SharedImage {
         this.imageId = imageId;
     }
 
-    boolean hasUniqueKeys() {
-        IndexSummary summary = index;
-        return summary != null && summary.uniqueKeys();
-    }
+    @Nullable IndexSummary getIndex() {
+ return index;
+}
 
-    CompletableFuture<ImageDescriptor> resolve(Request request) {
+CompletableFuture<ImageDescriptor> resolve(Request request) {
         List<String> names = listSectionNames(request.spec());
         List<Resolution> awaitedResolutions;
         synchronized (this) {

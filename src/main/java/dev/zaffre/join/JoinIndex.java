@@ -274,15 +274,34 @@ public final class JoinIndex implements AutoCloseable {
                     flags.setLong(index, Bitmaps.getBit(rowBitmap, rows[index]));
                 }
             } else {
-                buildFilter.addEvaluations(rowCount, image);
-                int[] indexes = getScratch(rowCount).indexes;
-                Arrays.setAll(indexes, index -> index);
-                int count = filter.retainPairs(new Batch(rowCount, List.of()), indexes, rows, rowCount);
-                for (int index = 0; index < count; index++) {
-                    flags.setLong(indexes[index], 1);
-                }
+                evaluateRows(rows, rowCount, flags);
             }
             return new Vector(Type.BOOLEAN, flags, null, null);
+        }
+
+        private void evaluateRows(int[] rows, int rowCount, Buffer flags) {
+            int[] indexes = getScratch(rowCount).indexes;
+            FilterMemo memo = buildFilter.findMemo(image);
+            int count = rowCount;
+            if (memo == null) {
+                Arrays.setAll(indexes, index -> index);
+            } else {
+                count = memo.findResults(rows, rowCount, flags, indexes);
+            }
+            if (count == 0) {
+                return;
+            }
+            buildFilter.addEvaluations(count, image);
+            int[] passingIndexes = Arrays.copyOf(indexes, count);
+            int[] passingRows = new int[count];
+            Arrays.setAll(passingRows, position -> rows[indexes[position]]);
+            int passingCount = filter.retainPairs(new Batch(rowCount, List.of()), passingIndexes, passingRows, count);
+            for (int position = 0; position < passingCount; position++) {
+                flags.setLong(passingIndexes[position], 1);
+            }
+            for (int position = 0; memo != null && position < count; position++) {
+                memo.putResult(rows[indexes[position]], flags.getLong(indexes[position]));
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.zaffre.join;
 
+import org.jspecify.annotations.Nullable;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ZaffreException;
@@ -28,7 +29,10 @@ public final class SelectionCache {
     private static final int MAX_ENTRY_COUNT = 4096;
     /** How many times faster a filter is on consecutive rows than on the random rows of matches. */
     private static final int SEQUENTIAL_SPEEDUP = 4;
-    /** A smaller image is filtered faster than another thread starts. */
+    /** Clearing a {@link FilterMemo} costs as much as evaluating the filter for one in this many image rows. */
+ private static final int ROWS_PER_MEMO_EVALUATION = 4096;
+
+ /** A smaller image is filtered faster than another thread starts. */
     private static final int MAX_SYNCHRONOUS_ROW_COUNT = 4096;
 
     /** {@code filter} is over {@code sectionIds}, because queries number the columns of one image differently. */
@@ -39,7 +43,8 @@ public final class SelectionCache {
         final AtomicBoolean started = new AtomicBoolean();
         final CompletableFuture<RowSelection> selection = new CompletableFuture<>();
         final MemoryContext memory;
-        int referenceCount;
+ volatile @Nullable FilterMemo memo;
+ int referenceCount;
 
         Entry(MemoryContext memory) {
             this.memory = memory;
@@ -69,6 +74,18 @@ public final class SelectionCache {
 
         PairFilter createPairFilter(Image image, MemoryContext memory) {
             return new PairFilter(filter, List.of(), imageTypes, image, memory);
+        }
+
+        /** Returns the results so far, which all users of the filter share; absent while it has seldom been evaluated. */
+        @Nullable
+        FilterMemo findMemo(Image image) {
+            int rowCount = image.index().getRowCount();
+            if (entry.memo == null && entry.evaluationCount.get() > rowCount / ROWS_PER_MEMO_EVALUATION) {
+                synchronized (SelectionCache.this) {
+                    entry.memo = entry.memo != null ? entry.memo : new FilterMemo(rowCount, entry.memory.createChild());
+                }
+            }
+            return entry.memo;
         }
 
         CompletableFuture<?> whenSelected() {

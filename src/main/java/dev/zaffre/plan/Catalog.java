@@ -39,6 +39,11 @@ public interface Catalog {
      */
     boolean isUniqueKey(TableSchema table, List<String> columnNames);
 
+    /** Returns whether {@link #isUniqueKey} is false only because no image with that key is built yet. */
+    default boolean isUnverifiedKey(TableSchema table, List<String> columnNames) {
+        return false;
+    }
+
     /** Returns the number of workers that may run the query. It affects only the cost of a plan. */
     default int getWorkerCount() {
         return Integer.MAX_VALUE;

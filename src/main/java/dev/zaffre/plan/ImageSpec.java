@@ -13,10 +13,22 @@ public sealed interface ImageSpec {
     /** Returns the key, as indexes into the image's columns. */
     List<Integer> keys();
 
-    /** Every row of a table version, shared across queries. {@code columns} holds the keys and the referenced columns. */
-    record TableImage(
-            int id, String tableName, String tableVersion, long rowCount, List<Column> columns, List<Integer> keys)
-            implements ImageSpec {}
+    /**
+     * Every row of a table version, shared across queries. {@code columns} holds the keys and the referenced columns.
+     *
+     * @param requiresUniqueKeys whether the plan assumes that the key has no duplicates, which the image must confirm before any
+     *     part of the plan runs
+     */
+    record TableImage(int id, String tableName, String tableVersion, long rowCount, List<Column> columns, List<Integer> keys, boolean requiresUniqueKeys)
+            implements ImageSpec {
+        public TableImage(int id, String tableName, String tableVersion, long rowCount, List<Column> columns, List<Integer> keys) {
+            this(id, tableName, tableVersion, rowCount, columns, keys, false);
+        }
+
+        public List<String> listKeyNames() {
+            return keys.stream().map(key -> columns.get(key).name()).toList();
+        }
+    }
 
     /**
      * The result of a subquery, private to its query. The ROOT fragment of {@code plan} runs on the builder.

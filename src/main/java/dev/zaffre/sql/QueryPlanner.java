@@ -1,5 +1,6 @@
 package dev.zaffre.sql;
 
+import dev.zaffre.plan.ImageSpec;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static java.util.Objects.requireNonNull;
@@ -49,6 +50,7 @@ public final class QueryPlanner {
     private final int sharedImageRowLimit;
     private final PlanCache cache;
     private final boolean inlinesWithQueries;
+ private final long maxAssumedKeyRowCount;
 
     public QueryPlanner(Catalog catalog, Configuration configuration) {
         this(catalog, configuration, Long.MAX_VALUE);
@@ -65,7 +67,8 @@ public final class QueryPlanner {
                         /* avoidsBroadcasts= */ false),
                 configuration.get(SqlSettings.SHARED_IMAGE_ROW_LIMIT),
                 configuration.get(SqlSettings.CACHE_SIZE),
-                /* inlinesWithQueries= */ false);
+                /* inlinesWithQueries= */ false,
+ Math.min(configuration.get(SqlSettings.SHARED_IMAGE_ROW_LIMIT), maxImageSize / (2 * ImageSpec.INDEX_BYTES_PER_ROW)));
     }
 
     private QueryPlanner(
@@ -73,8 +76,9 @@ public final class QueryPlanner {
             Fragmenter.Options fragmenterOptions,
             int sharedImageRowLimit,
             int cacheSize,
-            boolean inlinesWithQueries) {
-        this.catalog = catalog;
+            boolean inlinesWithQueries, long maxAssumedKeyRowCount) {
+ this.maxAssumedKeyRowCount = maxAssumedKeyRowCount;
+ this.catalog = catalog;
         this.fragmenterOptions = fragmenterOptions;
         this.sharedImageRowLimit = sharedImageRowLimit;
         this.cache = new PlanCache(cacheSize);
@@ -119,13 +123,18 @@ public final class QueryPlanner {
     /** Returns the plan of {@code statement} for after one of its build sides has proved too large to broadcast. */
     public QueryPlan planWithPartitionedJoins(SqlStatement statement) {
         return new QueryPlanner(
-                        catalog, fragmenterOptions.avoidBroadcasts(), sharedImageRowLimit, 0, inlinesWithQueries)
+                        catalog, fragmenterOptions.avoidBroadcasts(), sharedImageRowLimit, 0, inlinesWithQueries, -1)
                 .plan(statement);
     }
 
     /** Returns a planner that stores the result of no WITH query, for after computing such a result has failed. */
     public QueryPlanner inlineWithQueries() {
-        return new QueryPlanner(catalog, fragmenterOptions, sharedImageRowLimit, 0, true);
+        return new QueryPlanner(catalog, fragmenterOptions, sharedImageRowLimit, 0, true, -1);
+    }
+
+    /** Returns a planner that relies only on verified unique keys, for after an assumed one has proved to have duplicates. */
+    public QueryPlanner assumeNoKeys() {
+        return new QueryPlanner(catalog, fragmenterOptions, sharedImageRowLimit, 0, inlinesWithQueries, -1);
     }
 
     public StatementDescription describe(String sql) {
@@ -145,25 +154,26 @@ public final class QueryPlanner {
 
     private Planning planStatement(SqlStatement statement, boolean isDescribed) {
         Statement syntax = parseStatement(statement, isDescribed);
-        RecordingCatalog recorded = new RecordingCatalog(catalog);
-        return switch (syntax) {
+        AssumedKeys assumedKeys = new AssumedKeys(maxAssumedKeyRowCount);
+ RecordingCatalog recorded = new RecordingCatalog(catalog, assumedKeys);
+ return switch (syntax) {
             case Query query -> {
                 Planning planning = runPhases(query, createInputs(statement, recorded, isDescribed));
                 BoundQuery bound = requireNonNull(planning.bound());
-                if (!bound.query().isVolatile()
+                if (!bound.query().isVolatile() && assumedKeys.isEmpty()
                         && (!isDescribed
                                 || (statement.syntax() == null
                                         && bound.parameters().isEmpty()))) {
                     cache.put(statement, planning.plan(), recorded);
                 }
-                yield planning;
+                yield new Planning(assumedKeys.addChecks(planning.plan()), bound);
             }
             case Statement.Explain(Query query, boolean isAnalyze) -> {
                 BindInputs inputs = createInputs(statement, recorded, isDescribed);
                 Planning planning = runPhases(query, inputs);
                 yield new Planning(
                         isAnalyze
-                                ? MetadataStatements.explainAnalyze(planning.plan())
+                                ? MetadataStatements.explainAnalyze(assumedKeys.addChecks(planning.plan()))
                                 : MetadataStatements.explain(
                                         planning.plan(), inputs.views().explainRejections(planning.plan())),
                         planning.bound());

@@ -1,5 +1,7 @@
 package dev.zaffre.worker;
 
+import java.util.TreeMap;
+import java.util.Map;
 import dev.zaffre.dispatch.layout.FileCopies;
 import dev.zaffre.dispatch.layout.FileGroup;
 import dev.zaffre.dispatch.layout.ReadUnit;
@@ -20,18 +22,20 @@ record HeldSplits(
         ScanSpec spec, List<FileGroup> groups, WorkerNumbering numbering, int ownIndex, WorkerStorage storage) {
     /** Reads the indexes of only those files in which this worker has a split of the specification. */
     AssignedSplits selectSplits(PlanNode.Scan scan, SplitAssignment assignment) {
-        List<Split> ownSplits = new ArrayList<>();
+        // The splits of a bucket are consecutive, so that its groups and its dimension rows stay in the CPU cache.
+ Map<Integer, List<Split>> splitsByBucket = new TreeMap<>();
         for (int index = 0; index < groups.size(); index++) {
             GroupRanges ranges = spec.groups().get(index);
             for (FileCopies file : groups.get(index).files()) {
                 if (ranges.intersects(
                         file.firstSplitIndex(),
                         file.firstSplitIndex() + file.splitRowCounts().size())) {
-                    addOwnSplits(file, ranges, assignment, ownSplits);
+                    addOwnSplits(file, ranges, assignment, splitsByBucket.computeIfAbsent(file.bucket(), _ -> new ArrayList<>()));
                 }
             }
         }
-        return new AssignedSplits(
+        List<Split> ownSplits = splitsByBucket.values().stream().flatMap(List::stream).toList();
+ return new AssignedSplits(
                 storage.pruneSplits(ownSplits, scan),
                 SplitSet.of(ownSplits.stream().mapToInt(Split::id)));
     }

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Runs exchanges by the hash key of a table, whose tail and whose other inputs have no buckets, against DuckDB. */
 final class BucketExecutionTest {
     private static final int WORKER_COUNT = 5;
+    private static final String ITEMS = "SELECT range AS code, md5(range::text) AS name FROM range(150000)";
     private static final String GROUPS =
             "SELECT code, count(*), sum(id) FROM hashed GROUP BY 1 ORDER BY 3 DESC, 1 LIMIT 20";
     private static final String UNIQUE_GROUPS =
@@ -45,8 +46,9 @@ final class BucketExecutionTest {
                 dataDirectory.resolve("facts"),
                 "SELECT range AS id, nullif(range * 7919 % 30011, 5) AS code, range // 20000 AS part FROM range(120000) ORDER BY 1",
                 "PARTITION_BY (part)");
-        DuckDb.writeParquet(
-                dataDirectory.resolve("profile/0.parquet"), "SELECT range AS id, range * 3 AS score FROM range(999)");
+        DuckDb.writeParquet(dataDirectory.resolve("item/0.parquet"), ITEMS);
+        DuckDb.writeParquet(dataDirectory.resolve("repeated/0.parquet"), ITEMS + " UNION ALL SELECT 7, 'again'");
+        DuckDb.writeParquet(dataDirectory.resolve("profile/0.parquet"), "SELECT range AS id, range * 3 AS score FROM range(999)");
     }
 
     @ParameterizedTest
@@ -87,6 +89,35 @@ final class BucketExecutionTest {
             assertThat(measureSentBytes(cluster, client, GROUPS)).isLessThan(maxByteCount);
             cluster.stopNode("worker-2");
             assertThat(measureSentBytes(cluster, client, GROUPS)).isLessThan(maxByteCount);
+        }
+    }
+
+    @Test
+    void theFirstQueryHasThePlanOfLaterOnesAndSurvivesADuplicateKey() throws IOException {
+        try (TestCluster cluster = TestCluster.start(dataDirectory, stateDirectory, 2, List.of(), Map.of());
+                ZaffreClient client = cluster.createClient()) {
+            String sql = "SELECT f.id, name FROM facts f JOIN item USING (code) ORDER BY 1 LIMIT 5";
+            List<String> firstPlan = QueryRows.fetchAll(client, "EXPLAIN " + sql);
+            assertThat(QueryRows.fetchAll(client, sql)).hasSize(5);
+            assertThat(QueryRows.fetchAll(client, "EXPLAIN " + sql)).isEqualTo(firstPlan);
+
+            // A plan that trusts the key drops this join.
+            String count = "SELECT count(*) FROM facts LEFT JOIN repeated USING (code)";
+            assertThat(String.join("", QueryRows.fetchAll(client, "EXPLAIN " + count))).doesNotContain("Join");
+            assertThat(QueryRows.fetchCount(client, count)).isEqualTo(120_000 + QueryRows.fetchCount(client, "SELECT count(*) FROM facts WHERE code = 7"));
+            assertThat(String.join("", QueryRows.fetchAll(client, "EXPLAIN " + count))).contains("Join");
+        }
+    }
+
+    @Test
+    void aStringFilterOfADimensionHasTheSameResultWhenItsRowsRecur() throws IOException {
+        try (TestCluster cluster = TestCluster.start(dataDirectory, stateDirectory, 2, List.of(), Map.of());
+                ZaffreClient client = cluster.createClient()) {
+            QueryRows.fetchAll(client, "CREATE TABLE hashed WITH (distribute_by = 'hash(code)') AS SELECT * FROM facts");
+            long expectedCount = QueryRows.fetchCount(client, "SELECT count(*) FROM facts WHERE md5(code::text) LIKE '%a%b%c%d%'");
+            for (int run = 0; run < 3; run++) {
+                assertThat(QueryRows.fetchCount(client, "SELECT count(*) FROM hashed JOIN item USING (code) WHERE name LIKE '%a%b%c%d%'")).isEqualTo(expectedCount);
+            }
         }
     }
 

@@ -391,8 +391,7 @@ public final class StorageCluster implements AutoCloseable {
                 scan,
                 List.of(),
                 null,
-                storage.resolveSplits(splits),
-                harness.getFragment(),
+                storage.resolveSplits(splits), /* laneCount= */ 1, harness.getFragment(),
                 storage.getScanResources());
     }
 

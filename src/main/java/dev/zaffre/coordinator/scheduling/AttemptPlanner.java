@@ -34,9 +34,6 @@ public final class AttemptPlanner {
 
     private static final int MAX_TASK_SIZE_FACTOR = 8;
 
-    /** Each task of a worker may emit all of its groups, which costs as much as aggregating this many rows. */
-    private static final int ROWS_PER_EMITTED_GROUP = 8;
-
     private final CoordinatorStorage storage;
     private final Limits limits;
     private final int maxListedSplitCount;
@@ -116,7 +113,7 @@ public final class AttemptPlanner {
                         requireNonNull(placements.get(fragment.id()))
                                 .createSpec(
                                         workers,
-                                        Math.max(rowsPerTask, computeMinTaskRowCount(fragment)),
+                                        rowsPerTask,
                                         maxListedSplitCount,
                                         createBucketReaders(fragment, scan, request.tables())));
             } else if (workerId != null) {
@@ -149,13 +146,8 @@ public final class AttemptPlanner {
     private @Nullable BucketReaders createBucketReaders(Fragment fragment, PlanNode.Scan scan, TableSnapshot tables) {
         Output.Buckets buckets = fragment.output() instanceof Output.Hash hash ? hash.buckets() : null;
         return buckets != null && buckets.fragmentId() == fragment.id()
-                ? BucketReaders.create(tables.getManifestIndex(scan).getManifest(), buckets, limits.maxPartitionCount())
+                ? BucketReaders.create(tables.getManifestIndex(scan).getManifest(), buckets, limits, fragment.root() instanceof PlanNode.Aggregate aggregate ? aggregate.expectedGroupCount() : 0)
                 : null;
     }
 
-    /** Returns the rows below which a further task would mostly repeat the groups of the others. Large tasks are always divided. */
-    private long computeMinTaskRowCount(Fragment fragment) {
-        long groupCount = fragment.root() instanceof PlanNode.Aggregate aggregate ? aggregate.expectedGroupCount() : 0;
-        return Math.min(ROWS_PER_EMITTED_GROUP * groupCount, 2L * MAX_TASK_SIZE_FACTOR * limits.rowsPerTask());
     }
-}

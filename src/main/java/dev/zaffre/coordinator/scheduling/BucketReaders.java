@@ -1,5 +1,9 @@
 package dev.zaffre.coordinator.scheduling;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.primitives.Ints;
+import dev.zaffre.dispatch.layout.LayoutSpec.Limits;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
@@ -19,26 +23,39 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects which workers read the files of each hash bucket in one attempt, and chooses the buckets' owners. */
 final class BucketReaders {
+    /** Each task that shares a bucket may emit all of its groups, which is worthwhile only after this many rows for each. */
+    private static final int ROWS_PER_REPEATED_GROUP = 32;
+
+    /** A bucket is shared in any case where a task would have this many times its usual rows. */
+    private static final int MAX_TASK_SIZE_FACTOR = 32;
+
     private final TableProperties properties;
     private final int bucketCount;
-    private final int maxShufflingCount;
+    private final Limits limits;
+ private final long workerGroupCount;
     private final Table<Integer, Integer, Long> rowCountsByBucketAndWorker = HashBasedTable.create();
-    private final Set<Integer> tailReaders = new HashSet<>();
+    private final SetMultimap<Integer, Integer> bucketsByWorker = HashMultimap.create();
+ private final Set<Integer> tailReaders = new HashSet<>();
     private long tailRowCount;
 
-    private BucketReaders(TableProperties properties, int bucketCount, int maxShufflingCount) {
+    private BucketReaders(TableProperties properties, int bucketCount, Limits limits, long workerGroupCount) {
         this.properties = properties;
         this.bucketCount = bucketCount;
-        this.maxShufflingCount = maxShufflingCount;
+        this.limits = limits;
+ this.workerGroupCount = workerGroupCount;
     }
 
-    /** Returns nothing unless {@code table} has {@code buckets}, because a cached plan may be older than the table's layout. */
-    static @Nullable BucketReaders create(Manifest table, Output.Buckets buckets, int maxShufflingCount) {
+    /**
+ * Returns nothing unless {@code table} has {@code buckets}, because a cached plan may be older than the table's layout.
+ *
+ * @param workerGroupCount the groups that the scan's tasks of one worker are expected to form; 0 if they do not reduce the rows
+ */
+    static @Nullable BucketReaders create(Manifest table, Output.Buckets buckets, Limits limits, long workerGroupCount) {
         TableProperties.Distribution hash = table.findHashDistribution();
         return hash != null
                         && hash.bucketCount() == buckets.bucketCount()
                         && hash.columns().equals(buckets.columnNames())
-                ? new BucketReaders(table.properties(), hash.bucketCount(), maxShufflingCount)
+                ? new BucketReaders(table.properties(), hash.bucketCount(), limits, workerGroupCount)
                 : null;
     }
 
@@ -49,13 +66,20 @@ final class BucketReaders {
             tailReaders.add(workerIndex);
             tailRowCount += rowCount;
         } else {
-            rowCountsByBucketAndWorker.row(bucket).merge(workerIndex, rowCount, Long::sum);
+            bucketsByWorker.put(workerIndex, bucket);
+ rowCountsByBucketAndWorker.row(bucket).merge(workerIndex, rowCount, Long::sum);
         }
+    }
+
+    /** Returns the most tasks among which it pays to divide the {@code rowCount} rows of a worker. */
+    int computeMaxTaskCount(int workerIndex, long rowCount) {
+        long minRowCount = Math.min(ROWS_PER_REPEATED_GROUP * workerGroupCount, (long) MAX_TASK_SIZE_FACTOR * limits.rowsPerTask());
+        return Math.max(bucketsByWorker.get(workerIndex).size(), Ints.saturatedCast(Math.ceilDiv(rowCount + 1, minRowCount + 1)));
     }
 
     /**
      * Gives each bucket to the worker that reads most of its rows. Returns nothing if an ordinary shuffle is cheaper, because most
-     * rows have no bucket, or more than {@code maxShufflingCount} workers would need a stream to every owner.
+     * rows have no bucket, or too many workers would need a stream to every owner.
      */
     @Nullable
     BucketOwners chooseOwners() {
@@ -73,7 +97,7 @@ final class BucketReaders {
             ownersByBucket.put(bucket, owner);
             shufflingWorkers.addAll(Sets.difference(rowCounts.keySet(), Set.of(owner)));
         });
-        if (shufflingWorkers.size() > maxShufflingCount) {
+        if (shufflingWorkers.size() > limits.maxPartitionCount()) {
             return null;
         }
         // The other producers may have rows of a bucket that has no selected file.

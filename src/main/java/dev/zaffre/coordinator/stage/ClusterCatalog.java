@@ -150,4 +150,9 @@ final class ClusterCatalog implements Catalog {
     public ScanProperties describeScan(PlanNode.Scan scan) {
         return ScanDistributions.describeScan(PINNED_TABLES.get(), scan, getWorkerCount());
     }
+
+    @Override
+    public boolean isUnverifiedKey(TableSchema table, List<String> columnNames) {
+        return images.findIndex(table.name(), table.version(), columnNames) == null;
+    }
 }

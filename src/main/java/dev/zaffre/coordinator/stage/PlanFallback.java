@@ -13,7 +13,9 @@ import java.util.List;
 
 /** The other plans of a statement whose plan does not fit on the workers, evaluates more than the statement reads, or has lost a view. */
 enum PlanFallback {
-    /** An image may have been far larger than its estimate. */
+    /** A key that the statistics suggested to be unique has duplicates. */
+ VERIFIED_KEYS,
+ /** An image may have been far larger than its estimate. */
     PARTITIONED,
     /** The snapshot of a WITH query may have failed on a row or column that its references exclude. */
     INLINED,
@@ -25,13 +27,14 @@ enum PlanFallback {
 
     /** The order in which the plans are tried. A sequence ends at the first plan that does not handle the latest error. */
     static final List<List<PlanFallback>> SEQUENCES =
-            List.of(List.of(PARTITIONED), List.of(INLINED, INLINED_PARTITIONED), List.of(REPLANNED, WITHOUT_VIEWS));
+            List.of(List.of(VERIFIED_KEYS), List.of(PARTITIONED), List.of(INLINED, INLINED_PARTITIONED), List.of(REPLANNED, WITHOUT_VIEWS));
 
     /** Returns whether this plan may succeed after {@code failedPlan} has ended with {@code failure}. */
     boolean handlesError(ZaffreException failure, QueryPlan failedPlan) {
         return switch (this) {
             case PARTITIONED, INLINED_PARTITIONED -> failure.getCode() == ErrorCode.MEMORY_LIMIT_EXCEEDED;
-            case INLINED -> hasSnapshot(failedPlan) && dependsOnValue(failure);
+            case VERIFIED_KEYS -> failure instanceof DuplicateKeyFailure;
+ case INLINED -> hasSnapshot(failedPlan) && dependsOnValue(failure);
             case REPLANNED ->
                 readsView(failedPlan.getExecutedPlan())
                         && (failure.getCode() == ErrorCode.DATA_UNAVAILABLE
@@ -65,8 +68,8 @@ enum PlanFallback {
             case PARTITIONED -> planner.planWithPartitionedJoins(statement);
             case INLINED -> planner.inlineWithQueries().plan(statement);
             case INLINED_PARTITIONED -> planner.inlineWithQueries().planWithPartitionedJoins(statement);
-            case REPLANNED -> planner.plan(statement);
-            case WITHOUT_VIEWS -> planner.plan(statement.withoutViews());
+            case VERIFIED_KEYS, REPLANNED -> planner.assumeNoKeys().plan(statement);
+            case WITHOUT_VIEWS -> planner.assumeNoKeys().plan(statement.withoutViews());
         };
     }
 }

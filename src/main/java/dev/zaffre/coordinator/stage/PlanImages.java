@@ -1,5 +1,9 @@
 package dev.zaffre.coordinator.stage;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ImmutableList;
+import dev.zaffre.plan.ImageSpec.TableImage;
+import static java.util.Objects.requireNonNull;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.broadcast.ImageLease;
 import dev.zaffre.common.NodeAddress;
@@ -52,15 +56,32 @@ final class PlanImages {
     /** Returns the descriptors by image id. It waits for the builds of those that are missing. */
     Map<Integer, ImageDescriptor> acquireDescriptors() {
         if (leases.isEmpty()) {
+            List<ImageSpec> verifiedSpecs = verifyUniqueKeys();
             specs.stream().filter(PlanImages::isSnapshot).forEachOrdered(spec -> leases.add(awaitLease(List.of(spec))));
-            leases.add(
-                    awaitLease(specs.stream().filter(spec -> !isSnapshot(spec)).toList()));
-        }
+            leases.add(awaitLease(specs.stream().filter(spec -> !isSnapshot(spec) && !verifiedSpecs.contains(spec)).toList()));
+}
         return collectDescriptors();
     }
 
     static boolean isSnapshot(ImageSpec spec) {
         return spec instanceof ImageSpec.QueryImage image && image.isSnapshot();
+    }
+
+    /** Acquires and returns the images of tables if the plan assumes a unique key, so that no subquery runs before the check. */
+    private List<ImageSpec> verifyUniqueKeys() {
+        if (specs.stream().noneMatch(spec -> spec instanceof TableImage table && table.requiresUniqueKeys())) {
+            return List.of();
+        }
+        List<TableImage> tables = ImmutableList.copyOf(Iterables.filter(specs, TableImage.class));
+        leases.add(awaitLease(List.copyOf(tables)));
+        for (TableImage table : tables) {
+            ImageDescriptor image = requireNonNull(leases.getLast().getDescriptors().get(table.id()));
+            if (table.requiresUniqueKeys() && !image.index().id().index().uniqueKeys()) {
+                releaseLease();
+                throw new DuplicateKeyFailure(table);
+            }
+        }
+        return List.copyOf(tables);
     }
 
     private Map<Integer, ImageDescriptor> collectDescriptors() {

@@ -38,6 +38,11 @@ public record TaskGroup(
         return firstReplayedTaskId != NO_TASK;
     }
 
+    /** Returns into how many ranges the tasks divide their splits: one each if whole buckets keep their groups apart. */
+    public int countLanes() {
+        return route.output() instanceof Output.Hash hash && hash.buckets() != null ? taskCount : 1;
+    }
+
     public long countScannedRows() {
         return splits.scanned().stream().mapToLong(Split::rowCount).sum();
     }

@@ -1,5 +1,10 @@
 package dev.zaffre.execution.aggregate;
 
+import java.nio.ByteOrder;
+import java.lang.foreign.MemorySegment;
+import jdk.incubator.vector.VectorSpecies;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.LongVector;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
@@ -11,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  * @param wordIndex 0 for the key, and from 1 on for the totals
  */
 record BitField(int wordIndex, int shift, int bitCount, long base) {
+    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+    private static final LongVector LOW_WORDS = LongVector.zero(LONGS).addIndex(2);
+    private static final LongVector HIGH_WORDS = LOW_WORDS.add(1);
+
     long getMask() {
         return (1L << bitCount) - 1;
     }
@@ -25,7 +34,7 @@ record BitField(int wordIndex, int shift, int bitCount, long base) {
         Buffer nulls = column.nulls();
         long usedBits;
         if (column.getWordCount() == 2) {
-            usedBits = addWideValues(column.values().address(), nulls, rowCount, base, shift, words);
+            usedBits = nulls == null ? addWideValues(column.values().address(), rowCount, base, shift, words) : addNullableWideValues(column.values().address(), nulls, 0, rowCount, base, shift, words);
         } else if (nulls == null) {
             usedBits = addValues(column.values(), rowCount, base, shift, words);
         } else {
@@ -71,12 +80,28 @@ record BitField(int wordIndex, int shift, int bitCount, long base) {
         return usedBits;
     }
 
-    private static long addWideValues(
-            long values, @Nullable Buffer nulls, int rowCount, long base, int shift, long[] words) {
+    private static long addWideValues(long values, int rowCount, long base, int shift, long[] words) {
+        LongVector usedBits = LongVector.zero(LONGS);
+        LongVector lostBits = LongVector.zero(LONGS);
+        MemorySegment segment = new Buffer(values, 16L * rowCount).asSegment();
+        int row = 0;
+        for (; row + LONGS.length() <= rowCount; row += LONGS.length()) {
+            LongVector first = LongVector.fromMemorySegment(LONGS, segment, 16L * row, ByteOrder.nativeOrder());
+            LongVector second = LongVector.fromMemorySegment(LONGS, segment, 16L * row + LONGS.vectorByteSize(), ByteOrder.nativeOrder());
+            LongVector low = LOW_WORDS.selectFrom(first, second);
+            LongVector distance = low.sub(base);
+            lostBits = lostBits.or(HIGH_WORDS.selectFrom(first, second).lanewise(VectorOperators.XOR, low.lanewise(VectorOperators.ASHR, 63)));
+            usedBits = usedBits.or(distance);
+            LongVector.fromArray(LONGS, words, row).add(distance.lanewise(VectorOperators.LSHL, shift)).intoArray(words, row);
+        }
+        long lastUsedBits = addNullableWideValues(values, null, row, rowCount, base, shift, words);
+        return lostBits.reduceLanes(VectorOperators.OR) == 0 ? lastUsedBits | usedBits.reduceLanes(VectorOperators.OR) : -1;
+    }
+
+    private static long addNullableWideValues(long values, @Nullable Buffer nulls, int firstRow, int rowCount, long base, int shift, long[] words) {
         long usedBits = 0;
         long lostBits = 0;
-        for (int row = 0; row < rowCount; row++) {
-            long presenceMask = nulls == null ? -1 : nulls.getByte(row) - 1L;
+        for (int row = firstRow; row < rowCount; row++) { long presenceMask = nulls == null ? -1 : nulls.getByte(row) - 1L;
             long low = NativeMemory.getLong(values + 16L * row);
             lostBits |= (NativeMemory.getLong(values + 16L * row + 8) ^ (low >> 63)) & presenceMask;
             long distance = (low - base) & presenceMask;

@@ -87,7 +87,7 @@ final class JoinOrderer {
         // A lookup table on the left must stay movable, so that a later join can supply its keys.
         return leftSize >= 0
                 && Relations.isRepeatable(join.right())
-                && !(readsScope(join.left()) && isDimensionOf(join.right(), join.left(), join.conditions()))
+                && !(join.kind() == JoinKind.LEFT && isDimensionOf(join.right(), join.left(), join.conditions()))
                 && (measure(join.right()) > MIN_SWAP_RATIO * leftSize
                         || (join.kind() == JoinKind.FULL && !Relations.isRepeatable(join.left())));
     }

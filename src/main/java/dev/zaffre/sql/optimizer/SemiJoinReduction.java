@@ -95,6 +95,7 @@ record SemiJoinReduction(ColumnRegistry columns, Estimator estimator, UniqueKeys
      * Semi-joins {@code probe} with the keys of the rows of {@code dimension} that pass its filters, if these read long strings.
      * The cluster then reads each string once and in order, whereas each worker would read those of its own shared image.
      * That does not pay if cheaper filters leave few strings to test, or if the additional probes cost more than the strings.
+     * Workers that each read their own hash buckets of the key test no string twice either.
      */
     private @Nullable Relation reduceByStringFilter(Relation probe, Scan dimension, Equality key) {
         Scan source = removeFallibleFilters(dimension);
@@ -108,7 +109,7 @@ record SemiJoinReduction(ColumnRegistry columns, Estimator estimator, UniqueKeys
         if (cheapFilters.size() == source.filters().size()
                 || estimator.estimateRowCount(source) > MAX_RETAINED_FRACTION * rowCount
                 || probeRowCount * testedFraction < MAX_RETAINED_FRACTION * rowCount
-                || probeRowCount / estimator.estimateWorkerCount(probe) > MAX_PROBES_PER_STRING * rowCount) {
+                || probeRowCount / estimator.estimateWorkerCount(probe) > MAX_PROBES_PER_STRING * rowCount || estimator.hasBuckets(probe, List.of(key.left()))) {
             return null;
         }
         ColumnReference sourceKey = columns.create(key.right());

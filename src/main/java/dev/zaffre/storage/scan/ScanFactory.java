@@ -50,13 +50,12 @@ public final class ScanFactory implements OperatorFactory {
     @GuardedBy("this")
     private final Map<Column, ColumnDictionary> dictionaries = new HashMap<>();
 
-    /** Reading an element of {@code splits} throws if this worker has no copy of it. */
+    /** Reading an element of {@code splits} throws if this worker has no copy of it. {@link SplitQueue} defines lanes. */
     public ScanFactory(
             PlanNode.Scan scan,
             List<DerivedColumn> derivedColumns,
             @Nullable TopNThreshold threshold,
-            List<ScanSplit> splits,
-            FragmentContext fragment,
+            List<ScanSplit> splits, int laneCount, FragmentContext fragment,
             ScanResources resources) {
         this.scan = scan;
         this.derivedColumns = derivedColumns;
@@ -64,14 +63,14 @@ public final class ScanFactory implements OperatorFactory {
         this.threshold = threshold;
         boolean hasStatistics =
                 threshold != null && threshold.getColumnIndex() < scan.columns().size() - derivedColumns.size();
-        this.splits = new SplitQueue(splits, hasStatistics ? threshold : null);
+        this.splits = new SplitQueue(splits, hasStatistics ? threshold : null, laneCount);
         this.fragment = fragment;
         this.resources = resources;
     }
 
     @Override
     public Operator createOperator(OperatorContext context) {
-        taskCount.incrementAndGet();
+        int taskIndex = taskCount.getAndIncrement();
         List<ScanColumn> columns = ScanColumn.createAll(scan.columns(), derivedColumns, context);
         for (ScanColumn column : columns) {
             if (column.derivation() != null && column.identity() != null) {
@@ -83,7 +82,7 @@ public final class ScanFactory implements OperatorFactory {
                 : BlockSelector.createAll(conditions, columns, resources.derivedStore, context.getMemory());
         int storedColumnCount = columns.size() - derivedColumns.size();
         return new ScanOperator(
-                this,
+                this, taskIndex,
                 context,
                 columns,
                 new SplitReader(blockSelectors, conditions, storedColumnCount, threshold, scan.outputs(), context));
@@ -105,8 +104,7 @@ public final class ScanFactory implements OperatorFactory {
     }
 
     @Nullable
-    ScanSplit takeSplit() {
-        return splits.takeSplit();
+    ScanSplit takeSplit(int taskIndex) { return splits.takeSplit(taskIndex);
     }
 
     /** Returns whether a task may take a split early without leaving another task idle. */

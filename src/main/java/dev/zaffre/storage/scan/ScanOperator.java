@@ -20,6 +20,7 @@ final class ScanOperator implements SourceOperator {
     private static final long MAX_READ_AHEAD_BYTES = 4 << 20;
 
     private final ScanFactory factory;
+ private final int taskIndex;
     private final OperatorContext context;
     private final List<ScanColumn> columns;
     private final SplitReader reader;
@@ -31,8 +32,9 @@ final class ScanOperator implements SourceOperator {
     private boolean isFinished;
     private @Nullable CompletableFuture<?> blocker;
 
-    ScanOperator(ScanFactory factory, OperatorContext context, List<ScanColumn> columns, SplitReader reader) {
+    ScanOperator(ScanFactory factory, int taskIndex, OperatorContext context, List<ScanColumn> columns, SplitReader reader) {
         this.factory = factory;
+ this.taskIndex = taskIndex;
         this.context = context;
         this.columns = columns;
         this.reader = reader;
@@ -109,7 +111,7 @@ final class ScanOperator implements SourceOperator {
 
     /** Returns false if no split is left. */
     private boolean startLoad() {
-        ScanSplit split = factory.takeSplit();
+        ScanSplit split = factory.takeSplit(taskIndex);
         if (split != null) {
             factory.getResources().metrics.scannedRows().add(split.getRowCount());
             RowMask mask = spareMasks.isEmpty() ? new RowMask() : spareMasks.pop();

@@ -1,5 +1,6 @@
 package dev.zaffre.storage.scan;
 
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.Comparator;
 import java.util.List;
@@ -8,27 +9,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The splits that the tasks of one scan share. They are taken in order; with a {@link TopNThreshold}, those whose keys may
- * sort first are taken first, and those that it excludes are completed without being read. Thread-safe.
+ * sort first are taken first, and those that it excludes are completed without being read. With several lanes,
+ * each task starts in its own range of consecutive splits, and helps with the following ranges when that is empty. Thread-safe.
  */
 final class SplitQueue {
     private record RankedSplit(ScanSplit split, long highestRank) {}
 
     private final List<ScanSplit> splits;
     private final @Nullable TopNThreshold threshold;
-    private final AtomicInteger nextIndex = new AtomicInteger();
+    private final AtomicIntegerArray takenCountsByLane;
+ private final AtomicInteger takenCount = new AtomicInteger();
     private final AtomicInteger completedCount = new AtomicInteger();
 
     @GuardedBy("this")
     private @Nullable List<RankedSplit> rankedSplits;
 
-    SplitQueue(List<ScanSplit> splits, @Nullable TopNThreshold threshold) {
-        this.splits = splits;
+    SplitQueue(List<ScanSplit> splits, @Nullable TopNThreshold threshold, int laneCount) {
+ takenCountsByLane = new AtomicIntegerArray(laneCount);
+ this.splits = splits;
         this.threshold = threshold;
     }
 
     @Nullable
-    ScanSplit takeSplit() {
-        for (int index = nextIndex.getAndIncrement(); index < splits.size(); index = nextIndex.getAndIncrement()) {
+    ScanSplit takeSplit(int taskIndex) {
+ for (int index = takeIndex(taskIndex); index < splits.size(); index = takeIndex(taskIndex)) {
             if (threshold == null) {
                 return splits.get(index);
             }
@@ -42,7 +46,7 @@ final class SplitQueue {
     }
 
     int getRemainingCount() {
-        return splits.size() - nextIndex.get();
+        return splits.size() - takenCount.get();
     }
 
     void completeSplit() {
@@ -51,6 +55,20 @@ final class SplitQueue {
 
     int getCompletedCount() {
         return completedCount.get();
+    }
+
+    /** Returns the split count if none is left. */
+    private int takeIndex(int taskIndex) {
+        int laneCount = takenCountsByLane.length();
+        for (int step = 0; step < laneCount; step++) {
+            int lane = (taskIndex + step) % laneCount;
+            int index = lane * splits.size() / laneCount + takenCountsByLane.getAndIncrement(lane);
+            if (index < (lane + 1) * splits.size() / laneCount) {
+                takenCount.incrementAndGet();
+                return index;
+            }
+        }
+        return splits.size();
     }
 
     private synchronized List<RankedSplit> rankSplits(TopNThreshold ranker) {
