@@ -1,7 +1,5 @@
 package dev.zaffre.broadcast;
 
-import dev.zaffre.join.image.SectionId.IndexSummary;
-import org.jspecify.annotations.Nullable;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.broadcast.cache.RouteServer;
 import dev.zaffre.broadcast.cache.SectionProtocol;
@@ -11,6 +9,7 @@ import dev.zaffre.common.Futures;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.join.image.SectionId;
+import dev.zaffre.join.image.SectionId.IndexSummary;
 import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.ImageSpec.QueryImage;
 import dev.zaffre.plan.ImageSpec.TableImage;
@@ -26,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinator's side of broadcast joins: it turns image specifications into descriptors, and has the missing
@@ -138,7 +138,7 @@ public final class ImageDirectory {
                         .build();
             case TableImage table -> {
                 List<String> keyNames = table.listKeyNames();
-String imageId = SectionId.createImageId(table.tableName(), table.tableVersion(), keyNames);
+                String imageId = SectionId.createImageId(table.tableName(), table.tableVersion(), keyNames);
                 preparer.recordUse(table, keyNames, imageId);
                 yield getSharedImage(imageId).resolve(new SharedImage.Request(table, cluster.runner(), false));
             }

@@ -74,11 +74,12 @@ final class SharedImage {
         this.imageId = imageId;
     }
 
-    @Nullable IndexSummary getIndex() {
- return index;
-}
+    @Nullable
+    IndexSummary getIndex() {
+        return index;
+    }
 
-CompletableFuture<ImageDescriptor> resolve(Request request) {
+    CompletableFuture<ImageDescriptor> resolve(Request request) {
         List<String> names = listSectionNames(request.spec());
         List<Resolution> awaitedResolutions;
         synchronized (this) {

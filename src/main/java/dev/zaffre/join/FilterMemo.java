@@ -1,7 +1,7 @@
 package dev.zaffre.join;
 
-import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
 
 /**
  * The results of a build filter for the image rows that it has been evaluated for. A worker that reads one hash bucket of a join

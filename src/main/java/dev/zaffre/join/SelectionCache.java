@@ -1,6 +1,5 @@
 package dev.zaffre.join;
 
-import org.jspecify.annotations.Nullable;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ZaffreException;
@@ -19,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link RowSelection}s of recent build filters on one worker. A filter is evaluated for each match until the joins
@@ -30,9 +30,9 @@ public final class SelectionCache {
     /** How many times faster a filter is on consecutive rows than on the random rows of matches. */
     private static final int SEQUENTIAL_SPEEDUP = 4;
     /** Clearing a {@link FilterMemo} costs as much as evaluating the filter for one in this many image rows. */
- private static final int ROWS_PER_MEMO_EVALUATION = 4096;
+    private static final int ROWS_PER_MEMO_EVALUATION = 4096;
 
- /** A smaller image is filtered faster than another thread starts. */
+    /** A smaller image is filtered faster than another thread starts. */
     private static final int MAX_SYNCHRONOUS_ROW_COUNT = 4096;
 
     /** {@code filter} is over {@code sectionIds}, because queries number the columns of one image differently. */
@@ -43,8 +43,8 @@ public final class SelectionCache {
         final AtomicBoolean started = new AtomicBoolean();
         final CompletableFuture<RowSelection> selection = new CompletableFuture<>();
         final MemoryContext memory;
- volatile @Nullable FilterMemo memo;
- int referenceCount;
+        volatile @Nullable FilterMemo memo;
+        int referenceCount;
 
         Entry(MemoryContext memory) {
             this.memory = memory;

@@ -19,9 +19,22 @@ public sealed interface ImageSpec {
      * @param requiresUniqueKeys whether the plan assumes that the key has no duplicates, which the image must confirm before any
      *     part of the plan runs
      */
-    record TableImage(int id, String tableName, String tableVersion, long rowCount, List<Column> columns, List<Integer> keys, boolean requiresUniqueKeys)
+    record TableImage(
+            int id,
+            String tableName,
+            String tableVersion,
+            long rowCount,
+            List<Column> columns,
+            List<Integer> keys,
+            boolean requiresUniqueKeys)
             implements ImageSpec {
-        public TableImage(int id, String tableName, String tableVersion, long rowCount, List<Column> columns, List<Integer> keys) {
+        public TableImage(
+                int id,
+                String tableName,
+                String tableVersion,
+                long rowCount,
+                List<Column> columns,
+                List<Integer> keys) {
             this(id, tableName, tableVersion, rowCount, columns, keys, false);
         }
 

@@ -1,16 +1,16 @@
 package dev.zaffre.sql;
 
-import dev.zaffre.sql.logical.ColumnRegistry;
-import dev.zaffre.plan.TableSchema;
-import dev.zaffre.plan.ScanScopes;
-import dev.zaffre.plan.QueryPlan;
-import dev.zaffre.plan.ImageSpec.TableImage;
-import dev.zaffre.plan.ImageSpec;
-import dev.zaffre.columnar.Column;
 import com.google.common.collect.Iterables;
-import java.util.stream.IntStream;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.plan.ImageSpec;
+import dev.zaffre.plan.ImageSpec.TableImage;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.ScanScopes;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.sql.logical.ColumnRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The keys that one planning run takes to be unique because the statistics of their table say so, although no image has shown
@@ -35,7 +35,8 @@ final class AssumedKeys {
         boolean isAssumed = table.rowCount() <= maxRowCount
                 && !ScanScopes.isScope(table.version())
                 && table.columns().stream()
-                        .anyMatch(column -> columnNames.contains(column.name()) && column.distinctCount() > MIN_DISTINCT_FRACTION * table.rowCount());
+                        .anyMatch(column -> columnNames.contains(column.name())
+                                && column.distinctCount() > MIN_DISTINCT_FRACTION * table.rowCount());
         return isAssumed && keys.add(new Key(table, columnNames));
     }
 
@@ -51,30 +52,45 @@ final class AssumedKeys {
         List<ImageSpec> images = new ArrayList<>(plan.images());
         int nextId = findMaxImageId(plan) + 1;
         for (Key key : keys) {
-            int index = Iterables.indexOf(images, image -> image instanceof TableImage table
-                    && table.tableName().equals(key.table.name())
-                    && table.tableVersion().equals(key.table.version())
-                    && table.listKeyNames().equals(key.columnNames));
+            int index = Iterables.indexOf(
+                    images,
+                    image -> image instanceof TableImage table
+                            && table.tableName().equals(key.table.name())
+                            && table.tableVersion().equals(key.table.version())
+                            && table.listKeyNames().equals(key.columnNames));
             if (index >= 0 && images.get(index) instanceof TableImage table) {
                 images.set(index, createCheck(table.id(), key.table, table.columns(), table.keys()));
             } else {
                 List<Column> columns = key.columnNames.stream()
-                        .flatMap(name -> key.table.columns().stream().filter(column -> column.name().equals(name)))
+                        .flatMap(name -> key.table.columns().stream()
+                                .filter(column -> column.name().equals(name)))
                         .map(column -> ColumnRegistry.describe(key.table, column))
                         .toList();
-                images.add(createCheck(nextId++, key.table, columns, IntStream.range(0, columns.size()).boxed().toList()));
+                images.add(createCheck(
+                        nextId++,
+                        key.table,
+                        columns,
+                        IntStream.range(0, columns.size()).boxed().toList()));
             }
         }
         return plan.withParts(List.copyOf(images), plan.fragments());
     }
 
     private static TableImage createCheck(int id, TableSchema table, List<Column> columns, List<Integer> keyIndexes) {
-        return new TableImage(id, table.name(), table.version(), table.rowCount(), columns, keyIndexes, /* requiresUniqueKeys= */ true);
+        return new TableImage(
+                id,
+                table.name(),
+                table.version(),
+                table.rowCount(),
+                columns,
+                keyIndexes,
+                /* requiresUniqueKeys= */ true);
     }
 
     private static int findMaxImageId(QueryPlan plan) {
         return plan.images().stream()
-                .mapToInt(image -> Math.max(image.id(), image instanceof ImageSpec.QueryImage query ? findMaxImageId(query.plan()) : -1))
+                .mapToInt(image -> Math.max(
+                        image.id(), image instanceof ImageSpec.QueryImage query ? findMaxImageId(query.plan()) : -1))
                 .max()
                 .orElse(-1);
     }

@@ -1,6 +1,5 @@
 package dev.zaffre.sql;
 
-import dev.zaffre.plan.ImageSpec;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static java.util.Objects.requireNonNull;
@@ -11,6 +10,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.sql.ast.ParsedStatement;
 import dev.zaffre.sql.ast.Query;
@@ -50,7 +50,7 @@ public final class QueryPlanner {
     private final int sharedImageRowLimit;
     private final PlanCache cache;
     private final boolean inlinesWithQueries;
- private final long maxAssumedKeyRowCount;
+    private final long maxAssumedKeyRowCount;
 
     public QueryPlanner(Catalog catalog, Configuration configuration) {
         this(catalog, configuration, Long.MAX_VALUE);
@@ -68,7 +68,9 @@ public final class QueryPlanner {
                 configuration.get(SqlSettings.SHARED_IMAGE_ROW_LIMIT),
                 configuration.get(SqlSettings.CACHE_SIZE),
                 /* inlinesWithQueries= */ false,
- Math.min(configuration.get(SqlSettings.SHARED_IMAGE_ROW_LIMIT), maxImageSize / (2 * ImageSpec.INDEX_BYTES_PER_ROW)));
+                Math.min(
+                        configuration.get(SqlSettings.SHARED_IMAGE_ROW_LIMIT),
+                        maxImageSize / (2 * ImageSpec.INDEX_BYTES_PER_ROW)));
     }
 
     private QueryPlanner(
@@ -76,9 +78,10 @@ public final class QueryPlanner {
             Fragmenter.Options fragmenterOptions,
             int sharedImageRowLimit,
             int cacheSize,
-            boolean inlinesWithQueries, long maxAssumedKeyRowCount) {
- this.maxAssumedKeyRowCount = maxAssumedKeyRowCount;
- this.catalog = catalog;
+            boolean inlinesWithQueries,
+            long maxAssumedKeyRowCount) {
+        this.maxAssumedKeyRowCount = maxAssumedKeyRowCount;
+        this.catalog = catalog;
         this.fragmenterOptions = fragmenterOptions;
         this.sharedImageRowLimit = sharedImageRowLimit;
         this.cache = new PlanCache(cacheSize);
@@ -155,12 +158,13 @@ public final class QueryPlanner {
     private Planning planStatement(SqlStatement statement, boolean isDescribed) {
         Statement syntax = parseStatement(statement, isDescribed);
         AssumedKeys assumedKeys = new AssumedKeys(maxAssumedKeyRowCount);
- RecordingCatalog recorded = new RecordingCatalog(catalog, assumedKeys);
- return switch (syntax) {
+        RecordingCatalog recorded = new RecordingCatalog(catalog, assumedKeys);
+        return switch (syntax) {
             case Query query -> {
                 Planning planning = runPhases(query, createInputs(statement, recorded, isDescribed));
                 BoundQuery bound = requireNonNull(planning.bound());
-                if (!bound.query().isVolatile() && assumedKeys.isEmpty()
+                if (!bound.query().isVolatile()
+                        && assumedKeys.isEmpty()
                         && (!isDescribed
                                 || (statement.syntax() == null
                                         && bound.parameters().isEmpty()))) {

@@ -21,7 +21,7 @@ final class RecordingCatalog implements Catalog {
     private record ViewList(TableSchema table, List<MaterializedView> views) {}
 
     private final Catalog catalog;
- private final AssumedKeys assumedKeys;
+    private final AssumedKeys assumedKeys;
     private final Map<String, List<TableSchema>> tablesByName = new HashMap<>();
     private final Map<UniqueKeyRequest, UniqueKeyResult> answers = new HashMap<>();
     private final Map<String, Optional<MaterializedView>> viewsByName = new HashMap<>();
@@ -30,12 +30,12 @@ final class RecordingCatalog implements Catalog {
     private OptionalInt workerCount = OptionalInt.empty();
 
     RecordingCatalog(Catalog catalog) {
- this(catalog, new AssumedKeys(-1));
-}
+        this(catalog, new AssumedKeys(-1));
+    }
 
- RecordingCatalog(Catalog catalog, AssumedKeys assumedKeys) {
- this.catalog = catalog;
- this.assumedKeys = assumedKeys;
+    RecordingCatalog(Catalog catalog, AssumedKeys assumedKeys) {
+        this.catalog = catalog;
+        this.assumedKeys = assumedKeys;
     }
 
     @Override
@@ -76,7 +76,11 @@ final class RecordingCatalog implements Catalog {
     public boolean isUniqueKey(TableSchema table, List<String> columnNames) {
         return answers.computeIfAbsent(
                         new UniqueKeyRequest(table.name(), columnNames),
-                        _ -> new UniqueKeyResult(table, catalog.isUnverifiedKey(table, columnNames) ? assumedKeys.tryAssume(table, columnNames) : catalog.isUniqueKey(table, columnNames)))
+                        _ -> new UniqueKeyResult(
+                                table,
+                                catalog.isUnverifiedKey(table, columnNames)
+                                        ? assumedKeys.tryAssume(table, columnNames)
+                                        : catalog.isUniqueKey(table, columnNames)))
                 .isUnique();
     }
 

@@ -1,7 +1,5 @@
 package dev.zaffre.worker;
 
-import java.util.TreeMap;
-import java.util.Map;
 import dev.zaffre.dispatch.layout.FileCopies;
 import dev.zaffre.dispatch.layout.FileGroup;
 import dev.zaffre.dispatch.layout.ReadUnit;
@@ -16,6 +14,8 @@ import dev.zaffre.table.metadata.Split;
 import dev.zaffre.table.placement.WorkerStorage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The splits of {@code spec} that this worker holds. {@code groups} has its files for each of the specification's groups. */
 record HeldSplits(
@@ -23,19 +23,24 @@ record HeldSplits(
     /** Reads the indexes of only those files in which this worker has a split of the specification. */
     AssignedSplits selectSplits(PlanNode.Scan scan, SplitAssignment assignment) {
         // The splits of a bucket are consecutive, so that its groups and its dimension rows stay in the CPU cache.
- Map<Integer, List<Split>> splitsByBucket = new TreeMap<>();
+        Map<Integer, List<Split>> splitsByBucket = new TreeMap<>();
         for (int index = 0; index < groups.size(); index++) {
             GroupRanges ranges = spec.groups().get(index);
             for (FileCopies file : groups.get(index).files()) {
                 if (ranges.intersects(
                         file.firstSplitIndex(),
                         file.firstSplitIndex() + file.splitRowCounts().size())) {
-                    addOwnSplits(file, ranges, assignment, splitsByBucket.computeIfAbsent(file.bucket(), _ -> new ArrayList<>()));
+                    addOwnSplits(
+                            file,
+                            ranges,
+                            assignment,
+                            splitsByBucket.computeIfAbsent(file.bucket(), _ -> new ArrayList<>()));
                 }
             }
         }
-        List<Split> ownSplits = splitsByBucket.values().stream().flatMap(List::stream).toList();
- return new AssignedSplits(
+        List<Split> ownSplits =
+                splitsByBucket.values().stream().flatMap(List::stream).toList();
+        return new AssignedSplits(
                 storage.pruneSplits(ownSplits, scan),
                 SplitSet.of(ownSplits.stream().mapToInt(Split::id)));
     }

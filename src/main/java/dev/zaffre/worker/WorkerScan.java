@@ -45,7 +45,8 @@ final class WorkerScan implements ScanStep {
             }
             PlanNode.Scan joinedScan = scan.toScan();
             TopNThreshold threshold = TopNThreshold.create(joinedScan, laterSteps);
-            factory = new ScanFactory(joinedScan, scan.getDerivedColumns(), threshold, splits, group.countLanes(), fragment, resources);
+            factory = new ScanFactory(
+                    joinedScan, scan.getDerivedColumns(), threshold, splits, group.countLanes(), fragment, resources);
         } catch (RuntimeException e) {
             closeInputs();
             throw e;

@@ -48,7 +48,8 @@ final class BucketExecutionTest {
                 "PARTITION_BY (part)");
         DuckDb.writeParquet(dataDirectory.resolve("item/0.parquet"), ITEMS);
         DuckDb.writeParquet(dataDirectory.resolve("repeated/0.parquet"), ITEMS + " UNION ALL SELECT 7, 'again'");
-        DuckDb.writeParquet(dataDirectory.resolve("profile/0.parquet"), "SELECT range AS id, range * 3 AS score FROM range(999)");
+        DuckDb.writeParquet(
+                dataDirectory.resolve("profile/0.parquet"), "SELECT range AS id, range * 3 AS score FROM range(999)");
     }
 
     @ParameterizedTest
@@ -103,9 +104,12 @@ final class BucketExecutionTest {
 
             // A plan that trusts the key drops this join.
             String count = "SELECT count(*) FROM facts LEFT JOIN repeated USING (code)";
-            assertThat(String.join("", QueryRows.fetchAll(client, "EXPLAIN " + count))).doesNotContain("Join");
-            assertThat(QueryRows.fetchCount(client, count)).isEqualTo(120_000 + QueryRows.fetchCount(client, "SELECT count(*) FROM facts WHERE code = 7"));
-            assertThat(String.join("", QueryRows.fetchAll(client, "EXPLAIN " + count))).contains("Join");
+            assertThat(String.join("", QueryRows.fetchAll(client, "EXPLAIN " + count)))
+                    .doesNotContain("Join");
+            assertThat(QueryRows.fetchCount(client, count))
+                    .isEqualTo(120_000 + QueryRows.fetchCount(client, "SELECT count(*) FROM facts WHERE code = 7"));
+            assertThat(String.join("", QueryRows.fetchAll(client, "EXPLAIN " + count)))
+                    .contains("Join");
         }
     }
 
@@ -113,10 +117,15 @@ final class BucketExecutionTest {
     void aStringFilterOfADimensionHasTheSameResultWhenItsRowsRecur() throws IOException {
         try (TestCluster cluster = TestCluster.start(dataDirectory, stateDirectory, 2, List.of(), Map.of());
                 ZaffreClient client = cluster.createClient()) {
-            QueryRows.fetchAll(client, "CREATE TABLE hashed WITH (distribute_by = 'hash(code)') AS SELECT * FROM facts");
-            long expectedCount = QueryRows.fetchCount(client, "SELECT count(*) FROM facts WHERE md5(code::text) LIKE '%a%b%c%d%'");
+            QueryRows.fetchAll(
+                    client, "CREATE TABLE hashed WITH (distribute_by = 'hash(code)') AS SELECT * FROM facts");
+            long expectedCount =
+                    QueryRows.fetchCount(client, "SELECT count(*) FROM facts WHERE md5(code::text) LIKE '%a%b%c%d%'");
             for (int run = 0; run < 3; run++) {
-                assertThat(QueryRows.fetchCount(client, "SELECT count(*) FROM hashed JOIN item USING (code) WHERE name LIKE '%a%b%c%d%'")).isEqualTo(expectedCount);
+                assertThat(QueryRows.fetchCount(
+                                client,
+                                "SELECT count(*) FROM hashed JOIN item USING (code) WHERE name LIKE '%a%b%c%d%'"))
+                        .isEqualTo(expectedCount);
             }
         }
     }

@@ -148,9 +148,8 @@ class PlanShapeTest {
                                 + MONTH + " GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10"))
                 .containsExactly(
                         "SOURCE: sales, SEMI, Partial -> Hash",
-                        "PARTITIONED: RemoteSource, Aggregate, Project, Sort -> Gather",
-                        "SINGLE: RemoteSource, Sort, Project, LEFT, Project -> Gather",
-                        "ROOT: RemoteSource");
+                        "PARTITIONED: RemoteSource, Aggregate, Sort, Project, LEFT, Sort -> Gather",
+                        "ROOT: RemoteSource, Sort, Project");
     }
 
     @Test

@@ -391,7 +391,9 @@ public final class StorageCluster implements AutoCloseable {
                 scan,
                 List.of(),
                 null,
-                storage.resolveSplits(splits), /* laneCount= */ 1, harness.getFragment(),
+                storage.resolveSplits(splits),
+                /* laneCount= */ 1,
+                harness.getFragment(),
                 storage.getScanResources());
     }
 

@@ -146,8 +146,11 @@ public final class AttemptPlanner {
     private @Nullable BucketReaders createBucketReaders(Fragment fragment, PlanNode.Scan scan, TableSnapshot tables) {
         Output.Buckets buckets = fragment.output() instanceof Output.Hash hash ? hash.buckets() : null;
         return buckets != null && buckets.fragmentId() == fragment.id()
-                ? BucketReaders.create(tables.getManifestIndex(scan).getManifest(), buckets, limits, fragment.root() instanceof PlanNode.Aggregate aggregate ? aggregate.expectedGroupCount() : 0)
+                ? BucketReaders.create(
+                        tables.getManifestIndex(scan).getManifest(),
+                        buckets,
+                        limits,
+                        fragment.root() instanceof PlanNode.Aggregate aggregate ? aggregate.expectedGroupCount() : 0)
                 : null;
     }
-
-    }
+}

@@ -1,13 +1,13 @@
 package dev.zaffre.coordinator.scheduling;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
-import com.google.common.primitives.Ints;
-import dev.zaffre.dispatch.layout.LayoutSpec.Limits;
-import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
+import com.google.common.primitives.Ints;
 import dev.zaffre.dispatch.layout.BucketOwners;
+import dev.zaffre.dispatch.layout.LayoutSpec.Limits;
 import dev.zaffre.plan.Output;
 import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.Manifest;
@@ -32,25 +32,26 @@ final class BucketReaders {
     private final TableProperties properties;
     private final int bucketCount;
     private final Limits limits;
- private final long workerGroupCount;
+    private final long workerGroupCount;
     private final Table<Integer, Integer, Long> rowCountsByBucketAndWorker = HashBasedTable.create();
     private final SetMultimap<Integer, Integer> bucketsByWorker = HashMultimap.create();
- private final Set<Integer> tailReaders = new HashSet<>();
+    private final Set<Integer> tailReaders = new HashSet<>();
     private long tailRowCount;
 
     private BucketReaders(TableProperties properties, int bucketCount, Limits limits, long workerGroupCount) {
         this.properties = properties;
         this.bucketCount = bucketCount;
         this.limits = limits;
- this.workerGroupCount = workerGroupCount;
+        this.workerGroupCount = workerGroupCount;
     }
 
     /**
- * Returns nothing unless {@code table} has {@code buckets}, because a cached plan may be older than the table's layout.
- *
- * @param workerGroupCount the groups that the scan's tasks of one worker are expected to form; 0 if they do not reduce the rows
- */
-    static @Nullable BucketReaders create(Manifest table, Output.Buckets buckets, Limits limits, long workerGroupCount) {
+     * Returns nothing unless {@code table} has {@code buckets}, because a cached plan may be older than the table's layout.
+     *
+     * @param workerGroupCount the groups that the scan's tasks of one worker are expected to form; 0 if they do not reduce the rows
+     */
+    static @Nullable BucketReaders create(
+            Manifest table, Output.Buckets buckets, Limits limits, long workerGroupCount) {
         TableProperties.Distribution hash = table.findHashDistribution();
         return hash != null
                         && hash.bucketCount() == buckets.bucketCount()
@@ -67,14 +68,17 @@ final class BucketReaders {
             tailRowCount += rowCount;
         } else {
             bucketsByWorker.put(workerIndex, bucket);
- rowCountsByBucketAndWorker.row(bucket).merge(workerIndex, rowCount, Long::sum);
+            rowCountsByBucketAndWorker.row(bucket).merge(workerIndex, rowCount, Long::sum);
         }
     }
 
     /** Returns the most tasks among which it pays to divide the {@code rowCount} rows of a worker. */
     int computeMaxTaskCount(int workerIndex, long rowCount) {
-        long minRowCount = Math.min(ROWS_PER_REPEATED_GROUP * workerGroupCount, (long) MAX_TASK_SIZE_FACTOR * limits.rowsPerTask());
-        return Math.max(bucketsByWorker.get(workerIndex).size(), Ints.saturatedCast(Math.ceilDiv(rowCount + 1, minRowCount + 1)));
+        long minRowCount = Math.min(
+                ROWS_PER_REPEATED_GROUP * workerGroupCount, (long) MAX_TASK_SIZE_FACTOR * limits.rowsPerTask());
+        return Math.max(
+                bucketsByWorker.get(workerIndex).size(),
+                Ints.saturatedCast(Math.ceilDiv(rowCount + 1, minRowCount + 1)));
     }
 
     /**

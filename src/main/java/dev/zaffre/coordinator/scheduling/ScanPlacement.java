@@ -231,9 +231,9 @@ public final class ScanPlacement {
         for (int index = 0; index < taskCounts.length; index++) {
             if (loads.splitCounts[index] > 0) {
                 int maxCount = Math.min(loads.splitCounts[index], loads.workers.taskLimits()[index]);
- if (loads.buckets != null) {
- maxCount = Math.min(maxCount, loads.buckets.computeMaxTaskCount(index, loads.rowCounts[index]));
- }
+                if (loads.buckets != null) {
+                    maxCount = Math.min(maxCount, loads.buckets.computeMaxTaskCount(index, loads.rowCounts[index]));
+                }
                 taskCounts[index] =
                         (byte) Math.clamp((long) Math.ceil((double) loads.rowCounts[index] * tasksPerRow), 1, maxCount);
             }

@@ -14,8 +14,8 @@ import java.util.List;
 /** The other plans of a statement whose plan does not fit on the workers, evaluates more than the statement reads, or has lost a view. */
 enum PlanFallback {
     /** A key that the statistics suggested to be unique has duplicates. */
- VERIFIED_KEYS,
- /** An image may have been far larger than its estimate. */
+    VERIFIED_KEYS,
+    /** An image may have been far larger than its estimate. */
     PARTITIONED,
     /** The snapshot of a WITH query may have failed on a row or column that its references exclude. */
     INLINED,
@@ -26,15 +26,18 @@ enum PlanFallback {
     WITHOUT_VIEWS;
 
     /** The order in which the plans are tried. A sequence ends at the first plan that does not handle the latest error. */
-    static final List<List<PlanFallback>> SEQUENCES =
-            List.of(List.of(VERIFIED_KEYS), List.of(PARTITIONED), List.of(INLINED, INLINED_PARTITIONED), List.of(REPLANNED, WITHOUT_VIEWS));
+    static final List<List<PlanFallback>> SEQUENCES = List.of(
+            List.of(VERIFIED_KEYS),
+            List.of(PARTITIONED),
+            List.of(INLINED, INLINED_PARTITIONED),
+            List.of(REPLANNED, WITHOUT_VIEWS));
 
     /** Returns whether this plan may succeed after {@code failedPlan} has ended with {@code failure}. */
     boolean handlesError(ZaffreException failure, QueryPlan failedPlan) {
         return switch (this) {
             case PARTITIONED, INLINED_PARTITIONED -> failure.getCode() == ErrorCode.MEMORY_LIMIT_EXCEEDED;
             case VERIFIED_KEYS -> failure instanceof DuplicateKeyFailure;
- case INLINED -> hasSnapshot(failedPlan) && dependsOnValue(failure);
+            case INLINED -> hasSnapshot(failedPlan) && dependsOnValue(failure);
             case REPLANNED ->
                 readsView(failedPlan.getExecutedPlan())
                         && (failure.getCode() == ErrorCode.DATA_UNAVAILABLE

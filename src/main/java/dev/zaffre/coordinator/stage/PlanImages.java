@@ -1,9 +1,9 @@
 package dev.zaffre.coordinator.stage;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.ImmutableList;
-import dev.zaffre.plan.ImageSpec.TableImage;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.broadcast.ImageLease;
 import dev.zaffre.common.NodeAddress;
@@ -11,6 +11,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.coordinator.scheduling.AttemptPlacement;
 import dev.zaffre.plan.ImageSpec;
+import dev.zaffre.plan.ImageSpec.TableImage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -58,8 +59,10 @@ final class PlanImages {
         if (leases.isEmpty()) {
             List<ImageSpec> verifiedSpecs = verifyUniqueKeys();
             specs.stream().filter(PlanImages::isSnapshot).forEachOrdered(spec -> leases.add(awaitLease(List.of(spec))));
-            leases.add(awaitLease(specs.stream().filter(spec -> !isSnapshot(spec) && !verifiedSpecs.contains(spec)).toList()));
-}
+            leases.add(awaitLease(specs.stream()
+                    .filter(spec -> !isSnapshot(spec) && !verifiedSpecs.contains(spec))
+                    .toList()));
+        }
         return collectDescriptors();
     }
 
@@ -75,7 +78,8 @@ final class PlanImages {
         List<TableImage> tables = ImmutableList.copyOf(Iterables.filter(specs, TableImage.class));
         leases.add(awaitLease(List.copyOf(tables)));
         for (TableImage table : tables) {
-            ImageDescriptor image = requireNonNull(leases.getLast().getDescriptors().get(table.id()));
+            ImageDescriptor image =
+                    requireNonNull(leases.getLast().getDescriptors().get(table.id()));
             if (table.requiresUniqueKeys() && !image.index().id().index().uniqueKeys()) {
                 releaseLease();
                 throw new DuplicateKeyFailure(table);

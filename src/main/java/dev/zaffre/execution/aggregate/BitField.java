@@ -1,13 +1,13 @@
 package dev.zaffre.execution.aggregate;
 
-import java.nio.ByteOrder;
-import java.lang.foreign.MemorySegment;
-import jdk.incubator.vector.VectorSpecies;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.LongVector;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteOrder;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,9 @@ record BitField(int wordIndex, int shift, int bitCount, long base) {
         Buffer nulls = column.nulls();
         long usedBits;
         if (column.getWordCount() == 2) {
-            usedBits = nulls == null ? addWideValues(column.values().address(), rowCount, base, shift, words) : addNullableWideValues(column.values().address(), nulls, 0, rowCount, base, shift, words);
+            usedBits = nulls == null
+                    ? addWideValues(column.values().address(), rowCount, base, shift, words)
+                    : addNullableWideValues(column.values().address(), nulls, 0, rowCount, base, shift, words);
         } else if (nulls == null) {
             usedBits = addValues(column.values(), rowCount, base, shift, words);
         } else {
@@ -87,21 +89,30 @@ record BitField(int wordIndex, int shift, int bitCount, long base) {
         int row = 0;
         for (; row + LONGS.length() <= rowCount; row += LONGS.length()) {
             LongVector first = LongVector.fromMemorySegment(LONGS, segment, 16L * row, ByteOrder.nativeOrder());
-            LongVector second = LongVector.fromMemorySegment(LONGS, segment, 16L * row + LONGS.vectorByteSize(), ByteOrder.nativeOrder());
+            LongVector second = LongVector.fromMemorySegment(
+                    LONGS, segment, 16L * row + LONGS.vectorByteSize(), ByteOrder.nativeOrder());
             LongVector low = LOW_WORDS.selectFrom(first, second);
             LongVector distance = low.sub(base);
-            lostBits = lostBits.or(HIGH_WORDS.selectFrom(first, second).lanewise(VectorOperators.XOR, low.lanewise(VectorOperators.ASHR, 63)));
+            lostBits = lostBits.or(HIGH_WORDS
+                    .selectFrom(first, second)
+                    .lanewise(VectorOperators.XOR, low.lanewise(VectorOperators.ASHR, 63)));
             usedBits = usedBits.or(distance);
-            LongVector.fromArray(LONGS, words, row).add(distance.lanewise(VectorOperators.LSHL, shift)).intoArray(words, row);
+            LongVector.fromArray(LONGS, words, row)
+                    .add(distance.lanewise(VectorOperators.LSHL, shift))
+                    .intoArray(words, row);
         }
         long lastUsedBits = addNullableWideValues(values, null, row, rowCount, base, shift, words);
-        return lostBits.reduceLanes(VectorOperators.OR) == 0 ? lastUsedBits | usedBits.reduceLanes(VectorOperators.OR) : -1;
+        return lostBits.reduceLanes(VectorOperators.OR) == 0
+                ? lastUsedBits | usedBits.reduceLanes(VectorOperators.OR)
+                : -1;
     }
 
-    private static long addNullableWideValues(long values, @Nullable Buffer nulls, int firstRow, int rowCount, long base, int shift, long[] words) {
+    private static long addNullableWideValues(
+            long values, @Nullable Buffer nulls, int firstRow, int rowCount, long base, int shift, long[] words) {
         long usedBits = 0;
         long lostBits = 0;
-        for (int row = firstRow; row < rowCount; row++) { long presenceMask = nulls == null ? -1 : nulls.getByte(row) - 1L;
+        for (int row = firstRow; row < rowCount; row++) {
+            long presenceMask = nulls == null ? -1 : nulls.getByte(row) - 1L;
             long low = NativeMemory.getLong(values + 16L * row);
             lostBits |= (NativeMemory.getLong(values + 16L * row + 8) ^ (low >> 63)) & presenceMask;
             long distance = (low - base) & presenceMask;

@@ -14,7 +14,12 @@ import org.jspecify.annotations.Nullable;
 /** Chooses the encoding of a string column and writes it, followed by the values. */
 final class StringColumnWriter {
     /** Consumers do work for each code, so a larger dictionary must be much smaller than its column. */
-    private static final int SMALL_DICTIONARY_SIZE = 16_384;
+    private static final int SMALL_DICTIONARY_SIZE = 2048;
+
+    /** Short strings are usually group keys, which are aggregated ten times faster as codes, however few rows share one. */
+    private static final int LABEL_DICTIONARY_SIZE = 16_384;
+
+    private static final int MAX_LABEL_SIZE = 32;
 
     private static final int MIN_ROWS_PER_CODE = 4;
     private static final long MAX_DICTIONARY_BYTES = 2 << 20;
@@ -65,7 +70,11 @@ final class StringColumnWriter {
     }
 
     private boolean tryWriteDictionary(MemoryContext memory) {
-        int capacity = Math.clamp(rowCount / MIN_ROWS_PER_CODE, SMALL_DICTIONARY_SIZE, Dictionary.MAX_CAPACITY);
+        boolean hasLabels = source.profile().getRawSize() <= (long) MAX_LABEL_SIZE * rowCount;
+        int capacity = Math.clamp(
+                rowCount / MIN_ROWS_PER_CODE,
+                hasLabels ? LABEL_DICTIONARY_SIZE : SMALL_DICTIONARY_SIZE,
+                Dictionary.MAX_CAPACITY);
         Dictionary dictionary = new Dictionary(memory, Math.min(capacity, rowCount + 1), MAX_DICTIONARY_BYTES);
         // The width of a code is known only at the end, so the codes wait in the section, past their final location.
         Buffer wideCodes = cursor.peekRemaining().slice(Buffer.PADDING, 2L * rowCount);

@@ -31,6 +31,7 @@ public final class CostModel {
     /** Finding a row's match in an image, and reading its columns. */
     private static final double JOINED_ROW_COST = 8;
 
+    private static final double GROUP_ESTIMATE_FACTOR = 0.7;
     private static final double ROWS_PER_TASK = 100_000;
     private static final int TASKS_PER_WORKER = 4;
 
@@ -76,10 +77,13 @@ public final class CostModel {
         return rows.rowCount() * LOOKUP_HIT_COST + rows.sumKeys(rows.workerCount()) * LOOKUP_KEY_COST;
     }
 
-    /** Returns whether grouping colocated rows in their scan tasks costs less than exchanging them. */
+    /**
+     * Returns whether grouping colocated rows in their scan tasks costs less than exchanging them. Filters often
+     * exclude keys as well as rows, so it expects fewer groups than the estimate {@code groupCount}.
+     */
     public static boolean isPartialAggregationCheaper(double rowCount, double groupCount) {
         return rowCount * UNCACHED_GROUP_ROW_COST
-                < (rowCount - groupCount) * (LOCAL_EXCHANGE_ROW_COST + UNCACHED_GROUP_ROW_COST);
+                < (rowCount - GROUP_ESTIMATE_FACTOR * groupCount) * (LOCAL_EXCHANGE_ROW_COST + UNCACHED_GROUP_ROW_COST);
     }
 
     /** Returns whether merging colocated groups on each of {@code workerCount} workers costs less than gathering them. */

@@ -109,7 +109,8 @@ record SemiJoinReduction(ColumnRegistry columns, Estimator estimator, UniqueKeys
         if (cheapFilters.size() == source.filters().size()
                 || estimator.estimateRowCount(source) > MAX_RETAINED_FRACTION * rowCount
                 || probeRowCount * testedFraction < MAX_RETAINED_FRACTION * rowCount
-                || probeRowCount / estimator.estimateWorkerCount(probe) > MAX_PROBES_PER_STRING * rowCount || estimator.hasBuckets(probe, List.of(key.left()))) {
+                || probeRowCount / estimator.estimateWorkerCount(probe) > MAX_PROBES_PER_STRING * rowCount
+                || estimator.hasBuckets(probe, List.of(key.left()))) {
             return null;
         }
         ColumnReference sourceKey = columns.create(key.right());

@@ -6,16 +6,20 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.Fragment.Placement;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.sql.logical.Decomposition;
 import dev.zaffre.sql.logical.JoinKey;
 import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.Aggregate;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
 import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.Scalars;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -28,6 +32,9 @@ import java.util.stream.IntStream;
 
 /** Plans one join as a step on the fragments of its left side. */
 final class JoinPlanner {
+    /** Every task joins this many rows, at most, to save the exchange with a task that joins only the final ones. */
+    private static final int MAX_REPEATED_ROW_COUNT = 100;
+
     private final Fragmenter fragmenter;
     private final Join join;
     private final BitSet rightIds;
@@ -75,7 +82,54 @@ final class JoinPlanner {
         if (join.kind().preservesRight()) {
             return planRightPreserving(build, type);
         }
+        Decomposition left = Decomposition.of(join.left());
+        if (left.base() instanceof Sort sort && onlyDecoratesTopGroups(sort, left, build)) {
+            return planTopGroups(sort, left.assignments(), build);
+        }
         return probe(columns -> fragmenter.plan(join.left(), columns), type, build, leftOutputs, rightOutputs);
+    }
+
+    /** Returns whether the join keeps each row of a small top-N of groups once, and cannot fail on the rows that it discards. */
+    private boolean onlyDecoratesTopGroups(Sort sort, Decomposition left, BuildSide build) {
+        return join.kind() == JoinKind.LEFT
+                && !sort.order().isEmpty()
+                && sort.getEnd() <= MAX_REPEATED_ROW_COUNT
+                && Decomposition.of(sort.input()).base() instanceof Aggregate
+                && left.conjuncts().isEmpty()
+                && build.filter() == null
+                && build.residual().isEmpty()
+                && concatenate(left.assignments().values(), build.probeKeys()).stream()
+                        .allMatch(ColumnReference.class::isInstance)
+                && fragmenter.uniqueKeys.hasAtMostOneMatch(join);
+    }
+
+    /** Partitioned groups are joined after the top-N of each task, so that their rows go straight to the coordinator. */
+    private RowStream planTopGroups(Sort sort, Map<ColumnReference, Expression> aliases, BuildSide build) {
+        List<ColumnReference> carried =
+                fragmenter.listColumns(concatenate(leftOutputs, Relations.listExpressions(sort)));
+        List<ColumnReference> inputs =
+                fragmenter.listColumns(Scalars.substitute(concatenate(carried, build.probeKeys()), aliases));
+        RowStream groups = fragmenter.plan(sort.input(), inputs).select(inputs);
+        SortPlanner sorter = new SortPlanner(fragmenter, fragmenter.options.sortStrategy(), sort);
+        if (!groups.isPlaced(Placement.PARTITIONED)) {
+            RowStream top = sorter.plan(inputs, _ -> groups);
+            return probe(
+                    columns -> top.project(List.of(), columns, aliases),
+                    JoinType.LEFT,
+                    build,
+                    leftOutputs,
+                    rightOutputs);
+        }
+        RowStream top =
+                groups.append(node -> new PlanNode.Sort(node, groups.toSortKeys(sort.order()), sort.getEnd()), inputs);
+        return sorter.plan(
+                concatenate(leftOutputs, rightOutputs),
+                _ -> probe(
+                        columns -> top.project(List.of(), columns, aliases),
+                        JoinType.LEFT,
+                        build,
+                        carried,
+                        rightOutputs));
     }
 
     /** Other joins keep the order of their left side, on which a join after a top-N relies, so this one sorts again. */

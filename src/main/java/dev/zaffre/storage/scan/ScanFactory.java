@@ -55,7 +55,9 @@ public final class ScanFactory implements OperatorFactory {
             PlanNode.Scan scan,
             List<DerivedColumn> derivedColumns,
             @Nullable TopNThreshold threshold,
-            List<ScanSplit> splits, int laneCount, FragmentContext fragment,
+            List<ScanSplit> splits,
+            int laneCount,
+            FragmentContext fragment,
             ScanResources resources) {
         this.scan = scan;
         this.derivedColumns = derivedColumns;
@@ -82,7 +84,8 @@ public final class ScanFactory implements OperatorFactory {
                 : BlockSelector.createAll(conditions, columns, resources.derivedStore, context.getMemory());
         int storedColumnCount = columns.size() - derivedColumns.size();
         return new ScanOperator(
-                this, taskIndex,
+                this,
+                taskIndex,
                 context,
                 columns,
                 new SplitReader(blockSelectors, conditions, storedColumnCount, threshold, scan.outputs(), context));
@@ -104,7 +107,8 @@ public final class ScanFactory implements OperatorFactory {
     }
 
     @Nullable
-    ScanSplit takeSplit(int taskIndex) { return splits.takeSplit(taskIndex);
+    ScanSplit takeSplit(int taskIndex) {
+        return splits.takeSplit(taskIndex);
     }
 
     /** Returns whether a task may take a split early without leaving another task idle. */

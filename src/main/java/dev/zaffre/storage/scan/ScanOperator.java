@@ -20,7 +20,7 @@ final class ScanOperator implements SourceOperator {
     private static final long MAX_READ_AHEAD_BYTES = 4 << 20;
 
     private final ScanFactory factory;
- private final int taskIndex;
+    private final int taskIndex;
     private final OperatorContext context;
     private final List<ScanColumn> columns;
     private final SplitReader reader;
@@ -32,9 +32,10 @@ final class ScanOperator implements SourceOperator {
     private boolean isFinished;
     private @Nullable CompletableFuture<?> blocker;
 
-    ScanOperator(ScanFactory factory, int taskIndex, OperatorContext context, List<ScanColumn> columns, SplitReader reader) {
+    ScanOperator(
+            ScanFactory factory, int taskIndex, OperatorContext context, List<ScanColumn> columns, SplitReader reader) {
         this.factory = factory;
- this.taskIndex = taskIndex;
+        this.taskIndex = taskIndex;
         this.context = context;
         this.columns = columns;
         this.reader = reader;

@@ -1,10 +1,10 @@
 package dev.zaffre.storage.scan;
 
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,21 +18,21 @@ final class SplitQueue {
     private final List<ScanSplit> splits;
     private final @Nullable TopNThreshold threshold;
     private final AtomicIntegerArray takenCountsByLane;
- private final AtomicInteger takenCount = new AtomicInteger();
+    private final AtomicInteger takenCount = new AtomicInteger();
     private final AtomicInteger completedCount = new AtomicInteger();
 
     @GuardedBy("this")
     private @Nullable List<RankedSplit> rankedSplits;
 
     SplitQueue(List<ScanSplit> splits, @Nullable TopNThreshold threshold, int laneCount) {
- takenCountsByLane = new AtomicIntegerArray(laneCount);
- this.splits = splits;
+        takenCountsByLane = new AtomicIntegerArray(laneCount);
+        this.splits = splits;
         this.threshold = threshold;
     }
 
     @Nullable
     ScanSplit takeSplit(int taskIndex) {
- for (int index = takeIndex(taskIndex); index < splits.size(); index = takeIndex(taskIndex)) {
+        for (int index = takeIndex(taskIndex); index < splits.size(); index = takeIndex(taskIndex)) {
             if (threshold == null) {
                 return splits.get(index);
             }
