@@ -180,7 +180,8 @@ final class TableCommand {
     @Command(name = "drop", description = "Remove a table. Its files are deleted when no query uses them.")
     void dropTable(@Parameters(paramLabel = "NAME", description = "The table.") String name, @Mixin WriterOption writer)
             throws IOException {
-        changeTable(new TableChange(Action.DROP, name, null), writer);
+        var _ = requestChange(writer, TableAdministration.CHANGE_TABLE, new TableChange(Action.DROP, name, null));
+        System.out.println("Dropped table " + name + ".");
     }
 
     private static void changeTable(TableChange change, WriterOption writer) throws IOException {

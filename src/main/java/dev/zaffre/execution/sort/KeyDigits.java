@@ -1,18 +1,27 @@
 package dev.zaffre.execution.sort;
 
+import dev.zaffre.columnar.Dictionary;
 import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.Strings;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.plan.SortKey;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One sort key of a {@link RowBuffer} as a sequence of 64-bit digits, most significant first: the null flag, then one
- * digit for a long or a double, two for a 128-bit integer, and one for each chunk of a string.
+ * digit for a long or a double, two for a 128-bit integer, and one for each chunk of a string, or for its rank in a small dictionary.
  */
 final class KeyDigits {
     private static final int NULL_DIGIT = -1;
+    /** Ranking a larger dictionary would exceed a time slice. */
+    private static final int MAX_RANKED_STRING_COUNT = 8_192;
+
+    private static final int MIN_ROW_COUNT_PER_RANKED_STRING = 32;
 
     private final RowColumn column;
     private final Layout layout;
@@ -20,6 +29,8 @@ final class KeyDigits {
     private final boolean hasNulls;
     private final boolean nullsFirst;
     private final boolean descending;
+    /** By dictionary code; empty unless the ranks are the digits. */
+    private final int[] ranks;
     /** Whether the value's digit only tells -0.0 from every other value. */
     private final boolean isZeroSign;
 
@@ -41,6 +52,28 @@ final class KeyDigits {
         hasNulls = column.hasNulls();
         nullsFirst = key.nullsFirst();
         descending = key.descending() && !isZeroSign;
+        ranks = rankStrings(column.findCommonDictionary(), rows.getRowCount());
+    }
+
+    private static int[] rankStrings(@Nullable Dictionary dictionary, int rowCount) {
+        int size = dictionary == null ? 0 : dictionary.getSize();
+        if (dictionary == null
+                || size > Math.min(MAX_RANKED_STRING_COUNT, rowCount / MIN_ROW_COUNT_PER_RANKED_STRING)) {
+            return new int[0];
+        }
+        int[] codes = IntStream.range(0, size).toArray();
+        IntArrays.quickSort(
+                codes,
+                (left, right) -> Strings.compare(
+                        dictionary.getAddress(left),
+                        dictionary.getLength(left),
+                        dictionary.getAddress(right),
+                        dictionary.getLength(right)));
+        int[] ranks = new int[size];
+        for (int rank = 0; rank < size; rank++) {
+            ranks[codes[rank]] = rank;
+        }
+        return ranks;
     }
 
     int getFirstDigitIndex() {
@@ -56,7 +89,7 @@ final class KeyDigits {
     boolean hasNextDigit(int digitIndex, long union) {
         return digitIndex == NULL_DIGIT
                 || (layout == Layout.INT128 && digitIndex == 0)
-                || (layout == Layout.STRING && (union & KeyWords.CONTINUATION_BIT) != 0);
+                || (layout == Layout.STRING && ranks.length == 0 && (union & KeyWords.CONTINUATION_BIT) != 0);
     }
 
     /** Stores one digit of the rows from {@code start} to {@code end} at the same indexes of {@code digits}. */
@@ -95,6 +128,9 @@ final class KeyDigits {
     }
 
     private long getValueDigit(long row, int digitIndex) {
+        if (ranks.length > 0) {
+            return ranks[~(int) column.getWord(row)];
+        }
         if (layout == Layout.STRING) {
             return KeyWords.encodeChunk(column.getStringAddress(row), column.getStringLength(row), digitIndex);
         }

@@ -23,6 +23,8 @@ public final class RangePartitioner {
     private final Batch boundRows;
     /** The first prefix word of each bound. */
     private final long[] boundWords;
+
+    private final long[] secondBoundWords;
     /** Words from the lowest to the highest map to buckets of equal width; the others map to the nearest. */
     private final long lowestWord;
 
@@ -32,6 +34,7 @@ public final class RangePartitioner {
     private final int[] bucketStarts = new int[(1 << BUCKET_BITS) + 1];
 
     private long[] rowWords = new long[0];
+    private long[] secondRowWords = new long[0];
 
     /**
      * Creates a partitioner for batches of {@code types}.
@@ -51,6 +54,8 @@ public final class RangePartitioner {
         boundRows = builder.build(Batch.NO_SOURCE);
         boundWords = new long[bounds.size()];
         this.order.computeFirstWords(boundRows, boundWords);
+        secondBoundWords = new long[bounds.size()];
+        this.order.computeSecondWords(boundRows, boundWords, secondBoundWords);
         LongSummaryStatistics range = Arrays.stream(boundWords)
                 .filter(word -> !KeyWords.isExtreme(word))
                 .summaryStatistics();
@@ -72,8 +77,10 @@ public final class RangePartitioner {
         int rowCount = batch.rowCount();
         if (rowWords.length < rowCount) {
             rowWords = new long[rowCount];
+            secondRowWords = new long[rowCount];
         }
         order.computeFirstWords(batch, rowWords);
+        order.computeSecondWords(batch, rowWords, secondRowWords);
         computeBuckets(rowCount, partitions);
         for (int row = 0; row < rowCount; row++) {
             int firstBound = bucketStarts[partitions[row]];
@@ -98,8 +105,10 @@ public final class RangePartitioner {
         int high = endBound;
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (boundWords[middle] < word
-                    || (boundWords[middle] == word && order.compareRows(boundRows, middle, batch, row) < 0)) {
+            int comparison = boundWords[middle] != word
+                    ? Long.compare(boundWords[middle], word)
+                    : Long.compare(secondBoundWords[middle], secondRowWords[row]);
+            if (comparison < 0 || (comparison == 0 && order.compareRows(boundRows, middle, batch, row) < 0)) {
                 low = middle + 1;
             } else {
                 high = middle;

@@ -65,12 +65,18 @@ final class RowColumn {
         return hasNulls;
     }
 
+    /** Returns the dictionary, if every row has a code of it. */
+    @Nullable
+    Dictionary findCommonDictionary() {
+        return hasInlineStrings ? null : dictionary;
+    }
+
     /** Returns 1 if the value in {@code row} is NULL, and 0 otherwise. */
     int getNullFlag(long row) {
         return NativeMemory.getByte(row + nullOffset) >> nullBit & 1;
     }
 
-    /** Returns the first word of a value that is no string. */
+    /** Returns the first word of a value that is no string, or the complement of a dictionary code. */
     long getWord(long row) {
         return fieldSize == Integer.BYTES ? NativeMemory.getInt(row + offset) : NativeMemory.getLong(row + offset);
     }

@@ -1,12 +1,12 @@
 package dev.zaffre.storage.conversion;
 
+import com.google.common.math.LongMath;
 import dev.zaffre.columnar.Int128;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Refuses imported numbers outside their column's type. Parquet can represent them, but queries rely on the type. */
@@ -24,15 +24,24 @@ final class ValueValidator {
 
     private static boolean hasValidValues(Vector values, int rowCount) {
         Type type = values.type();
-        IntPredicate isValid = switch (type.kind()) {
-            case TINYINT -> row -> values.getLong(row) == (byte) values.getLong(row);
-            case SMALLINT -> row -> values.getLong(row) == (short) values.getLong(row);
-            case DECIMAL ->
-                type.getLayout() == Layout.LONG
-                        ? row -> Int128.fitsPrecision(values.getLong(row), values.getLong(row) >> 63, type.precision())
-                        : row -> Int128.fitsPrecision(values.getLow(row), values.getHigh(row), type.precision());
-            default -> null;
+        if (type.kind() == Type.Kind.DECIMAL && type.getLayout() == Layout.INT128) {
+            return IntStream.range(0, rowCount)
+                    .allMatch(row -> values.isNull(row)
+                            || Int128.fitsPrecision(values.getLow(row), values.getHigh(row), type.precision()));
+        }
+        long maximum = switch (type.kind()) {
+            case TINYINT -> Byte.MAX_VALUE;
+            case SMALLINT -> Short.MAX_VALUE;
+            case DECIMAL -> LongMath.pow(10, type.precision()) - 1;
+            default -> Long.MAX_VALUE;
         };
-        return isValid == null || IntStream.range(0, rowCount).allMatch(row -> values.isNull(row) || isValid.test(row));
+        long minimum = type.kind() == Type.Kind.DECIMAL ? -maximum : ~maximum;
+        for (int row = 0; maximum < Long.MAX_VALUE && row < rowCount; row++) {
+            long value = values.getLong(row);
+            if ((value < minimum || value > maximum) && !values.isNull(row)) {
+                return false;
+            }
+        }
+        return true;
     }
 }

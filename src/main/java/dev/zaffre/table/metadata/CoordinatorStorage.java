@@ -34,10 +34,12 @@ import dev.zaffre.table.write.WriteExecutor;
 import dev.zaffre.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -48,7 +50,7 @@ import org.slf4j.LoggerFactory;
 public final class CoordinatorStorage implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorStorage.class);
 
-    /** A rack repair starts with a smaller batch, after this fraction of the interval. */
+    /** A repair of the placement starts with a smaller batch, after this fraction of the interval. */
     private static final int FIRST_BATCH_DIVISOR = 10;
 
     private interface ChangeAction<T> {
@@ -91,7 +93,7 @@ public final class CoordinatorStorage implements AutoCloseable {
                 stallGuard.failPendingTasks(TableAdministration.createInDoubtException(createStallError()));
             }
         });
-        executor.execute(() -> runRackRepairs(options.configuration().get(StorageSettings.REPORT_INTERVAL)));
+        executor.execute(() -> runPlacementRepairs(options.configuration().get(StorageSettings.REPORT_INTERVAL)));
         executor.execute(() -> tableChanges
                 .getMaintenance()
                 .runRounds(
@@ -199,7 +201,9 @@ public final class CoordinatorStorage implements AutoCloseable {
     private void registerHandlers(Transport transport, StorageDirectory directory) {
         FileTransfer.registerHandler(transport, directory, executor);
         BlockingHandlers handlers = new BlockingHandlers(transport, executor, stallGuard);
-        tableChanges.registerHandlers(handlers, this::listTables);
+        tableChanges.registerHandlers(
+                handlers,
+                name -> listTables(tables -> tables.findTable(name).stream().toList()));
         handlers.register(
                 WorkerAdministration.ADD_WORKER,
                 (client, request) -> changeCatalog(change -> {
@@ -219,7 +223,7 @@ public final class CoordinatorStorage implements AutoCloseable {
         new BlockingHandlers(transport, executor).register(TableAdministration.LIST_TABLES, (_, _) -> {
             catalog.awaitLease();
             catalog.resolveUndecidedChanges();
-            return listTables();
+            return listTables(TableSet::listTables);
         });
     }
 
@@ -236,25 +240,30 @@ public final class CoordinatorStorage implements AutoCloseable {
                         + " has stalled. Use another coordinator, or repeat the request later");
     }
 
-    private void runRackRepairs(Duration interval) {
+    private void runPlacementRepairs(Duration interval) {
         RepairThrottle throttle = new RepairThrottle(workerId -> {
             ReplicaLocations.Worker worker = replicaLocations.findWorker(workerId);
             return worker == null ? 0 : worker.report().repairRate();
         });
         while (!Thread.currentThread().isInterrupted()) {
             Stopwatch stopwatch = Stopwatch.createStarted();
-            Set<Long> fileIds =
-                    catalog.isMaintenanceCoordinator() ? placement.selectRackRepairBatch(throttle) : Set.of();
-            if (!fileIds.isEmpty()) {
-                try (CatalogChange change = catalog.beginChange()) {
-                    placement.spreadOverRacks(fileIds, change);
-                } catch (IOException | RuntimeException e) {
-                    LOGGER.warn("Cannot copy the files that are in one rack to another now: {}", e.toString());
-                }
+            if (catalog.isMaintenanceCoordinator()) {
+                repairPlacement(placement.selectRepairBatch(throttle));
             }
             LockSupport.parkNanos(interval.toNanos() / (throttle.isStarting() ? FIRST_BATCH_DIVISOR : 1));
             // The limit keeps the batches of a target that is slower than its rate from growing.
             throttle.beginBatch(Comparators.min(stopwatch.elapsed(), interval.multipliedBy(2)));
+        }
+    }
+
+    private void repairPlacement(PlacementWriter.RepairBatch batch) {
+        if (!batch.tableNames().isEmpty()) {
+            try (CatalogChange change = catalog.beginChange()) {
+                placement.repairPlacement(batch, change);
+            } catch (IOException | RuntimeException e) {
+                LOGGER.warn(
+                        "Cannot move files to another rack or to the workers of their buckets now: {}", e.toString());
+            }
         }
     }
 
@@ -264,10 +273,10 @@ public final class CoordinatorStorage implements AutoCloseable {
         }
     }
 
-    private TableList listTables() {
+    private TableList listTables(Function<TableSet, Collection<TableVersion>> selectTables) {
         ToIntFunction<ManifestIndex> countHolders = replicaLocations.captureMinHolderCounts();
         TableSet tables = pins.getCurrent();
-        return new TableList(tables.listTables().stream()
+        return new TableList(selectTables.apply(tables).stream()
                 .map(table -> summarize(table.getIndex(), tables, countHolders))
                 .toList());
     }

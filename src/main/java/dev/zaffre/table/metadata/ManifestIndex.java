@@ -46,6 +46,15 @@ public final class ManifestIndex {
         return parts.stream().mapToLong(PartIndex::getByteCount).sum();
     }
 
+    /** Returns the file at {@code fileIndex} of one of the parts, with its bucket in the table's layout. */
+    public AssignedFile getAssignedFile(PartIndex part, int fileIndex) {
+        return new AssignedFile(
+                part.getFileId(fileIndex),
+                part.getSize(fileIndex),
+                part.getWorkerIds(fileIndex),
+                manifest.properties().getBucket(part.getDistribution(fileIndex)));
+    }
+
     /** Decodes only the part that has the file. */
     public Manifest.@Nullable Entry findEntry(long fileId) {
         int firstIndex = lastFoundPartIndex;
@@ -60,19 +69,24 @@ public final class ManifestIndex {
         return null;
     }
 
-    /** Returns the same version of the table, with the workers that {@code selectWorkers} returns for each file; empty if none moves. */
-    public Optional<Manifest> moveFiles(Function<AssignedFile, List<String>> selectWorkers) {
+    /** Returns the same version of the table, with the workers that {@code selectWorkers} returns for each file, and with {@code workerIdsByBucket}; empty if nothing moves. */
+    public Optional<Manifest> moveFiles(
+            Function<AssignedFile, List<String>> selectWorkers, List<List<String>> workerIdsByBucket) {
+        TableProperties properties = manifest.properties();
         List<ManifestPart> movedParts = new ArrayList<>();
         for (PartIndex part : parts) {
             Map<Integer, List<String>> moves = new HashMap<>();
             for (int index = 0; index < part.getFileCount(); index++) {
-                List<String> workerIds = selectWorkers.apply(part.getAssignedFile(index));
+                List<String> workerIds = selectWorkers.apply(getAssignedFile(part, index));
                 if (!workerIds.equals(part.getWorkerIds(index))) {
                     moves.put(index, workerIds);
                 }
             }
             movedParts.add(moves.isEmpty() ? part.getPart() : part.getPart().moveFiles(moves));
         }
-        return movedParts.equals(manifest.parts()) ? Optional.empty() : Optional.of(manifest.withParts(movedParts));
+        return movedParts.equals(manifest.parts()) && workerIdsByBucket.equals(properties.listBucketWorkers())
+                ? Optional.empty()
+                : Optional.of(
+                        manifest.withParts(movedParts).withProperties(properties.withBucketWorkers(workerIdsByBucket)));
     }
 }

@@ -56,8 +56,8 @@ public final class ManifestRevision {
     }
 
     /** Makes this revision the result of {@link ManifestIndex#moveFiles}. It must have no other change. */
-    public void moveFiles(Function<AssignedFile, List<String>> selectWorkers) {
-        movedManifest = base.moveFiles(selectWorkers).orElse(null);
+    public void moveFiles(Function<AssignedFile, List<String>> selectWorkers, List<List<String>> workerIdsByBucket) {
+        movedManifest = base.moveFiles(selectWorkers, workerIdsByBucket).orElse(null);
     }
 
     public void setProperties(TableProperties newProperties) {

@@ -116,10 +116,6 @@ public final class PartIndex {
                 : pruner.listFileStatistics(column).get(fileIndex);
     }
 
-    public AssignedFile getAssignedFile(int fileIndex) {
-        return new AssignedFile(getFileId(fileIndex), getSize(fileIndex), getWorkerIds(fileIndex));
-    }
-
     /** Returns the split count if {@code fileIndex} is the file count. */
     public int getFirstSplitIndex(int fileIndex) {
         return files.firstSplitIndexes()[fileIndex];

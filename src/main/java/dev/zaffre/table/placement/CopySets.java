@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.table.metadata.AssignedFile;
+import dev.zaffre.table.metadata.FileDistribution;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -83,7 +84,7 @@ public final class CopySets {
 
     /**
      * Returns the workers that hold a file in place of its assigned workers among {@code lostIds}. It prefers another rack
-     * than that of a remaining copy, then {@code holderIds}, and uses rendezvous hashing so that coordinators agree.
+     * than that of a remaining copy, then {@code holderIds}, and uses rendezvous hashing so that coordinators agree, as do the files of a bucket.
      */
     public List<String> selectSubstitutes(
             AssignedFile entry,
@@ -104,7 +105,8 @@ public final class CopySets {
         Comparator<String> order = Comparator.comparing(
                         (String id) -> !id.equals(source.get()) && shareRack(id, source.get()))
                 .thenComparing(id -> !holderIds.contains(id))
-                .thenComparingLong(id -> Hashing.combine(entry.fileId(), id.hashCode()));
+                .thenComparingLong(id -> Hashing.combine(
+                        entry.bucket() == FileDistribution.NO_BUCKET ? entry.fileId() : entry.bucket(), id.hashCode()));
         List<String> preferredIds = Stream.concat(holderIds.stream(), listCopySet(source.get(), replicaCount).stream())
                 .toList();
         // The rest of the ring is visited only if too few of the preferred workers can hold the file.

@@ -25,9 +25,7 @@ public final class PendingTables {
     /** Calls {@code completeTable} with the current version of each table, unless it has returned true for that version. */
     public void visitTables(BiPredicate<TableSet, TableVersion> completeTable) {
         if (!hasListedTables.getAndSet(true)) {
-            pins.getCurrent()
-                    .listTables()
-                    .forEach(table -> versionsByName.putIfAbsent(getName(table.getIndex()), table.getIndex()));
+            addAllTables();
         }
         for (String name : List.copyOf(versionsByName.keySet())) {
             TableSet tables = pins.getCurrent();
@@ -35,6 +33,12 @@ public final class PendingTables {
                     .filter(table -> completeTable.test(tables, table))
                     .ifPresent(table -> versionsByName.remove(name, table.getIndex()));
         }
+    }
+
+    void addAllTables() {
+        pins.getCurrent()
+                .listTables()
+                .forEach(table -> versionsByName.putIfAbsent(getName(table.getIndex()), table.getIndex()));
     }
 
     void replaceTables(List<ManifestIndex> added, List<ManifestIndex> removed) {

@@ -2,16 +2,20 @@ package dev.zaffre.table.placement;
 
 import static dev.zaffre.table.write.WorkerCalls.getIds;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.file.StorageDirectory;
 import dev.zaffre.table.metadata.AssignedFile;
+import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestIndex;
 import dev.zaffre.table.metadata.ManifestRevision;
+import dev.zaffre.table.metadata.PartIndex;
 import dev.zaffre.table.metadata.TablePins;
+import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableVersion;
 import dev.zaffre.table.placement.ReplicaLocations.Worker;
@@ -35,15 +39,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
- * Adds and drains workers, and restores the spread over racks. Each is a change of the catalog that keeps the table versions
+ * Adds and drains workers, and repairs the placement. Each is a change of the catalog that keeps the table versions
  * and reassigns their files, so a query either started before it, and the earlier copies outlive that query, or sees all of it.
  */
 public final class PlacementWriter {
@@ -52,28 +53,22 @@ public final class PlacementWriter {
     /** Steady deletes or compactions may rewrite a file of a table during every attempt to move it. */
     private static final int MAX_INCOMPLETE_MOVE_COUNT = 3;
 
-    /** Is given the files in table order. */
-    interface Placement {
-        List<String> selectWorkers(AssignedFile file);
-
-        /** Returns whether all workers of {@code file} must have their copies even if the file does not move. */
-        default boolean requiresAllCopies(AssignedFile file) {
-            return false;
-        }
-    }
+    /** The files and the tables that one repair should change. */
+    public record RepairBatch(Set<String> tableNames, Set<Long> fileIds) {}
 
     private record Copy(long fileId, List<Connection> targets) {}
 
     private record Move(List<String> previousIds, List<String> nextIds) {}
 
     /** {@code manifest} is the result of {@code movesByFileId}. */
-    private record MovedTable(Manifest manifest, Map<Long, Move> movesByFileId) {}
+    private record MovedTable(Manifest manifest, TableProperties previousProperties, Map<Long, Move> movesByFileId) {}
 
     private final TablePins pins;
     private final ReplicaLocations replicaLocations;
     private final WorkerCalls workerCalls;
     private final RevisionCommitter committer;
     private final Supplier<CatalogChange> beginChange;
+    private final PendingTables unrepairedTables;
     private final AtomicInteger reassignmentCount = new AtomicInteger();
 
     public PlacementWriter(
@@ -87,6 +82,7 @@ public final class PlacementWriter {
         this.pins = pins;
         this.replicaLocations = replicaLocations;
         this.workerCalls = workerCalls;
+        unrepairedTables = replicaLocations.followTables();
     }
 
     /** See {@link WorkerAdministration#ADD_WORKER}. A file without a live copy keeps its workers. */
@@ -100,10 +96,22 @@ public final class PlacementWriter {
             }
             Rebalancer rebalancer = new Rebalancer(ring);
             LongSet incompleteIds = replicaLocations.getReplicas().listRelatedFileIds(workerId, true);
-            return file -> incompleteIds.contains(file.fileId())
-                            && replicaLocations.getHolders(file.fileId()).isEmpty()
-                    ? rebalancer.recordFile(file.workerIds())
-                    : rebalancer.includeWorker(file.workerIds(), workerId);
+            return new Placement() {
+                @Override
+                public List<String> selectWorkers(AssignedFile file) {
+                    return incompleteIds.contains(file.fileId())
+                                    && replicaLocations
+                                            .getHolders(file.fileId())
+                                            .isEmpty()
+                            ? rebalancer.recordFile(file.workerIds())
+                            : rebalancer.includeWorker(file.workerIds(), workerId);
+                }
+
+                @Override
+                public List<List<String>> selectBucketWorkers(Manifest table) {
+                    return BucketPlacement.includeWorker(table, ring, workerId);
+                }
+            };
         });
         List<AssignedFile> files = listAssignedFiles(workerId);
         return new WorkerShare(
@@ -116,64 +124,67 @@ public final class PlacementWriter {
         evacuateWorker(workerId, change);
     }
 
-    /** Returns the ids of the files that {@link #spreadOverRacks} should move now, and charges them to {@code throttle}. */
-    public Set<Long> selectRackRepairBatch(RepairThrottle throttle) {
-        TableSet tables = pins.getCurrent();
-        CopySets ring = ReplicaLocations.createRing(
-                workerCalls.listEligibleWorkers(tables.getState().drainedWorkerIds()));
+    /** Returns what {@link #repairPlacement} should move now, and charges it to {@code throttle}. */
+    public RepairBatch selectRepairBatch(RepairThrottle throttle) {
+        RepairBatch batch = new RepairBatch(new HashSet<>(), new HashSet<>());
         // Each batch would make a running drain or addition of a worker choose its files again.
-        if (!ring.hasSeveralRacks()
-                || reassignmentCount.get() > 0
-                || replicaLocations.getReplicas().listAssignments().stream().noneMatch(ring::isConfinedToOneRack)) {
-            return Set.of();
+        if (reassignmentCount.get() > 0) {
+            return batch;
         }
-        Placement repair = createRackRepair(ring, (file, targetIds) -> throttle.tryAcquire(targetIds, file.size()));
-        return tables.listTables().stream()
-                .flatMap(table -> table.getIndex().getParts().stream())
-                .flatMap(part -> IntStream.range(0, part.getFileCount()).mapToObj(part::getAssignedFile))
-                .filter(file -> !repair.selectWorkers(file).equals(file.workerIds()))
-                .map(AssignedFile::fileId)
-                .collect(Collectors.toSet());
+        Set<String> drainedIds = pins.getCurrent().getState().drainedWorkerIds();
+        CopySets ring = ReplicaLocations.createRing(workerCalls.listEligibleWorkers(drainedIds));
+        boolean lacksRack = ring.hasSeveralRacks()
+                && replicaLocations.getReplicas().listAssignments().stream().anyMatch(ring::isConfinedToOneRack);
+        if (lacksRack) {
+            unrepairedTables.addAllTables();
+        }
+        Placement repair = new PlacementRepair(
+                replicaLocations,
+                ring,
+                drainedIds,
+                _ -> true,
+                (file, targetIds) -> throttle.tryAcquire(targetIds, file.size()));
+        unrepairedTables.visitTables(
+                (_, table) -> (!lacksRack && table.getManifest().properties().getBucketCount() == 0)
+                        || addRepairs(table.getIndex(), repair, ring, batch));
+        return batch;
     }
 
-    /** Gives a second rack to the files that were stored while only one was connected. Their first copies stay. */
-    public void spreadOverRacks(Set<Long> fileIds, CatalogChange change) throws IOException {
+    /** Returns whether every file with a bucket has that bucket's workers. */
+    private boolean addRepairs(ManifestIndex table, Placement repair, CopySets ring, RepairBatch batch) {
+        TableProperties properties = table.getManifest().properties();
+        List<List<String>> buckets = repair.selectBucketWorkers(table.getManifest());
+        boolean requiresCommit = !buckets.equals(properties.listBucketWorkers());
+        boolean isAligned = buckets.size() == properties.getBucketCount();
+        for (PartIndex part : table.getParts()) {
+            for (int index = 0; index < part.getFileCount(); index++) {
+                AssignedFile file = table.getAssignedFile(part, index);
+                isAligned = isAligned
+                        && (file.bucket() == FileDistribution.NO_BUCKET
+                                || file.workerIds().equals(buckets.get(file.bucket())));
+                if (!selectWorkers(file, repair, buckets, ring).equals(file.workerIds())) {
+                    batch.fileIds().add(file.fileId());
+                    requiresCommit = true;
+                }
+            }
+        }
+        if (requiresCommit) {
+            batch.tableNames().add(table.getManifest().schema().name());
+        }
+        return isAligned && !requiresCommit;
+    }
+
+    /** Applies a {@link PlacementRepair} to {@code batch}. */
+    public void repairPlacement(RepairBatch batch, CatalogChange change) throws IOException {
         reassignFiles(
                 change,
                 UnaryOperator.identity(),
-                ring -> createRackRepair(ring, (file, _) -> fileIds.contains(file.fileId())));
-    }
-
-    /** One repair takes at most half of a worker's available space, because one failed copy discards all others. */
-    private Placement createRackRepair(CopySets ring, BiPredicate<AssignedFile, List<String>> admitCopy) {
-        Map<String, Long> remainingBytesByWorkerId = new HashMap<>();
-        replicaLocations
-                .listWorkers()
-                .forEach(worker -> remainingBytesByWorkerId.put(
-                        worker.id(), worker.report().availableBytes() / 2));
-        return file -> {
-            List<String> assignedIds = file.workerIds();
-            if (!ring.isConfinedToOneRack(assignedIds)
-                    || replicaLocations.getHolders(file.fileId()).isEmpty()) {
-                return assignedIds;
-            }
-            long copyBytes = ReplicaLocations.estimateCopyBytes(file.size());
-            for (int offset = 0; offset < CopySets.NEIGHBOR_COUNT; offset++) {
-                List<String> workerIds =
-                        ring.selectWorkers(assignedIds.getFirst(), (file.fileId() >>> 1) + offset, assignedIds.size());
-                List<String> targetIds = workerIds.stream()
-                        .filter(id -> !assignedIds.contains(id))
-                        .toList();
-                if (targetIds.stream().allMatch(id -> remainingBytesByWorkerId.getOrDefault(id, 0L) >= copyBytes)) {
-                    if (!admitCopy.test(file, targetIds)) {
-                        return assignedIds;
-                    }
-                    targetIds.forEach(id -> remainingBytesByWorkerId.merge(id, -copyBytes, Long::sum));
-                    return workerIds;
-                }
-            }
-            return assignedIds;
-        };
+                ring -> new PlacementRepair(
+                        replicaLocations,
+                        ring,
+                        pins.getCurrent().getState().drainedWorkerIds(),
+                        batch.tableNames()::contains,
+                        (file, _) -> batch.fileIds().contains(file.fileId())));
     }
 
     /** Stops a drained worker, unless a query may use it or a concurrent change has assigned files to it. */
@@ -243,7 +254,7 @@ public final class PlacementWriter {
         LongSet relatedIds = replicaLocations
                 .getReplicas()
                 .listRelatedFileIds(workerId, !isDrained && replicaLocations.findWorker(workerId) == null);
-        Placement moves = file -> {
+        Function<AssignedFile, List<String>> moves = file -> {
             List<String> assignedIds = file.workerIds();
             if (!relatedIds.contains(file.fileId()) && !assignedIds.contains(workerId)) {
                 return rebalancer.recordFile(assignedIds);
@@ -270,7 +281,12 @@ public final class PlacementWriter {
         return new Placement() {
             @Override
             public List<String> selectWorkers(AssignedFile file) {
-                return moves.selectWorkers(file);
+                return moves.apply(file);
+            }
+
+            @Override
+            public List<List<String>> selectBucketWorkers(Manifest table) {
+                return BucketPlacement.replaceWorkers(table, ring, Set.of(workerId));
             }
 
             // The assigned workers of a substitute's file may be connected with empty or full disks.
@@ -325,11 +341,7 @@ public final class PlacementWriter {
                     drainedIds,
                     workers -> WorkerCalls.repeatWithoutFailingWorkers(
                             workers,
-                            targets -> copyMovedFiles(
-                                    remainingTables,
-                                    createPlacement.apply(ReplicaLocations.createRing(targets)),
-                                    targets,
-                                    completedCopies)));
+                            targets -> copyMovedFiles(remainingTables, createPlacement, targets, completedCopies)));
             List<Manifest> manifests = Lists.transform(movedTables, MovedTable::manifest);
             boolean isUnchanged =
                     manifests.isEmpty() && drainedIds.equals(base.getState().drainedWorkerIds());
@@ -345,7 +357,7 @@ public final class PlacementWriter {
                 String name = moved.manifest().schema().name();
                 Optional<TableVersion> latest = change.readLatestTables().findTable(name);
                 if (latest.isPresent() && !latest.equals(base.findTable(name))) {
-                    boolean isComplete = commitMoves(name, moved.movesByFileId());
+                    boolean isComplete = commitMoves(name, moved);
                     if (isComplete || incompleteMoveCounts.merge(name, 1, Integer::sum) >= MAX_INCOMPLETE_MOVE_COUNT) {
                         movedTableNames.add(name);
                     }
@@ -366,21 +378,28 @@ public final class PlacementWriter {
      * Commits the moves of a table whose rows change meanwhile. One commit of all tables could conflict forever, whereas this one
      * competes with an append on equal terms. Returns false if a file was rewritten or reassigned, or its target lost, meanwhile.
      */
-    private boolean commitMoves(String tableName, Map<Long, Move> movesByFileId) throws IOException {
+    private boolean commitMoves(String tableName, MovedTable moved) throws IOException {
+        Map<Long, Move> movesByFileId = moved.movesByFileId();
         Set<Long> movedIds = new HashSet<>();
         try (CatalogChange change = beginChange.get()) {
             committer.commitRevision(change, tableName, (tables, latest) -> {
                 movedIds.clear();
                 Set<String> drainedIds = tables.getState().drainedWorkerIds();
                 ManifestRevision revision = new ManifestRevision(latest.getIndex());
-                revision.moveFiles(file -> {
-                    Move move = movesByFileId.get(file.fileId());
-                    if (move == null || !isApplicable(move, file, drainedIds)) {
-                        return file.workerIds();
-                    }
-                    movedIds.add(file.fileId());
-                    return move.nextIds();
-                });
+                TableProperties properties = latest.getManifest().properties();
+                revision.moveFiles(
+                        file -> {
+                            Move move = movesByFileId.get(file.fileId());
+                            if (move == null || !isApplicable(move, file, drainedIds)) {
+                                return file.workerIds();
+                            }
+                            movedIds.add(file.fileId());
+                            return move.nextIds();
+                        },
+                        (properties.equals(moved.previousProperties())
+                                        ? moved.manifest().properties()
+                                        : properties)
+                                .listBucketWorkers());
                 return revision;
             });
         }
@@ -397,23 +416,35 @@ public final class PlacementWriter {
 
     /** Returns the tables that change. It skips {@code completedCopies}, so that a repetition can finish between two appends. */
     private List<MovedTable> copyMovedFiles(
-            List<ManifestIndex> tables, Placement placement, List<Worker> workers, Set<Copy> completedCopies) {
+            List<ManifestIndex> tables,
+            Function<CopySets, Placement> createPlacement,
+            List<Worker> workers,
+            Set<Copy> completedCopies) {
+        CopySets ring = ReplicaLocations.createRing(workers);
+        Placement placement = createPlacement.apply(ring);
         List<MovedTable> movedTables = new ArrayList<>();
         List<AssignedFile> copies = new ArrayList<>();
         for (ManifestIndex table : tables) {
+            if (!placement.includesTable(table.getManifest().schema().name())) {
+                continue;
+            }
+            List<List<String>> buckets = placement.selectBucketWorkers(table.getManifest());
             Map<Long, Move> moves = new HashMap<>();
-            table.moveFiles(file -> {
-                        List<String> workerIds = placement.selectWorkers(file);
-                        boolean isMoved = !workerIds.equals(file.workerIds());
-                        if (isMoved) {
-                            moves.put(file.fileId(), new Move(file.workerIds(), workerIds));
-                        }
-                        if (isMoved || placement.requiresAllCopies(file)) {
-                            copies.add(file.withWorkerIds(listCopyTargets(file, workerIds)));
-                        }
-                        return workerIds;
-                    })
-                    .ifPresent(manifest -> movedTables.add(new MovedTable(manifest, moves)));
+            table.moveFiles(
+                            file -> {
+                                List<String> workerIds = selectWorkers(file, placement, buckets, ring);
+                                boolean isMoved = !workerIds.equals(file.workerIds());
+                                if (isMoved) {
+                                    moves.put(file.fileId(), new Move(file.workerIds(), workerIds));
+                                }
+                                if (isMoved || placement.requiresAllCopies(file)) {
+                                    copies.add(file.withWorkerIds(listCopyTargets(file, workerIds)));
+                                }
+                                return workerIds;
+                            },
+                            buckets)
+                    .ifPresent(manifest -> movedTables.add(
+                            new MovedTable(manifest, table.getManifest().properties(), moves)));
         }
         Function<AssignedFile, Copy> describeCopy = file -> new Copy(
                 file.fileId(),
@@ -425,6 +456,22 @@ public final class PlacementWriter {
         workerCalls.copyFiles(copies, workers, replicaLocations::listSources);
         copies.forEach(file -> completedCopies.add(describeCopy.apply(file)));
         return movedTables;
+    }
+
+    /** A file goes where its bucket is, if it can. */
+    private List<String> selectWorkers(
+            AssignedFile file, Placement placement, List<List<String>> buckets, CopySets ring) {
+        List<String> ownChoice = placement.selectWorkers(file);
+        if (file.bucket() == FileDistribution.NO_BUCKET || buckets.isEmpty()) {
+            return ownChoice;
+        }
+        List<String> bucketIds = buckets.get(file.bucket());
+        return Iterables.all(bucketIds, ring::containsWorker)
+                        && (bucketIds.equals(file.workerIds())
+                                || (!replicaLocations.getHolders(file.fileId()).isEmpty()
+                                        && placement.followsBucket(file, bucketIds)))
+                ? bucketIds
+                : ownChoice;
     }
 
     /** A newly assigned worker is a target even if it has a copy, because it may be about to delete that as surplus. */

@@ -448,10 +448,13 @@ final class ReplicaIndex {
 
     private PlacedFile describeFile(long fileId, FileState file) {
         PartState part = file.parts.getLast();
-        long size =
-                part.index.getSize(Longs.indexOf(part.index.getPart().files().fileIds(), fileId));
+        int fileIndex = Longs.indexOf(part.index.getPart().files().fileIds(), fileId);
         return new PlacedFile(
-                new AssignedFile(fileId, size, file.assignedIds),
+                new AssignedFile(
+                        fileId,
+                        part.index.getSize(fileIndex),
+                        file.assignedIds,
+                        part.index.getDistribution(fileIndex).bucket()),
                 part.replicaCount,
                 listHolders(file),
                 file.isCurrent());

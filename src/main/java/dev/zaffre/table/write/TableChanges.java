@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +76,8 @@ public final class TableChanges {
     }
 
     /** Handles the changes of {@link TableAdministration}. */
-    public void registerHandlers(BlockingHandlers handlers, Supplier<TableAdministration.TableList> listTables) {
+    public void registerHandlers(
+            BlockingHandlers handlers, Function<String, TableAdministration.TableList> describeTable) {
         SourceHost.registerHandlers(handlers.transport(), handlers.executor());
         handlers.register(
                 DirectoryImport.IMPORT_TABLES,
@@ -95,7 +97,7 @@ public final class TableChanges {
                 createLoader(job).applyChange(request, change);
                 return Empty.INSTANCE;
             });
-            return listTables.get();
+            return describeTable.apply(request.tableName());
         });
         handlers.register(TableAdministration.APPEND_ROWS, (client, request) -> {
             requireWritable(request.tableName());

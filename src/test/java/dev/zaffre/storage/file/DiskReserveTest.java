@@ -3,13 +3,13 @@ package dev.zaffre.storage.file;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.zaffre.consensus.StoredGroup;
 import dev.zaffre.consensus.VoterGroup;
 import dev.zaffre.table.placement.GarbageCollector;
 import dev.zaffre.table.placement.GarbageCollector.Horizon;
 import dev.zaffre.table.transaction.CatalogFile;
+import dev.zaffre.testing.SmallDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,16 +50,9 @@ class DiskReserveTest {
         assertThat(directory.resolve("data.history")).exists();
     }
 
-    /** The child process holds a private mount namespace until its standard input is closed. */
     private void runWithFewInodes(ThrowingConsumer<StorageDirectory> test) throws IOException {
-        String script =
-                "unshare -Urm sh -c 'mount -t tmpfs -o size=16m,nr_inodes=64 tmpfs \"$0\" && echo $$ && cat' \"$0\"";
-        Process process = new ProcessBuilder("sh", "-c", script, root.toString()).start();
-        try (var output = process.inputReader();
-                var _ = process.getOutputStream()) {
-            String pid = output.readLine();
-            assumeThat(pid).as("the pid in a private mount namespace").isNotNull();
-            test.accept(new StorageDirectory(Path.of("/proc/" + pid + "/root" + root)));
+        try (SmallDisk disk = new SmallDisk(root, "size=16m,nr_inodes=64")) {
+            test.accept(new StorageDirectory(disk.getPath()));
         }
     }
 

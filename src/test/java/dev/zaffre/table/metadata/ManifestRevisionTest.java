@@ -76,7 +76,7 @@ class ManifestRevisionTest {
                     file -> Math.floorMod(file.fileId(), 100) == remainder ? workerIds : file.workerIds();
             expected.replaceAll(entry -> entry.withWorkerIds(selectWorkers.apply(entry.toAssignedFile())));
 
-            table = storeManifest(table.moveFiles(selectWorkers).orElseThrow(), table);
+            table = storeManifest(table.moveFiles(selectWorkers, List.of()).orElseThrow(), table);
 
             blobCounts.add(blobs.size());
             allBlobs.putAll(blobs);
@@ -85,7 +85,7 @@ class ManifestRevisionTest {
             assertThat(table.getManifest().entries().equals(expected)).isTrue();
             assertThat(ManifestCodec.decode(blobIds, allBlobs::get).entries().equals(expected))
                     .isTrue();
-            assertThat(table.moveFiles(selectWorkers)).isEmpty();
+            assertThat(table.moveFiles(selectWorkers, List.of())).isEmpty();
         }
         assertThat(blobCounts)
                 .as("a root and the moves, and once a root and four parts")
