@@ -1,0 +1,199 @@
+#!/usr/bin/env python3
+"""Measures `steady` from empty caches while profiles change, on the simulator or on one Redis.
+
+`prepare` generates and imports the data, and saves the profiles as a Redis snapshot. `run` starts a new cluster for each
+store. Redis needs `redis-server`, `redis-cli` and the Python package `duckdb`. ZAFFRE names another build's launcher.
+"""
+import argparse
+import contextlib
+import json
+import os
+import re
+import socket
+import subprocess
+import threading
+import time
+import urllib.request
+from pathlib import Path
+
+ZAFFRE = os.environ.get("ZAFFRE", str(Path(__file__).parent.parent / "bin/zaffre"))
+UPDATE_RATE = 1000
+PROFILE_COLUMNS = {
+    "customer_id": "BIGINT",
+    "segment": "VARCHAR",
+    "loyalty_tier": "VARCHAR",
+    "city": "VARCHAR",
+    "birth_year": "INTEGER",
+    "lifetime_value": "DECIMAL(12,2)",
+}
+WORKER_COUNTERS = ("cache_hits", "cache_misses", "sent_keys", "fallback_keys", "barriers", "changed_keys", "gaps")
+
+
+def run_zaffre(*arguments, cpus, check=True):
+    subprocess.run(["taskset", "-c", cpus, ZAFFRE, *map(str, arguments)], check=check, stdout=subprocess.DEVNULL)
+
+
+def call_redis(options, *arguments, **keywords):
+    command = ["redis-cli", "-p", str(options.redis_port), *arguments]
+    return subprocess.run(command, capture_output=True, text=True, **keywords).stdout
+
+
+@contextlib.contextmanager
+def start_redis(options):
+    command = ["redis-server", "--bind", "127.0.0.1", "--port", str(options.redis_port), "--save", ""]
+    command += ["--rdbcompression", "no", "--dir", options.directory]
+    with subprocess.Popen(["taskset", "-c", options.store_cpus, *command], stdout=subprocess.DEVNULL) as server:
+        try:
+            yield
+        finally:
+            server.kill()
+
+
+def wait_for_redis(options):
+    deadline = time.monotonic() + 300
+    while call_redis(options, "PING").strip() != "PONG":
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"Redis does not answer on port {options.redis_port}")
+        time.sleep(0.2)
+
+
+@contextlib.contextmanager
+def start_cluster(options, store):
+    arguments = ["--data", options.directory / "data", "--state-dir", options.directory / "state", "--port", 0]
+    arguments += ["--server-cpus", options.server_cpus, "--set", "worker.aggregate_cache=off"]
+    arguments += [f"--set={setting}" for setting in options.set]
+    if store == "redis":
+        arguments += ["--set", f"lookup.redis_file={options.directory / 'redis.json'}"]
+    else:
+        arguments += ["--lookup-table", "customer_profile:customer_id", "--simulator-cpus", options.store_cpus]
+        arguments += ["--set", f"lookup_simulator.update_rate={UPDATE_RATE if store == 'live' else 0}"]
+    subprocess.run([ZAFFRE, "cluster", "start", *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
+    try:
+        yield
+    finally:
+        run_zaffre("cluster", "stop", "--state-dir", options.directory / "state", cpus=options.client_cpus)
+
+
+def save_redis_snapshot(options):
+    import duckdb
+
+    data_directory = options.directory / "data"
+    commands_path = options.directory / "commands.txt"
+    fields = ", ".join(f"'{name}', {name}" for name in PROFILE_COLUMNS if name != "customer_id")
+    duckdb.execute(
+        f"""COPY (SELECT concat_ws(' ', 'HSET', 'customer:' || customer_id, {fields})
+        FROM '{data_directory}/customer_profile/*.parquet') TO '{commands_path}' (HEADER false)"""
+    )
+    duckdb.execute(
+        f"""COPY (SELECT customer_id FROM (SELECT customer_id FROM '{data_directory}/sales/*.parquet' LIMIT 500000)
+        SEMI JOIN '{data_directory}/customer_profile/*.parquet' USING (customer_id) ORDER BY random())
+        TO '{options.directory}/updated-keys.txt' (HEADER false)"""
+    )
+    with start_redis(options), commands_path.open() as commands:
+        wait_for_redis(options)
+        call_redis(options, "--pipe", stdin=commands, check=True)
+        row_count = int(call_redis(options, "DBSIZE"))
+        call_redis(options, "SAVE", check=True)
+    commands_path.unlink()
+    table = {"name": "customer_profile", "key_column": "customer_id", "key_prefix": "customer:"}
+    table |= {"row_count": row_count, "columns": PROFILE_COLUMNS}
+    declaration = {"endpoints": [f"redis://127.0.0.1:{options.redis_port}"], "tables": [table]}
+    (options.directory / "redis.json").write_text(json.dumps(declaration))
+
+
+def prepare_data(options):
+    options.directory.mkdir(exist_ok=True)
+    if not (options.directory / "data").exists():
+        command = [ZAFFRE, "generate", "--preset", "host", "--output", options.directory / "data", "--seed", "7"]
+        subprocess.run(command + options.generate_options.split(), check=True)
+    loader = threading.Thread(target=save_redis_snapshot, args=[options])
+    if "redis" in options.stores:
+        loader.start()
+    with start_cluster(options, "unchanging"):
+        pass
+    if loader.is_alive():
+        loader.join()
+
+
+def update_redis(options, stop_event):
+    """Changes UPDATE_RATE profiles a second, drawn like the customers of sales."""
+    keys = (options.directory / "updated-keys.txt").read_text().split()
+    with socket.create_connection(("127.0.0.1", options.redis_port)) as connection:
+        connection.sendall(b"CLIENT REPLY OFF\r\n")
+        start_time, update_count = time.monotonic(), 0
+        while not stop_event.wait(0.001):
+            while update_count < (time.monotonic() - start_time) * UPDATE_RATE:
+                update_count += 1
+                key = keys[update_count % len(keys)]
+                connection.sendall(f"HSET customer:{key} lifetime_value {update_count}\r\n".encode())
+
+
+def sum_counters(options):
+    nodes = json.loads((options.directory / "state/cluster.json").read_text())["nodes"]
+    metrics = "".join(
+        urllib.request.urlopen(node["http_url"] + "/metrics").read().decode()
+        for node in nodes
+        if node["id"].startswith("worker")
+    )
+    return {
+        name: int(sum(map(float, re.findall(rf"(?m)^zaffre_lookup_{name}_total (.*)", metrics))))
+        for name in WORKER_COUNTERS
+    }
+
+
+def run_steady(options, store):
+    report_path = options.directory / f"{store}-{options.seed}.json"
+    with contextlib.ExitStack() as stack:
+        if store == "redis":
+            stack.enter_context(start_redis(options))
+        stack.enter_context(start_cluster(options, store))
+        if store == "redis":
+            wait_for_redis(options)
+            stop_event = threading.Event()
+            updater = threading.Thread(target=update_redis, args=[options, stop_event])
+            updater.start()
+            stack.callback(updater.join)
+            stack.callback(stop_event.set)
+        arguments = ["--state-dir", options.directory / "state", "--seed", options.seed, "--json", report_path]
+        arguments += ["--warm-up", "0s", "--timeout", "30s", *options.bench_options.split()]
+        run_zaffre("bench", "steady", *arguments, cpus=options.client_cpus, check=False)
+        print_summary(store, json.loads(report_path.read_text()), sum_counters(options))
+
+
+def print_summary(store, report, counters):
+    def format_times(times):
+        return f"{float(times['p50']):.1f}/{float(times['p99']):.0f}"
+
+    classes = report["classes"]
+    dashboards = report["dashboards"]
+    print(f"{store}: refused/failed", *(f"{each['name']} {each['refusals']}/{each['failures']}" for each in classes))
+    print(" p50/p99 ms of each 10 s:", *map(format_times, dashboards["windows"][::10]))
+    print(" whole run:", *(f"{name} {format_times(times)}" for name, times in dashboards["last_row_ms_by_query"].items()))
+    print(f" {len(report['wrong_answers'])} wrong of {report['checked_answer_count']}, errors {report['errors']}")
+    print(f" worker cores {report['cluster']['worker_cpu_cores']:.1f}", *(f"{k} {v}" for k, v in counters.items()))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("command", choices=["prepare", "run"])
+    parser.add_argument("directory", type=lambda text: Path(text).resolve())
+    stores = ["unchanging", "live", "redis"]
+    parser.add_argument("--stores", nargs="+", choices=stores, default=stores)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--generate-options", default="")
+    parser.add_argument("--bench-options", default="--duration 70s --analyst-ramp-up 30s --check-interval 1000")
+    parser.add_argument("--server-cpus", default="0-15")
+    parser.add_argument("--store-cpus", default="16-19")
+    parser.add_argument("--client-cpus", default="20-27")
+    parser.add_argument("--redis-port", type=int, default=6390)
+    options = parser.parse_args()
+    if options.command == "prepare":
+        prepare_data(options)
+    else:
+        for store in options.stores:
+            run_steady(options, store)
+
+
+if __name__ == "__main__":
+    main()
