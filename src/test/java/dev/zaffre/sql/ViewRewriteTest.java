@@ -179,7 +179,8 @@ class ViewRewriteTest {
         assertThat(listFactSources(BY_CHANNEL)).containsExactly("by_product");
         assertThatThrownBy(() -> listFactSources("SELECT * FROM by_product")).hasMessageContaining("not found");
         catalog.hiddenNames.add("sales");
-        assertThat(listFactSources("SELECT * FROM by_customer")).containsExactly("by_customer");
+        assertThat(catalog.explain(new SqlStatement("SELECT * FROM by_customer")))
+                .contains("Scan by_customer[");
         assertThatThrownBy(() -> listFactSources(BY_CHANNEL)).hasMessageContaining("not found");
     }
 

@@ -4,6 +4,8 @@ import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.TimeZones;
@@ -138,8 +140,12 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
         List<ColumnReference> inputs = new ArrayList<>();
         List<QueryBlock.Operand> operands = new ArrayList<>();
         for (Source source : definition.sources()) {
-            Scan scan = createScan(tables.get(operands.size()), source.columns(), columns);
-            inputs.addAll(scan.columns().keySet());
+            // The scan offers all columns, as that of any query does, so that other views can match it.
+            TableSchema table = tables.get(operands.size());
+            BiMap<ColumnReference, TableColumn> scanColumns = HashBiMap.create();
+            table.columns().forEach(column -> scanColumns.put(columns.create(table, column), column));
+            source.columns().forEach(column -> inputs.add(scanColumns.inverse().get(getColumn(table, column))));
+            Scan scan = new Scan(table, scanColumns, List.of());
             operands.add(
                     source.isOuter()
                             ? QueryBlock.Operand.createOuter(scan, instantiateAll(source.conditions(), inputs))
