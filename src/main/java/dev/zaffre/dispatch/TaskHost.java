@@ -85,6 +85,11 @@ public final class TaskHost implements AutoCloseable {
         return arbiter;
     }
 
+    /** See {@link TaskScheduler#executePreparation}. */
+    public void executePreparation(Runnable preparation) {
+        scheduler.executePreparation(preparation);
+    }
+
     /** Runs {@code listener} whenever the short queries have no more work for the moment. */
     public void setBurstEndListener(Runnable listener) {
         scheduler.setBurstEndListener(listener);

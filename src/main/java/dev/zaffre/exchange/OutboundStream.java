@@ -138,12 +138,18 @@ final class OutboundStream implements FrameSink {
             unsentEnd = null;
         }
         sentBytes += payload.readableBytes();
+        Data data = new Data(id, nextSequence++, tag, end);
+        if (connection.isLocal()) {
+            exchanges.receiveData(connection, data, payload);
+            payload.release();
+            return;
+        }
         boolean isBatched =
                 mode == SendMode.BATCHED && end != null && payload.readableBytes() <= MAX_BATCHED_FRAME_SIZE;
         Priority priority = context.getFragment().cpuAccount().isInteractive() ? Priority.INTERACTIVE : Priority.BULK;
         connection.send(
                 StreamMessages.DATA,
-                new Data(id, nextSequence++, tag, end),
+                data,
                 payload,
                 isBatched ? Priority.BATCHED : priority);
     }

@@ -1,5 +1,7 @@
 package dev.zaffre.execution;
 
+import java.util.concurrent.RejectedExecutionException;
+import java.util.ArrayDeque;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.Workload;
 import java.util.Comparator;
@@ -45,6 +47,9 @@ public final class TaskScheduler implements AutoCloseable {
             new FairQueue<>(Comparator.comparingLong(Entry::rank).thenComparingLong(Entry::sequence));
 
     @GuardedBy("lock")
+    private final ArrayDeque<Runnable> preparations = new ArrayDeque<>();
+
+    @GuardedBy("lock")
     private long nextSequence;
 
     @GuardedBy("lock")
@@ -60,6 +65,24 @@ public final class TaskScheduler implements AutoCloseable {
     /** Runs {@code listener} after each slice of an interactive task that leaves no such task queued. */
     public void setBurstEndListener(Runnable listener) {
         burstEndListener = listener;
+    }
+
+    /**
+     * Runs {@code preparation}, which creates tasks, ahead of all tasks. It must be short, and must neither block nor throw.
+     * The starts of a burst are so prepared on all cores, each on a thread that can go on with its tasks.
+     */
+    public void executePreparation(Runnable preparation) {
+        lock.lock();
+        try {
+            if (closed) {
+                throw new RejectedExecutionException("The task scheduler is closed");
+            }
+            preparations.add(preparation);
+            addQueuedInteractiveCount(1);
+            workAvailable.signal();
+        } finally {
+            lock.unlock();
+        }
     }
 
     /** Lets the threads end once no task is queued. */
@@ -141,6 +164,18 @@ public final class TaskScheduler implements AutoCloseable {
         }
     }
 
+    @GuardedBy("lock")
+    private void runPreparation() {
+        Runnable preparation = preparations.remove();
+        addQueuedInteractiveCount(-1);
+        lock.unlock();
+        try {
+            preparation.run();
+        } finally {
+            lock.lock();
+        }
+    }
+
     private long getSliceNanos() {
         return queuedInteractiveCount.get() > 0 ? SHORT_SLICE_NANOS : LONG_SLICE_NANOS;
     }
@@ -159,6 +194,10 @@ public final class TaskScheduler implements AutoCloseable {
                 }
             }
             while (true) {
+                if (!preparations.isEmpty()) {
+                    runPreparation();
+                    continue;
+                }
                 if (!queue.isEmpty()) {
                     Entry entry = queue.remove();
                     addQueuedInteractiveCount(entry.interactive() ? -1 : 0);

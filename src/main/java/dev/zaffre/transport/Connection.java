@@ -80,6 +80,11 @@ public final class Connection {
         return result;
     }
 
+    /** Returns whether both ends are this node. */
+    public boolean isLocal() {
+        return link instanceof LocalLink;
+    }
+
     /** Returns whether the handshake has succeeded. Until then, the peer has received no message. */
     public boolean wasEstablished() {
         return peer != null;

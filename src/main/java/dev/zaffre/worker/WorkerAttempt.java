@@ -56,12 +56,8 @@ final class WorkerAttempt {
         peers = new AttemptPeers(start.attemptId(), coordinator.getConnection(), services.monitor());
         view = coordinator.getView(start.viewId());
         tree = view.thenApply(members -> forwardStart(spec, members));
-        boolean readsIndexes = MetadataCache.FILE_INDEXES.mayLoad();
-        Executor executor = selectExecutor(spec, readsIndexes);
-        tasks = tree.thenComposeAsync(
-                _ -> startTasks(
-                        decodeSpec(spec), view.join(), isLarge(spec) || readsIndexes ? executor : Runnable::run),
-                executor);
+        Executor executor = selectExecutor(spec);
+        tasks = tree.thenComposeAsync(_ -> startTasks(decodeSpec(spec), view.join(), executor), executor);
         var _ = tasks.exceptionally(failure -> {
             acknowledgement.completeExceptionally(failure);
             return null;
@@ -145,16 +141,17 @@ final class WorkerAttempt {
         return spec.length >= LargePlans.MIN_ENCODED_SIZE;
     }
 
-    /** With {@code readsIndexes}, pruning may block for the disk, which a network thread must not. */
-    private Executor selectExecutor(byte[] spec, boolean readsIndexes) {
+    private Executor selectExecutor(byte[] spec) {
         if (isLarge(spec)) {
             return services.largePlans().getExecutor();
         }
-        if (readsIndexes) {
+        if (MetadataCache.FILE_INDEXES.mayLoad()) {
+            // Pruning may block for the disk, which an execution thread must not.
             return BlockingTasks::start;
         }
         // A batch of starts leaves for the children before any of its tasks competes for this worker's CPU.
-        return start.batched() ? parent.getEventLoop() : Runnable::run;
+        Executor preparer = services.host()::executePreparation;
+        return start.batched() ? task -> parent.getEventLoop().execute(() -> preparer.execute(task)) : preparer;
     }
 
     private AttemptSpec decodeSpec(byte[] spec) {
@@ -207,8 +204,8 @@ final class WorkerAttempt {
         BackupSpec backup = spec.backup();
         RetainedOutputs primaryOutputs = services.host()
                 .acquireRetainedOutputs(backup == null ? start.attemptId() : backup.primaryAttemptId(), releaseStart);
-        return AttemptInputs.fetchInputs(spec, view, services.data().storage(), primaryOutputs.isOpen())
-                .thenApplyAsync(
+        CompletableFuture<AttemptInputs> fetch = AttemptInputs.fetchInputs(spec, view, services.data().storage(), primaryOutputs.isOpen());
+        return fetch.thenApplyAsync(
                         inputs -> {
                             List<TaskGroup> groups =
                                     spec.createLayout().listGroups(view.getOwnIndex(), inputs, spec.boundsByFragment());
@@ -221,7 +218,7 @@ final class WorkerAttempt {
                                     .thenRun(() -> ownAcknowledgement.complete(null));
                             return attempt;
                         },
-                        executor);
+                        fetch.isDone() ? Runnable::run : executor);
     }
 
     private OutputRetention retainOutputs(List<TaskGroup> groups, RetainedOutputs primaryOutputs) {

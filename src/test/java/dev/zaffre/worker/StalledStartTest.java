@@ -33,7 +33,6 @@ class StalledStartTest {
     private static final String SQL = "SELECT id % 3, sum(id) FROM facts GROUP BY 1";
 
     @Test
-    @ExpectedToFail("The network thread assembles the tasks of an attempt, so other requests queue behind it")
     void aWorkerAnswersAReleaseWhileAnotherAttemptStarts(@TempDir Path root) throws Exception {
         DuckDb.writeParquet(root.resolve("data/facts/0.parquet"), "SELECT i AS id FROM range(100000) r(i)");
         try (TestCluster cluster = TestCluster.start(
@@ -46,12 +45,7 @@ class StalledStartTest {
 
             synchronized (cache) {
                 try (Query _ = client.submit(QueryRequest.of(SQL))) {
-                    Polling.waitUntil(
-                            "the start is blocked",
-                            () -> MetadataCache.FILE_INDEXES.mayLoad() || hasBlockedThread(cache));
-                    assumeFalse(
-                            MetadataCache.FILE_INDEXES.mayLoad(),
-                            "After an eviction in this JVM, attempts start on other threads");
+                    Polling.waitUntil("the start is blocked", () -> hasBlockedThread(cache));
 
                     var release = transport
                             .connect(worker.getRpcAddress())
