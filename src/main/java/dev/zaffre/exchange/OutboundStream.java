@@ -147,10 +147,6 @@ final class OutboundStream implements FrameSink {
         boolean isBatched =
                 mode == SendMode.BATCHED && end != null && payload.readableBytes() <= MAX_BATCHED_FRAME_SIZE;
         Priority priority = context.getFragment().cpuAccount().isInteractive() ? Priority.INTERACTIVE : Priority.BULK;
-        connection.send(
-                StreamMessages.DATA,
-                data,
-                payload,
-                isBatched ? Priority.BATCHED : priority);
+        connection.send(StreamMessages.DATA, data, payload, isBatched ? Priority.BATCHED : priority);
     }
 }

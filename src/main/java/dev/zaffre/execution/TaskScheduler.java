@@ -1,10 +1,10 @@
 package dev.zaffre.execution;
 
-import java.util.concurrent.RejectedExecutionException;
-import java.util.ArrayDeque;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.Workload;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;

@@ -204,21 +204,19 @@ final class WorkerAttempt {
         BackupSpec backup = spec.backup();
         RetainedOutputs primaryOutputs = services.host()
                 .acquireRetainedOutputs(backup == null ? start.attemptId() : backup.primaryAttemptId(), releaseStart);
-        CompletableFuture<AttemptInputs> fetch = AttemptInputs.fetchInputs(spec, view, services.data().storage(), primaryOutputs.isOpen());
+        CompletableFuture<AttemptInputs> fetch =
+                AttemptInputs.fetchInputs(spec, view, services.data().storage(), primaryOutputs.isOpen());
         return fetch.thenApplyAsync(
-                        inputs -> {
-                            List<TaskGroup> groups =
-                                    spec.createLayout().listGroups(view.getOwnIndex(), inputs, spec.boundsByFragment());
-                            OutputRetention retention =
-                                    spec.retainsOutputs() ? retainOutputs(groups, primaryOutputs) : null;
-                            LocalAttempt attempt = startGroups(groups, spec, view, retention);
-                            var _ = (retention == null
-                                            ? CompletableFuture.completedFuture(null)
-                                            : retention.whenSourcesEnd())
-                                    .thenRun(() -> ownAcknowledgement.complete(null));
-                            return attempt;
-                        },
-                        fetch.isDone() ? Runnable::run : executor);
+                inputs -> {
+                    List<TaskGroup> groups =
+                            spec.createLayout().listGroups(view.getOwnIndex(), inputs, spec.boundsByFragment());
+                    OutputRetention retention = spec.retainsOutputs() ? retainOutputs(groups, primaryOutputs) : null;
+                    LocalAttempt attempt = startGroups(groups, spec, view, retention);
+                    var _ = (retention == null ? CompletableFuture.completedFuture(null) : retention.whenSourcesEnd())
+                            .thenRun(() -> ownAcknowledgement.complete(null));
+                    return attempt;
+                },
+                fetch.isDone() ? Runnable::run : executor);
     }
 
     private OutputRetention retainOutputs(List<TaskGroup> groups, RetainedOutputs primaryOutputs) {

@@ -2,7 +2,6 @@ package dev.zaffre.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.util.introspection.FieldSupport.EXTRACTION;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.zaffre.client.Query;
 import dev.zaffre.client.QueryRequest;
@@ -10,7 +9,6 @@ import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.dispatch.ControlMessages.AttemptId;
 import dev.zaffre.dispatch.ControlMessages.Usage;
 import dev.zaffre.dispatch.DispatchTree;
-import dev.zaffre.storage.file.MetadataCache;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.QueryRows;
@@ -26,7 +24,6 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The test thread holds the column cache's monitor, like a task that is descheduled on starved CPUs. */
 class StalledStartTest {

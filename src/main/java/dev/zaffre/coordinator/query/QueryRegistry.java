@@ -60,6 +60,18 @@ public final class QueryRegistry implements AutoCloseable {
         }
     }
 
+    /** Nearly every query ends with one, so it has no stack trace. */
+    private static final class QueryDeletedException extends ZaffreException {
+        QueryDeletedException(String message) {
+            super(ErrorCode.CANCELLED, message);
+        }
+
+        @Override
+        public synchronized Throwable fillInStackTrace() {
+            return this;
+        }
+    }
+
     private final QueryEngine engine;
     private final Spool spool;
     private final Duration idleTimeout;
@@ -398,7 +410,7 @@ public final class QueryRegistry implements AutoCloseable {
 
     private static ZaffreException createCancellationError(User owner, User canceller) {
         String actor = canceller.name().equals(owner.name()) ? "its client" : "the administrator " + canceller.name();
-        return new ZaffreException(ErrorCode.CANCELLED, "The query was cancelled by " + actor);
+        return new QueryDeletedException("The query was cancelled by " + actor);
     }
 
     private static <V> Map<String, V> createBoundedMap() {

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Ends the waits of a session's thread on a cancel request, a disconnection or the statement timeout. */
+/** Ends the waits of a session on a cancel request, a disconnection or the statement timeout. */
 final class Cancellation {
     private volatile boolean isStatementCancelled;
     private volatile boolean isSessionCancelled;
@@ -52,8 +52,13 @@ final class Cancellation {
         }
     }
 
-    /** Waits for {@code future}. A cancellation fails the future, so that its producer releases the result. */
+    /** Blocks until {@code future} is done; see {@link #watchFuture}. */
     <T> T awaitResult(CompletableFuture<T> future) {
+        return takeResult(watchFuture(future));
+    }
+
+    /** Lets a cancellation fail {@code future} until {@link #takeResult}, so that its producer releases the result. */
+    <T> CompletableFuture<T> watchFuture(CompletableFuture<T> future) {
         awaitedFuture = future;
         if (isStatementCancelled || isSessionCancelled) {
             future.completeExceptionally(createCancellationError());
@@ -65,6 +70,10 @@ final class Cancellation {
                     computeRemainingTime(),
                     () -> future.completeExceptionally(createTimeoutError(statementTimeout)));
         }
+        return future;
+    }
+
+    <T> T takeResult(CompletableFuture<T> future) {
         try {
             return future.join();
         } finally {

@@ -26,13 +26,15 @@ import dev.zaffre.sql.ast.SessionStatement.SetTransaction;
 import dev.zaffre.sql.ast.SessionStatement.Unlisten;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 
-/** Executes the portals of one session, and writes their rows and command tags. */
+/** Executes the portals of one session, and writes their rows and command tags. Whatever may wait is added as {@link Steps}. */
 final class CommandExecutor {
     private final QueryRunner runner;
     private final SessionObjects objects;
     private final SessionParameters parameters;
     private final Transaction transaction;
+    private final Steps steps;
     private final MessageWriter writer;
 
     CommandExecutor(
@@ -40,7 +42,9 @@ final class CommandExecutor {
             SessionObjects objects,
             SessionParameters parameters,
             Transaction transaction,
+            Steps steps,
             MessageWriter writer) {
+        this.steps = steps;
         this.runner = runner;
         this.objects = objects;
         this.parameters = parameters;
@@ -51,13 +55,8 @@ final class CommandExecutor {
     /** Adds {@code portal} to the session. A query starts now, because its column types depend on its values. */
     void openPortal(String name, Portal portal) {
         objects.addPortal(name, portal);
-        try {
-            if (portal.getStatement().getCommand() instanceof Select) {
-                portal.startQuery(runner);
-            }
-        } catch (RuntimeException e) {
-            objects.closePortal(name);
-            throw e;
+        if (portal.getStatement().getCommand() instanceof Select) {
+            steps.addGuardedStep(() -> portal.startQuery(runner), () -> objects.closePortal(name));
         }
     }
 
@@ -81,13 +80,16 @@ final class CommandExecutor {
             case Select _ -> executeSelect(portal, maxRowCount);
             case Write write -> executeWrite(portal, write);
             case SessionCommand(Fetch fetch) -> executeFetch(portal, fetch, maxRowCount);
-            case Copy copy -> executeCopy(portal, copy.options());
+            case Copy copy -> {
+                portal.startQuery(runner);
+                steps.addStep(() -> copyRows(portal.getResult(), copy.options()));
+            }
             case Declare declare -> {
                 if (!declare.isHoldable()) {
                     transaction.requireBlock("A cursor without WITH HOLD");
                 }
                 openPortal(declare.cursorName(), portal.createCursor(declare));
-                writer.writeCommandComplete("DECLARE CURSOR");
+                steps.addStep(() -> writer.writeCommandComplete("DECLARE CURSOR"));
             }
             case SessionCommand(SessionStatement statement) -> {
                 String tag = getCommandTag(statement);
@@ -148,33 +150,36 @@ final class CommandExecutor {
                     "The portal has already executed its " + write.commandName());
         }
         portal.startQuery(runner);
-        long rowCount = portal.getResult().awaitUpdateCount();
-        writer.writeCommandComplete(write.reportsRowCount() ? write.tag() + " " + rowCount : write.tag());
+        steps.addStep(() -> portal.getResult()
+                .readUpdateCount(rowCount -> writer.writeCommandComplete(
+                        write.reportsRowCount() ? write.tag() + " " + rowCount : write.tag())));
     }
 
     private void executeSelect(Portal portal, long maxRowCount) {
-        long rowCount = sendRows(portal, portal.getResult(), maxRowCount);
-        completeOrSuspend(portal.getResult().isFinished(), "SELECT " + rowCount);
+        ResultCursor result = portal.getResult();
+        sendRows(portal, result, maxRowCount, rowCount -> completeOrSuspend(result.isFinished(), "SELECT " + rowCount));
     }
 
     private void executeFetch(Portal portal, Fetch fetch, long maxRowCount) {
         ResultCursor result = objects.getPortal(fetch.cursorName()).getResult();
         if (fetch.discardsRows()) {
-            writer.writeCommandComplete("MOVE " + result.skipRows(fetch.rowCount()));
+            result.skipRows(fetch.rowCount(), rowCount -> writer.writeCommandComplete("MOVE " + rowCount));
             return;
         }
         long remainingRowCount = fetch.rowCount() - portal.getFetchedRowCount();
-        long rowCount = sendRows(portal, result, Math.min(remainingRowCount, maxRowCount));
-        portal.addFetchedRows(rowCount);
-        completeOrSuspend(result.isFinished() || rowCount == remainingRowCount, "FETCH " + rowCount);
+        sendRows(portal, result, Math.min(remainingRowCount, maxRowCount), rowCount -> {
+            portal.addFetchedRows(rowCount);
+            completeOrSuspend(result.isFinished() || rowCount == remainingRowCount, "FETCH " + rowCount);
+        });
     }
 
-    private long sendRows(Portal portal, ResultCursor result, long maxRowCount) {
+    private void sendRows(Portal portal, ResultCursor result, long maxRowCount, LongConsumer rowCountConsumer) {
         portal.getStatement().checkColumns(result.getColumns(), portal.getFormats());
-        return result.sendRows(
+        result.sendRows(
                 maxRowCount,
                 new DataRowEncoder(portal.getFormats(), result.getColumns().size(), parameters.getZone()),
-                writer);
+                writer,
+                rowCountConsumer);
     }
 
     private void completeOrSuspend(boolean isComplete, String tag) {
@@ -185,16 +190,15 @@ final class CommandExecutor {
         }
     }
 
-    private void executeCopy(Portal portal, CopyOptions options) {
-        portal.startQuery(runner);
-        ResultCursor result = portal.getResult();
+    private void copyRows(ResultCursor result, CopyOptions options) {
         RowEncoder encoder = new CopyRowEncoder(options, parameters.getZone());
         writer.writeCopyStart(result.getColumns().size());
         if (options.hasHeader()) {
             result.sendColumnNames(encoder, writer);
         }
-        long rowCount = result.sendRows(Long.MAX_VALUE, encoder, writer);
-        writer.writeSignal(Signal.COPY_DONE);
-        writer.writeCommandComplete("COPY " + rowCount);
+        result.sendRows(Long.MAX_VALUE, encoder, writer, rowCount -> {
+            writer.writeSignal(Signal.COPY_DONE);
+            writer.writeCommandComplete("COPY " + rowCount);
+        });
     }
 }

@@ -11,6 +11,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Encodes and buffers the messages to one client. One thread at a time uses it. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
@@ -171,9 +172,15 @@ final class MessageWriter {
         return Duration.ofNanos(System.nanoTime() - progressNanos);
     }
 
-    /** Blocks until at most one flush is in progress. */
-    void awaitCapacity() {
-        previousFlush.awaitUninterruptibly();
+    /** Returns a future that completes when at most one flush is in progress. */
+    CompletableFuture<?> whenCapacityAvailable() {
+        CompletableFuture<Boolean> capacity = new CompletableFuture<>();
+        if (previousFlush.isDone()) {
+            capacity.complete(true);
+        } else {
+            previousFlush.addListener(_ -> capacity.complete(true));
+        }
+        return capacity;
     }
 
     /** Returns false if more than one flush is still in progress after {@code timeout}. */

@@ -56,9 +56,10 @@ final class Portal implements AutoCloseable {
         fetchedRowCount += rowCount;
     }
 
+    /** Adds the step after which the portal has its result. */
     void startQuery(QueryRunner runner) {
         close();
-        result = runner.startQuery(statement.getCommand(), values, statement.getLiteralZone());
+        runner.startQuery(statement.getCommand(), values, statement.getLiteralZone(), started -> result = started);
     }
 
     boolean isStarted() {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * the registry, and before the spool.
  */
 public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
-    /** A session has a thread only while it has messages to process. */
+    /** A session has a thread only while it processes a message, and not while that waits for a query or for the client. */
     private final ExecutorService executor = Executors.newCachedThreadPool(Thread.ofPlatform()
             .name("postgres-session-", 0)
             .stackSize(Parser.STACK_BYTES)
@@ -68,12 +68,14 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
                     SessionParameters parameters =
                             new SessionParameters(user, startup.parameters(), InstantSource.system());
                     Cancellation cancellation = new Cancellation();
+                    Steps steps = new Steps();
                     Session session = new Session(
                             new SessionObjects(registry.openClientHeap(
                                     user, "prepared statements and cursors", /* isInteractive= */ false)),
-                            new QueryRunner(registry, catalog, user, parameters, cancellation, sendLimiter),
+                            new QueryRunner(registry, catalog, user, parameters, cancellation, steps, sendLimiter),
                             parameters,
                             cancellation,
+                            steps,
                             writer);
                     decoder.allowLargeMessages();
                     channel.pipeline()

@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ final class QueryRunner {
     private final User user;
     private final SessionParameters parameters;
     private final Cancellation cancellation;
+    private final Steps steps;
     private final SendLimiter sendLimiter;
 
     QueryRunner(
@@ -46,8 +49,10 @@ final class QueryRunner {
             User user,
             SessionParameters parameters,
             Cancellation cancellation,
+            Steps steps,
             SendLimiter sendLimiter) {
         this.sendLimiter = sendLimiter;
+        this.steps = steps;
         this.registry = registry;
         this.catalog = catalog;
         this.user = user;
@@ -85,14 +90,20 @@ final class QueryRunner {
         return runPlanning(query.sql(), () -> catalog.describeStatement(user, statement));
     }
 
-    ResultCursor startQuery(Command command, List<@Nullable Object> values, ZoneId literalZone) {
+    /** Adds the step that passes the admitted query to {@code resultConsumer}. */
+    void startQuery(
+            Command command, List<@Nullable Object> values, ZoneId literalZone, Consumer<ResultCursor> resultConsumer) {
         if (command instanceof Select select) {
             select.settingCalls().forEach(call -> SettingCalls.applyCall(call, values, parameters));
         }
         SqlStatement statement = bindValues(command.findQuery().orElseThrow(), values, literalZone);
-        Query query = cancellation.awaitResult(
+        CompletableFuture<Query> submission = cancellation.watchFuture(
                 registry.submitQuery(user, /* connection= */ hashCode(), statement, /* retainsRows= */ false));
-        return new ResultCursor(query, cancellation, sendLimiter, () -> registry.deleteQuery(query));
+        steps.addStepAfter(submission, () -> {
+            Query query = cancellation.takeResult(submission);
+            resultConsumer.accept(
+                    new ResultCursor(query, cancellation, steps, sendLimiter, () -> registry.deleteQuery(query)));
+        });
     }
 
     /** Returns at least one command. */

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a query's result forward from the spool. It deletes the query after the last row, or when a read fails. */
@@ -43,6 +44,7 @@ final class ResultCursor implements AutoCloseable {
 
     private final Query query;
     private final Cancellation cancellation;
+    private final Steps steps;
     private final SendLimiter sendLimiter;
     private final Runnable deleteAction;
     private int minPageRowCount = MIN_PAGE_ROW_COUNT;
@@ -51,7 +53,8 @@ final class ResultCursor implements AutoCloseable {
     /** The size of the next chunk if its lease was not available, and otherwise 0. */
     private long deferredByteCount;
 
-    ResultCursor(Query query, Cancellation cancellation, SendLimiter sendLimiter, Runnable deleteAction) {
+    ResultCursor(Query query, Cancellation cancellation, Steps steps, SendLimiter sendLimiter, Runnable deleteAction) {
+        this.steps = steps;
         this.sendLimiter = sendLimiter;
         this.query = query;
         this.cancellation = cancellation;
@@ -66,32 +69,29 @@ final class ResultCursor implements AutoCloseable {
         return isFinished;
     }
 
-    /** Returns the number of rows sent, which is below {@code maxRowCount} only at the end of the result. */
-    long sendRows(long maxRowCount, RowEncoder encoder, MessageWriter writer) {
+    /** Adds the steps that send rows. Their number is below {@code maxRowCount} only at the end of the result. */
+    void sendRows(long maxRowCount, RowEncoder encoder, MessageWriter writer, LongConsumer rowCountConsumer) {
         long startRow = nextRow;
-        return readPages(maxRowCount, page -> {
-            long row = page.offset();
-            while (row < page.getNextOffset()) {
-                writer.awaitCapacity();
-                row = sendUntilStalled(page.skipTo(row), encoder, writer);
-            }
-            if (!page.endOfResults() && row - startRow < maxRowCount) {
-                writer.flush();
-            }
-        });
+        readPages(
+                maxRowCount,
+                page -> {
+                    sendPage(page, encoder, writer);
+                    if (!page.endOfResults() && page.getNextOffset() - startRow < maxRowCount) {
+                        steps.addStep(writer::flush);
+                    }
+                },
+                rowCountConsumer);
     }
 
-    /** Waits for the commit of a write, and returns its row count. */
-    long awaitUpdateCount() {
-        try {
-            return query.readUpdateCount(awaitPage(1));
-        } finally {
-            close();
-        }
+    /** Adds the steps that wait for the commit of a write, and pass its row count on. */
+    void readUpdateCount(LongConsumer rowCountConsumer) {
+        steps.addGuardedStep(
+                () -> requestPage(1, page -> rowCountConsumer.accept(query.readUpdateCount(page))), this::close);
+        steps.addStep(this::close);
     }
 
-    long skipRows(long maxRowCount) {
-        return readPages(maxRowCount, _ -> {});
+    void skipRows(long maxRowCount, LongConsumer rowCountConsumer) {
+        readPages(maxRowCount, _ -> {}, rowCountConsumer);
     }
 
     void sendColumnNames(RowEncoder encoder, MessageWriter writer) {
@@ -111,38 +111,66 @@ final class ResultCursor implements AutoCloseable {
         deleteAction.run();
     }
 
-    private long readPages(long maxRowCount, Consumer<Page> pageConsumer) {
+    private void readPages(long maxRowCount, Consumer<Page> pageConsumer, LongConsumer rowCountConsumer) {
         long startRow = nextRow;
-        try {
-            while (!isFinished && nextRow - startRow < maxRowCount) {
-                cancellation.checkNotCancelled();
-                Page page = awaitPage(maxRowCount - (nextRow - startRow));
-                pageConsumer.accept(page);
-                nextRow = page.getNextOffset();
-                isFinished = page.endOfResults();
+        steps.addGuardedStep(() -> readRemainingPages(maxRowCount, pageConsumer), this::close);
+        steps.addStep(() -> {
+            if (isFinished) {
+                close();
             }
-        } catch (RuntimeException e) {
-            close();
-            throw e;
-        }
-        if (isFinished) {
-            close();
-        }
-        return nextRow - startRow;
+            rowCountConsumer.accept(nextRow - startRow);
+        });
     }
 
-    private Page awaitPage(long maxRowCount) {
+    private void readRemainingPages(long maxRowCount, Consumer<Page> pageConsumer) {
+        if (isFinished || maxRowCount <= 0) {
+            return;
+        }
+        cancellation.checkNotCancelled();
+        requestPage(maxRowCount, page -> {
+            pageConsumer.accept(page);
+            steps.addStep(() -> {
+                nextRow = page.getNextOffset();
+                isFinished = page.endOfResults();
+                readRemainingPages(maxRowCount - page.rowCount(), pageConsumer);
+            });
+        });
+    }
+
+    private void requestPage(long maxRowCount, Consumer<Page> pageConsumer) {
         // A page is complete once the row after it exists.
         long availableRowCount = Math.clamp(query.getRowCount() - nextRow - 1, minPageRowCount, MAX_PAGE_ROW_COUNT);
         long limit = Math.min(availableRowCount, maxRowCount);
-        try {
-            return cancellation.awaitResult(query.awaitPage(nextRow, limit, nextRow, UNLIMITED_WAIT));
-        } catch (RuntimeException e) {
-            if (minPageRowCount == 1 || ZaffreException.from(e).getCode() != ErrorCode.PAGE_TOO_LARGE) {
-                throw e;
+        CompletableFuture<Page> request = cancellation.watchFuture(awaitPage(limit));
+        steps.addStepAfter(request, () -> {
+            Page page;
+            try {
+                page = cancellation.takeResult(request);
+            } catch (RuntimeException e) {
+                if (minPageRowCount == 1 || ZaffreException.from(e).getCode() != ErrorCode.PAGE_TOO_LARGE) {
+                    throw e;
+                }
+                minPageRowCount = 1;
+                requestPage(maxRowCount, pageConsumer);
+                return;
             }
-            minPageRowCount = 1;
-            return awaitPage(maxRowCount);
+            pageConsumer.accept(page);
+        });
+    }
+
+    private CompletableFuture<Page> awaitPage(long limit) {
+        try {
+            return query.awaitPage(nextRow, limit, nextRow, UNLIMITED_WAIT);
+        } catch (ZaffreException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private void sendPage(Page page, RowEncoder encoder, MessageWriter writer) {
+        if (page.rowCount() > 0) {
+            steps.addStepAfter(
+                    writer.whenCapacityAvailable(),
+                    () -> sendPage(page.skipTo(sendUntilStalled(page, encoder, writer)), encoder, writer));
         }
     }
 

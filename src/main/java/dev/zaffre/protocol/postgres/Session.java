@@ -14,6 +14,7 @@ import dev.zaffre.protocol.postgres.MessageWriter.Signal;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +27,7 @@ final class Session implements AutoCloseable {
     private final QueryRunner runner;
     private final SessionParameters parameters;
     private final Cancellation cancellation;
+    private final Steps steps;
     private final MessageWriter writer;
     private final Transaction transaction;
     private final CommandExecutor executor;
@@ -33,6 +35,7 @@ final class Session implements AutoCloseable {
     private @Nullable Portal pendingWrite;
 
     private boolean isIdle;
+    private boolean endsRequest;
     private boolean isSkippingUntilSync;
     private boolean hasDescribedStatement;
 
@@ -41,17 +44,19 @@ final class Session implements AutoCloseable {
             QueryRunner runner,
             SessionParameters parameters,
             Cancellation cancellation,
+            Steps steps,
             MessageWriter writer) {
+        this.steps = steps;
         this.objects = objects;
         this.runner = runner;
         this.parameters = parameters;
         this.cancellation = cancellation;
         this.writer = writer;
         transaction = new Transaction(objects, parameters);
-        executor = new CommandExecutor(runner, objects, parameters, transaction, writer);
+        executor = new CommandExecutor(runner, objects, parameters, transaction, steps, writer);
     }
 
-    /** Blocks until the response to {@code message} is written. */
+    /** Begins the response to {@code message}, which {@link #continueResponse} writes. */
     void handleMessage(FrontendMessage message) {
         if (cancellation.isSessionCancelled() || (isSkippingUntilSync && !(message instanceof Sync))) {
             return;
@@ -60,23 +65,36 @@ final class Session implements AutoCloseable {
             isIdle = false;
             cancellation.clearRequest();
         }
-        boolean endsRequest = message instanceof Sync || message instanceof SimpleQuery;
+        endsRequest = message instanceof Sync || message instanceof SimpleQuery;
+        beginStatement(() -> {
+            executePendingWrite(message);
+            steps.addStep(() -> dispatchMessage(message));
+        });
+    }
+
+    /** Returns the future after which to call again, or null once the session is ready for the next message. */
+    @Nullable
+    CompletableFuture<?> continueResponse() {
         try {
-            beginStatement();
-            dispatchMessage(message);
+            CompletableFuture<?> blocker = steps.runSteps();
+            if (blocker != null) {
+                return blocker;
+            }
         } catch (RuntimeException e) {
             PostgresException error = PostgresException.from(e);
             if (error.getState() == SqlState.INTERNAL_ERROR) {
-                LOGGER.error("The message {} failed", message.getClass().getSimpleName(), e);
+                LOGGER.error("A message of a PostgreSQL client failed", e);
             }
             writer.writeError("ERROR", error);
             transaction.recordFailure();
             isSkippingUntilSync = true;
         }
         if (endsRequest) {
+            endsRequest = false;
             transaction.commitUnlessInBlock();
             reportReady();
         }
+        return null;
     }
 
     void reportReady() {
@@ -105,14 +123,15 @@ final class Session implements AutoCloseable {
         objects.close();
     }
 
-    private void beginStatement() {
-        writer.awaitCapacity();
-        parameters.beginStatement();
-        cancellation.startTimer(parameters.getStatementTimeout());
+    private void beginStatement(Runnable statement) {
+        steps.addStepAfter(writer.whenCapacityAvailable(), () -> {
+            parameters.beginStatement();
+            cancellation.startTimer(parameters.getStatementTimeout());
+            statement.run();
+        });
     }
 
     private void dispatchMessage(FrontendMessage message) {
-        executePendingWrite(message);
         switch (message) {
             case SimpleQuery query -> runSimpleQuery(query);
             case Parse parse -> prepareStatement(parse);
@@ -161,15 +180,20 @@ final class Session implements AutoCloseable {
         List<Command> commands = runner.parseCommands(query.sql());
         commands.subList(0, commands.size() - 1).forEach(Session::rejectWrite);
         for (Command command : commands) {
-            beginStatement();
-            transaction.checkAllowed(command);
-            Portal portal = createSimplePortal(command);
-            executor.openPortal("", portal);
+            steps.addStep(() -> beginStatement(() -> runSimpleCommand(command)));
+        }
+    }
+
+    private void runSimpleCommand(Command command) {
+        transaction.checkAllowed(command);
+        Portal portal = createSimplePortal(command);
+        executor.openPortal("", portal);
+        steps.addStep(() -> {
             if (!executor.getColumns(portal).isEmpty()) {
                 describePortal(portal);
             }
             executor.executePortal(portal, Long.MAX_VALUE);
-        }
+        });
     }
 
     private Portal createSimplePortal(Command command) {
@@ -205,7 +229,7 @@ final class Session implements AutoCloseable {
                 .mapToLong(ByteBuffer::remaining)
                 .sum();
         executor.openPortal(bind.portalName(), new Portal(statement, values, bind.resultFormats(), byteCount));
-        writer.writeSignal(Signal.BIND_COMPLETE);
+        steps.addStep(() -> writer.writeSignal(Signal.BIND_COMPLETE));
     }
 
     /**

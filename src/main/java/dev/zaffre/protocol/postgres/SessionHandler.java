@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -158,6 +159,24 @@ final class SessionHandler extends ChannelDuplexHandler {
         bufferListener.accept(change);
     }
 
+    /** Runs on the executor, until {@code tasks} are done or the session waits. */
+    private void runTasks(Iterator<Runnable> tasks, CompletableFuture<Void> end) {
+        try {
+            CompletableFuture<?> blocker = session.continueResponse();
+            while (blocker == null && tasks.hasNext()) {
+                tasks.next().run();
+                blocker = session.continueResponse();
+            }
+            if (blocker == null) {
+                end.complete(null);
+            } else {
+                blocker.whenCompleteAsync((_, _) -> runTasks(tasks, end), executor);
+            }
+        } catch (RuntimeException | Error e) {
+            end.completeExceptionally(e);
+        }
+    }
+
     private void dispatchTasks(ChannelHandlerContext context) {
         if (isRunning || queuedTasks.isEmpty()) {
             return;
@@ -168,19 +187,20 @@ final class SessionHandler extends ChannelDuplexHandler {
         queuedByteCount = 0;
         isRunning = true;
         context.channel().config().setAutoRead(true);
-        CompletableFuture.runAsync(() -> tasks.forEach(Runnable::run), executor)
-                .whenCompleteAsync(
-                        (_, failure) -> {
-                            isRunning = false;
-                            messageHeap.addBytes(-byteCount);
-                            bufferListener.accept(session.getRetainedByteCount() - retainedByteCount - byteCount);
-                            retainedByteCount = session.getRetainedByteCount();
-                            if (failure != null) {
-                                context.close();
-                            }
-                            dispatchTasks(context);
-                            closeIfDrained(context);
-                        },
-                        context.executor());
+        CompletableFuture<Void> end = new CompletableFuture<>();
+        executor.execute(() -> runTasks(tasks.iterator(), end));
+        end.whenCompleteAsync(
+                (_, failure) -> {
+                    isRunning = false;
+                    messageHeap.addBytes(-byteCount);
+                    bufferListener.accept(session.getRetainedByteCount() - retainedByteCount - byteCount);
+                    retainedByteCount = session.getRetainedByteCount();
+                    if (failure != null) {
+                        context.close();
+                    }
+                    dispatchTasks(context);
+                    closeIfDrained(context);
+                },
+                context.executor());
     }
 }

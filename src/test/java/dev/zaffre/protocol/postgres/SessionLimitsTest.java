@@ -19,6 +19,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Speaks the protocol directly, because drivers read whole results and cache few statements. */
 @Timeout(120)
@@ -49,6 +51,25 @@ class SessionLimitsTest {
     @AfterEach
     void stopCluster() {
         cluster.close();
+    }
+
+    /** The first statement waits for its row, and the second for its client. */
+    @ParameterizedTest
+    @ValueSource(strings = {"max(md5(repeat(i::text, 1000)))", "i"})
+    void aWaitingStatementHoldsNoThread(String column) throws IOException {
+        try (Socket socket = openSession()) {
+            sendMessage(socket, "Q", "SELECT " + column + " FROM generate_series(1, 100000000) g(i)\0");
+            waitUntil("the query runs", () -> cluster.sumMetric("zaffre_active_tasks") > 0);
+
+            waitUntil(
+                    "no thread is in a session",
+                    () -> Thread.getAllStackTraces().values().stream()
+                            .flatMap(Arrays::stream)
+                            .noneMatch(frame -> frame.getClassName().equals(Session.class.getName())));
+
+            assertThat(cluster.sumMetric("zaffre_open_queries")).isEqualTo(1);
+        }
+        waitUntil("the query is deleted", () -> cluster.sumMetric("zaffre_open_queries") == 0);
     }
 
     @Test
