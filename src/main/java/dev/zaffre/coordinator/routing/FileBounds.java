@@ -11,6 +11,7 @@ import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.SortKey;
+import dev.zaffre.storage.file.FileIndex;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.storage.statistics.Boundary;
 import dev.zaffre.storage.statistics.ValueOrder;
@@ -35,7 +36,8 @@ final class FileBounds {
                     && call.function() == ScalarFunction.EQUAL
                     && call.arguments().getFirst() instanceof ColumnReference column
                     && call.arguments().getLast() instanceof Literal literal
-                    && literal.text() != null) {
+                    && literal.text() != null
+                    && FileIndex.haveSameRepresentation(column.type(), literal.type())) {
                 constants.put(order.scan().columns().get(column.index()), requireNonNull(literal.getValue()));
             }
         }

@@ -21,7 +21,6 @@ import java.util.function.IntPredicate;
  */
 public final class LimitTrials {
     private static final long MAX_LIMIT = 100_000;
-    private static final int MAX_FEW_SPLIT_COUNT = 32;
 
     /** A trial expects this multiple of the rows that it needs, because the estimate of its filter may be too high. */
     private static final double ROW_COUNT_MARGIN = 4;
@@ -29,8 +28,16 @@ public final class LimitTrials {
     private static final double FIRST_GROWTH_FACTOR = 2;
     private static final double GROWTH_ACCELERATION = 4;
 
-    /** {@code plan} scans only {@code splits} in its first fragment. It has succeeded if it emits {@code expectedRowCount} rows. */
-    public record Trial(QueryPlan plan, List<Split> splits, long scannedRowCount, long expectedRowCount) {}
+    /**
+     * {@code plan} scans only {@code splits} in its first fragment. It has succeeded if it emits {@code expectedRowCount} rows.
+     *
+     * @param leadingRowCount the rows of those splits that were expected to count toward the limit
+     */
+    public record Trial(QueryPlan plan, List<Split> splits, long leadingRowCount, long expectedRowCount) {
+        public long countScannedRows() {
+            return splits.stream().mapToLong(Split::rowCount).sum();
+        }
+    }
 
     private final TableSnapshot tables;
     private double minRowCount;
@@ -40,12 +47,11 @@ public final class LimitTrials {
         this.tables = tables;
     }
 
-    /** Returns whether {@code plan} is a small limit over so few splits that further workers would cost more than they save. */
-    public boolean limitsFewSplits(QueryPlan plan) {
-        return findTaskLimit(plan).isPresent()
-                && tables.listSplits((PlanNode.Scan) plan.fragments().getFirst().getSource())
-                                .size()
-                        <= MAX_FEW_SPLIT_COUNT;
+    /** Returns all splits of the scan of {@code plan}, if that has a small limit. */
+    public Optional<SplitSelection> findLimitedSplits(QueryPlan plan) {
+        return findTaskLimit(plan)
+                .map(_ -> tables.listSplits(
+                        (PlanNode.Scan) plan.fragments().getFirst().getSource()));
     }
 
     /** Returns the next trial; absent if the whole plan should run. {@code hasUniqueKeys} tests the id of an image. */
@@ -90,7 +96,7 @@ public final class LimitTrials {
 
     /** Makes the next trial larger than {@code trial}, which has emitted too few rows. */
     public void recordShortfall(Trial trial) {
-        minRowCount = growthFactor * (double) trial.scannedRowCount();
+        minRowCount = growthFactor * (double) trial.leadingRowCount();
         growthFactor *= GROWTH_ACCELERATION;
     }
 

@@ -67,7 +67,8 @@ public final class RangeSchedule implements AutoCloseable {
     public boolean tryStartRange() {
         boolean hasSpace = target.hasSpace();
         ResultProgress progress = target.getProgress();
-        boolean isNeeded = target.isAwaited() || (hasSpace && isNeededSoon(progress));
+        long elapsedNanos = firstEndNanos == null ? 0 : clock.getAsLong() - firstEndNanos;
+        boolean isNeeded = target.isAwaited() || (hasSpace && isNeededSoon(progress, elapsedNanos));
         if (isNeeded || !hasSpace) {
             close();
             return isNeeded;
@@ -90,8 +91,8 @@ public final class RangeSchedule implements AutoCloseable {
         }
     }
 
-    private boolean isNeededSoon(ResultProgress progress) {
-        long elapsedNanos = firstEndNanos == null ? 0 : clock.getAsLong() - firstEndNanos;
+    /** Returns whether a client that has made its {@code progress} in {@code elapsedNanos} will soon have fetched every row. */
+    static boolean isNeededSoon(ResultProgress progress, long elapsedNanos) {
         double rowsPerNanosecond =
                 (double) progress.fetchedRowCount() / (double) Math.max(elapsedNanos, MIN_OBSERVATION_TIME.toNanos());
         return (double) (progress.rowCount() - progress.fetchedRowCount())

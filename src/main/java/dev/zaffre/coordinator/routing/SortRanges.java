@@ -39,7 +39,12 @@ public final class SortRanges {
     private static final double ESTIMATE_WEIGHT = 8;
 
     /** {@code plan} emits the rows of one range. {@code sample} holds the sampled keys within it. */
-    public record Range(QueryPlan plan, List<List<Literal>> sample, long estimatedByteCount, boolean isLast) {}
+    public record Range(
+            QueryPlan plan,
+            List<List<Literal>> sample,
+            long scannedRowCount,
+            long estimatedByteCount,
+            boolean isLast) {}
 
     /** A bound, and the index of about the first sampled key that does not precede it. Without values, it is an end of the result. */
     private record Bound(List<Literal> values, int sampleIndex) {}
@@ -101,9 +106,11 @@ public final class SortRanges {
         intendedRowCount *= GROWTH_FACTOR;
         List<List<Literal>> keys = sample.subList(start.sampleIndex(), end.sampleIndex());
         double rangeRowCount = rowsPerKey * keys.size();
+        PlanNode.Scan scan = order.selectRange(start.values(), end.values(), splits);
         return new Range(
-                replaceScan(order.selectRange(start.values(), end.values(), splits), rangeRowCount),
+                replaceScan(scan, rangeRowCount),
                 keys,
+                tables.countCandidateRows(scan),
                 (long) (rangeRowCount * rowSize),
                 end.values().isEmpty());
     }

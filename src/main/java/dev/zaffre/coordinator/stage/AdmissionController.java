@@ -5,6 +5,7 @@ import dev.zaffre.common.Workload;
 import dev.zaffre.coordinator.admission.ClassQueues;
 import dev.zaffre.coordinator.admission.QueryClassifier;
 import dev.zaffre.coordinator.admission.QueryOwner;
+import dev.zaffre.coordinator.routing.LimitTrials;
 import dev.zaffre.coordinator.scheduling.SchedulingSettings;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.PlanNode;
@@ -48,6 +49,14 @@ final class AdmissionController {
         // A write holds its workers as long as a large result does, whatever it returns.
         long resultRowCount = kind.isWrite() ? Long.MAX_VALUE : plan.estimatedRowCount();
         Workload workload = classifier.classifyPlan(owner, scannedRowCount, resultRowCount, workerCount);
+        if (!workload.interactive() && kind == StageKind.QUERY) {
+            // A small limit over a large table usually ends with its first trial.
+            scannedRowCount = new LimitTrials(tables)
+                    .planTrial(plan, /* hasUniqueKeys= */ _ -> true)
+                    .map(LimitTrials.Trial::countScannedRows)
+                    .orElse(scannedRowCount);
+            workload = classifier.classifyPlan(owner, scannedRowCount, resultRowCount, workerCount);
+        }
         ClassQueues queues = kind == StageKind.ASSIGNED_WRITE ? ClassQueues.createPrivate() : getQueues(workload);
         return new PlanAdmission(this, owner, workload, queues, scannedRowCount, workerCount);
     }

@@ -26,9 +26,9 @@ final class PlanAdmission {
 
     private final AdmissionController controller;
     private final QueryOwner owner;
-    private final Workload workload;
-    private final ClassQueues queues;
-    private final long scannedRowCount;
+    private volatile Workload workload;
+    private volatile ClassQueues queues;
+    private volatile long scannedRowCount;
     private final int workerCount;
     private final AtomicBoolean isRecorded = new AtomicBoolean();
     private final CompletableFuture<Void> firstGrant = new CompletableFuture<>();
@@ -53,6 +53,23 @@ final class PlanAdmission {
 
     Workload getWorkload() {
         return workload;
+    }
+
+    /** Sets the rows that the next attempts scan, which decide their cost. */
+    void setScannedRowCount(long rowCount) {
+        scannedRowCount = rowCount;
+    }
+
+    /** Records that the next attempts scan {@code rowCount} rows, if that is more than before. They may then be batch work. */
+    void raiseScannedRowCount(long rowCount) {
+        if (rowCount > scannedRowCount) {
+            scannedRowCount = rowCount;
+            if (workload.interactive()) {
+                workload =
+                        controller.getClassifier().classifyPlan(owner, rowCount, /* resultRowCount= */ 0, workerCount);
+                queues = controller.getQueues(workload);
+            }
+        }
     }
 
     /** Throws BUSY if the workers cannot take another plan of this class soon. */

@@ -28,6 +28,7 @@ import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.sql.SubqueryBounds;
+import dev.zaffre.table.metadata.SplitSelection;
 import dev.zaffre.table.metadata.TableSnapshot;
 import java.time.Duration;
 import java.util.List;
@@ -48,6 +49,9 @@ final class PlanExecution {
     private static final Duration MAX_SUSPENSION = Duration.ofSeconds(30);
 
     private static final Duration FETCH_POLL_INTERVAL = Duration.ofMillis(50);
+
+    /** A limit over this few splits reads each file on one worker, because further ones would cost more than they save. */
+    private static final int MAX_WHOLE_FILE_SPLIT_COUNT = 32;
 
     /** A final failure leaves any state by an exception. */
     private enum State {
@@ -225,13 +229,17 @@ final class PlanExecution {
             return runTrial(trial.get(), target);
         }
         LayoutRequest request = placer.createRequest(attemptPlan, target.getCompleteSplits());
+        Optional<SplitSelection> limitedSplits = trials.findLimitedSplits(attemptPlan);
+        limitedSplits.ifPresent(splits -> admission.raiseScannedRowCount(splits.getEstimatedRowCount()));
+        boolean keepsFilesWhole = limitedSplits
+                .filter(splits -> splits.size() <= MAX_WHOLE_FILE_SPLIT_COUNT)
+                .isPresent();
         return runAttempts(
-                new LayoutRequest(attemptPlan, tables, request.splitsByFragment(), trials.limitsFewSplits(attemptPlan)),
-                target,
-                monitor);
+                new LayoutRequest(attemptPlan, tables, request.splitsByFragment(), keepsFilesWhole), target, monitor);
     }
 
     private State runTrial(LimitTrials.Trial trial, ResultTarget target) {
+        admission.raiseScannedRowCount(trial.countScannedRows());
         TrialTarget trialTarget = new TrialTarget(target, trial.expectedRowCount());
         State next = runAttempts(
                 new LayoutRequest(trial.plan(), tables, Map.of(0, trial.splits()), /* keepsFilesWhole= */ true),
@@ -250,6 +258,7 @@ final class PlanExecution {
 
     private State runRange(SortRanges.Range range, ResultTarget target) {
         samples.restrictKeys(0, range.sample());
+        admission.setScannedRowCount(range.scannedRowCount());
         State next = runAttempts(placer.createRequest(target.adaptPlan(range.plan()), Map.of()), target, monitor);
         return next == State.FINISHED && !range.isLast() ? State.BETWEEN_RANGES : next;
     }

@@ -69,6 +69,10 @@ final class RoutedQueryTest {
         QueryRows.fetchAll(client, "CREATE TABLE events" + layout + " AS SELECT * FROM source WHERE id < 50000");
         QueryRows.fetchAll(client, "INSERT INTO events SELECT * FROM source WHERE id BETWEEN 50000 AND 59899");
         QueryRows.fetchAll(client, "INSERT INTO events SELECT * FROM source WHERE id >= 59900");
+        QueryRows.fetchAll(
+                client,
+                "CREATE TABLE labeled WITH (partition_by = 'score', distribute_by = 'range(kind, label, tick)', file_rows = "
+                        + FILE_ROW_COUNT + ") AS SELECT * FROM source");
     }
 
     @Test
@@ -79,6 +83,48 @@ final class RoutedQueryTest {
             String limit = " LIMIT " + (1 + random.nextInt(random.nextBoolean() ? 20 : 600))
                     + (random.nextInt(4) == 0 ? " OFFSET " + random.nextInt(300) : "");
             assertSameRows(createSelect(random) + order + limit);
+        }
+    }
+
+    @Test
+    void topNQueriesOfThreeRangeColumnsAgreeWithDuckDb() throws IOException {
+        Random random = new Random(3);
+        for (int index = 0; index < 60; index++) {
+            List<String> filters = new ArrayList<>(List.of(
+                    "score = " + (1 + random.nextInt(3)),
+                    "kind = " + random.nextInt(8),
+                    "label = 'label" + random.nextInt(300) + "'"));
+            List<String> keys = new ArrayList<>(List.of("score", "kind", "label", "tick"));
+            int filterCount = random.nextInt(4);
+            keys.subList(0, random.nextInt(filterCount + 1)).clear();
+            filters.addFirst("TRUE");
+            assertSameRows(
+                    "SELECT id, tick FROM labeled WHERE " + String.join(" AND ", filters.subList(0, filterCount + 1))
+                            + createOrder(random, keys.toArray(String[]::new)) + " LIMIT " + (1 + random.nextInt(30)));
+        }
+    }
+
+    /** Any of the rows that tie with the last one may be returned. */
+    @Test
+    void aTopNWithTiesHasTheRightKeys() throws IOException {
+        for (String order : List.of("shop", "shop DESC", "shop DESC, tick DESC NULLS LAST", "shop, tick NULLS FIRST")) {
+            for (int limit : List.of(1, 100, 5_000)) {
+                assertSameRows("SELECT shop" + (order.contains("tick") ? ", tick" : "") + " FROM events ORDER BY "
+                        + order + " LIMIT " + limit);
+            }
+        }
+    }
+
+    /** The files at both ends of a shop also have the first or the last ticks of another one. */
+    @Test
+    void aFileAtTheBoundaryOfTwoShopsIsNotReadForTheTicksOfTheOther() throws IOException {
+        for (String direction : List.of("", " DESC")) {
+            long scannedRowCount = cluster.sumMetric(SCANNED_ROWS);
+            for (int shop : List.of(1, 2, 4, 5)) {
+                assertSameRows("SELECT id FROM ranged WHERE shop = " + shop + " ORDER BY tick" + direction
+                        + " NULLS LAST, id LIMIT 1");
+            }
+            assertThat(cluster.sumMetric(SCANNED_ROWS) - scannedRowCount).isLessThan(7L * FILE_ROW_COUNT);
         }
     }
 
@@ -180,7 +226,7 @@ final class RoutedQueryTest {
 
     private static List<String> computeExpectedRows(String sql) {
         String tables = """
-                WITH events AS (FROM '%1$s/source/0.parquet'), ranged AS (FROM events), kinds AS (FROM '%1$s/kinds/0.parquet'),
+                WITH events AS (FROM '%1$s/source/0.parquet'), ranged AS (FROM events), labeled AS (FROM events), kinds AS (FROM '%1$s/kinds/0.parquet'),
                     aliases AS (FROM '%1$s/aliases/0.parquet')
                 """.formatted(root.resolve("data"));
         return DuckDb.readRows(tables + sql).stream()

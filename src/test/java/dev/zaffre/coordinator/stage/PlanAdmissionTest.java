@@ -33,6 +33,15 @@ class PlanAdmissionTest {
         assertThat(newerPermits.getLast().whenGranted()).isNotDone();
     }
 
+    @Test
+    void aLimitWhoseTrialsFailBecomesBatchWork() {
+        PlanAdmission admission = createAdmission(0);
+        admission.raiseScannedRowCount(1_000_000);
+        assertThat(admission.getWorkload().interactive()).isTrue();
+        admission.raiseScannedRowCount(1_000_000_000);
+        assertThat(admission.getWorkload().interactive()).isFalse();
+    }
+
     private PlanAdmission createAdmission(int connection) {
         QueryOwner owner = new QueryOwner("ann", ResourceGroup.DEFAULT, 0, connection, 0);
         return new PlanAdmission(
