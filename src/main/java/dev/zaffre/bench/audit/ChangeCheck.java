@@ -1,5 +1,6 @@
 package dev.zaffre.bench.audit;
 
+import dev.zaffre.common.ErrorCode;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -95,11 +96,11 @@ record ChangeCheck(History history) {
                 .map(attempt -> Violation.of(Guarantee.CHANGE_PROGRESS, change, "No fault permits " + attempt));
     }
 
-    /** An error must be retryable, and occur during a fault or while changes resume after it. */
+    /** An error must be retryable or leave the change in doubt, and occur during a fault or while changes resume after it. */
     private boolean isPermitted(Attempt attempt) {
         Failure failure = attempt.failure();
         return failure == null
-                || (failure.isRetryable()
+                || ((failure.isRetryable() || failure.code().equals(ErrorCode.COMMIT_UNKNOWN.name()))
                         && history.faults().stream()
                                 .anyMatch(fault ->
                                         fault.time().extendBy(RESUMPTION_LIMIT).overlaps(attempt.time())));

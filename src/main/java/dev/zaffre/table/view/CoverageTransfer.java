@@ -31,7 +31,7 @@ final class CoverageTransfer {
                 for (FileSet set : unit.factFiles()) {
                     int count =
                             (int) LongStream.of(inputIds).filter(set::contains).count();
-                    if (count > 0 && !unit.hasFailed()) {
+                    if (count > 0) {
                         owners.add(unit);
                         ownedCount += count;
                     }

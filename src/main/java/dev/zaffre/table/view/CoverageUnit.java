@@ -18,18 +18,15 @@ record CoverageUnit(List<FileSet> factFiles, List<FileSet> stateFiles, Status st
         FAILED
     }
 
-    /** Returns the unit that has the files of all {@code units}, none of which has failed. */
+    /** Returns the unit that has the files of all {@code units}. It has failed if one of them has. */
     static CoverageUnit combineUnits(Collection<CoverageUnit> units) {
-        return units.size() == 1
-                ? units.iterator().next()
-                : new CoverageUnit(
-                        FileSet.coalesceSets(units.stream()
-                                .flatMap(unit -> unit.factFiles.stream())
-                                .toList()),
-                        FileSet.coalesceSets(units.stream()
-                                .flatMap(unit -> unit.stateFiles.stream())
-                                .toList()),
-                        Status.UNMERGED);
+        if (units.size() == 1) {
+            return units.iterator().next();
+        }
+        List<FileSet> factFiles = FileSet.coalesceSets(units.stream().flatMap(unit -> unit.factFiles.stream()).toList());
+        return units.stream().anyMatch(CoverageUnit::hasFailed)
+                ? new CoverageUnit(factFiles, List.of(), Status.FAILED)
+                : new CoverageUnit(factFiles, FileSet.coalesceSets(units.stream().flatMap(unit -> unit.stateFiles.stream()).toList()), Status.UNMERGED);
     }
 
     boolean hasFailed() {

@@ -222,9 +222,8 @@ public final class ViewCoverage {
         List<CoverageUnit> units = intactUnits.stream()
                 .filter(unit -> isCurrent && !unit.hasFailed() && !lostUnits.contains(unit))
                 .toList();
-        TableVersion validStates = listUnusedStateFiles(units).isEmpty()
-                ? states.getWholeScope()
-                : states.createScope(listStateFiles(collectSets(units, CoverageUnit::stateFiles)));
+        Set<FileSet> stateSets = collectSets(units, CoverageUnit::stateFiles);
+        TableVersion validStates = stateFiles.listOtherFiles(stateSets).isEmpty() ? states.getWholeScope() : states.createScope(listStateFiles(stateSets));
         TableVersion uncoveredRows = units.isEmpty()
                 ? fact
                 : fact.createScope(factFiles.listOtherFiles(collectSets(units, CoverageUnit::factFiles)));

@@ -1,5 +1,7 @@
 package dev.zaffre.table.view;
 
+import java.util.WeakHashMap;
+import java.util.Collections;
 import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -49,6 +51,9 @@ public final class ViewMaintenance {
     private final Supplier<ViewUpdater> createUpdater;
     private final Map<String, Backoff> backoffsByName = new HashMap<>();
     private final Map<String, Map<CoverageUnit, Stopwatch>> lostUnitsByName = new HashMap<>();
+
+    /** The versions that need no work unless a file is lost. */
+    private final Set<ViewCoverage> idleViews = Collections.newSetFromMap(new WeakHashMap<>());
 
     /** A merge or a rebuild that has failed, as a sum that overflows does, must not keep new rows uncovered. */
     private final Cache<Object, Boolean> failedTasks =
@@ -135,21 +140,21 @@ public final class ViewMaintenance {
             if (view == null) {
                 return null;
             }
-            if (hasBacklog(view)) {
+            if (!view.isCurrent()) {
                 return Request.NONE;
             }
-            UnitPolicy policy =
-                    new UnitPolicy(view, tables.getState().workerIds().size());
             Set<CoverageUnit> lostUnits = view.findLostUnits(locations::getPlacement);
-            List<CoverageUnit> discardedUnits = Stream.concat(
-                            selectExpiredUnits(
-                                    view, lostUnits, interval.multipliedBy(ROUND_COUNT_PER_INTERVAL), restoreDelay),
-                            policy.listOversizedUnits().stream())
+            Stream<CoverageUnit> expiredUnits = selectExpiredUnits(view, lostUnits, interval.multipliedBy(ROUND_COUNT_PER_INTERVAL), restoreDelay);
+            if (lostUnits.isEmpty() && idleViews.contains(view)) {
+                return null;
+            }
+            UnitPolicy policy = new UnitPolicy(view, tables.getState().workerIds().size());
+            List<CoverageUnit> discardedUnits = Stream.concat(expiredUnits,                            policy.listOversizedUnits().stream())
                     .distinct()
                     .filter(unit -> failedTasks.getIfPresent(unit) == null
                             && !ViewCoverage.hasFileWithoutHolder(
                                     view.listFactFiles(unit.factFiles()), locations::getPlacement))
-                    .limit(MAX_TASK_COUNT)
+                    .limit(hasBacklog(view) ? 0 : MAX_TASK_COUNT)
                     .toList();
             List<List<CoverageUnit>> merges = policy.selectMerges().stream()
                     .filter(inputs -> failedTasks.getIfPresent(inputs) == null
@@ -160,7 +165,13 @@ public final class ViewMaintenance {
             boolean isComplete = !view.hasBrokenUnit()
                     && view.getPendingFiles().isEmpty()
                     && view.listUnusedStateFiles(view.getIntactUnits()).isEmpty();
-            return isComplete && request.equals(Request.NONE) ? null : request;
+            if (!isComplete || !request.equals(Request.NONE)) {
+                return request;
+            }
+            if (lostUnits.isEmpty() && failedTasks.asMap().isEmpty()) {
+                idleViews.add(view);
+            }
+            return null;
         }
     }
 

@@ -75,4 +75,12 @@ class CatalogUpdateTest {
         assertThat(next.findNames(EntryKind.TABLE, "a")).containsExactly("A", "a");
         assertThat(next.findTableName("a")).contains("a");
     }
+
+    @Test
+    void aTableWithoutViewsKeepsItsStoredForm() {
+        String stored = "{\"id\":1,\"blob_ids\":[\"a1\"]}";
+
+        assertThat(EntryKind.TABLE.decodeValue(stored)).isEqualTo(new TableEntry(1, List.of("a1"), null, List.of()));
+        assertThat(EntryKind.TABLE.encodeValue(new TableEntry(1, List.of("a1")))).isEqualTo(stored);
+    }
 }
