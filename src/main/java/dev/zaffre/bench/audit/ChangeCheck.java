@@ -1,6 +1,5 @@
 package dev.zaffre.bench.audit;
 
-import dev.zaffre.common.ErrorCode;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -14,6 +13,7 @@ import dev.zaffre.bench.history.Fault.Target;
 import dev.zaffre.bench.history.History;
 import dev.zaffre.bench.history.Interval;
 import dev.zaffre.bench.history.Request.Failure;
+import dev.zaffre.common.ErrorCode;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

@@ -23,10 +23,16 @@ record CoverageUnit(List<FileSet> factFiles, List<FileSet> stateFiles, Status st
         if (units.size() == 1) {
             return units.iterator().next();
         }
-        List<FileSet> factFiles = FileSet.coalesceSets(units.stream().flatMap(unit -> unit.factFiles.stream()).toList());
+        List<FileSet> factFiles = FileSet.coalesceSets(
+                units.stream().flatMap(unit -> unit.factFiles.stream()).toList());
         return units.stream().anyMatch(CoverageUnit::hasFailed)
                 ? new CoverageUnit(factFiles, List.of(), Status.FAILED)
-                : new CoverageUnit(factFiles, FileSet.coalesceSets(units.stream().flatMap(unit -> unit.stateFiles.stream()).toList()), Status.UNMERGED);
+                : new CoverageUnit(
+                        factFiles,
+                        FileSet.coalesceSets(units.stream()
+                                .flatMap(unit -> unit.stateFiles.stream())
+                                .toList()),
+                        Status.UNMERGED);
     }
 
     boolean hasFailed() {

@@ -132,7 +132,11 @@ final class UnitBuilder {
                         "The plan of a view has the columns " + plan.columns() + ", expected " + columns);
             }
             return writer.writeStates(
-                    layout, splitCount, plan, PartSubset.countRows(files), tables.getTables().getState().drainedWorkerIds());
+                    layout,
+                    splitCount,
+                    plan,
+                    PartSubset.countRows(files),
+                    tables.getTables().getState().drainedWorkerIds());
         } finally {
             Reference.reachabilityFence(scope);
         }

@@ -223,7 +223,9 @@ public final class ViewCoverage {
                 .filter(unit -> isCurrent && !unit.hasFailed() && !lostUnits.contains(unit))
                 .toList();
         Set<FileSet> stateSets = collectSets(units, CoverageUnit::stateFiles);
-        TableVersion validStates = stateFiles.listOtherFiles(stateSets).isEmpty() ? states.getWholeScope() : states.createScope(listStateFiles(stateSets));
+        TableVersion validStates = stateFiles.listOtherFiles(stateSets).isEmpty()
+                ? states.getWholeScope()
+                : states.createScope(listStateFiles(stateSets));
         TableVersion uncoveredRows = units.isEmpty()
                 ? fact
                 : fact.createScope(factFiles.listOtherFiles(collectSets(units, CoverageUnit::factFiles)));

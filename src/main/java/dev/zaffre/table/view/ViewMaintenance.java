@@ -1,7 +1,5 @@
 package dev.zaffre.table.view;
 
-import java.util.WeakHashMap;
-import java.util.Collections;
 import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -16,10 +14,12 @@ import dev.zaffre.table.transaction.CatalogUpdate;
 import dev.zaffre.table.view.ViewReviser.Request;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -144,12 +144,14 @@ public final class ViewMaintenance {
                 return Request.NONE;
             }
             Set<CoverageUnit> lostUnits = view.findLostUnits(locations::getPlacement);
-            Stream<CoverageUnit> expiredUnits = selectExpiredUnits(view, lostUnits, interval.multipliedBy(ROUND_COUNT_PER_INTERVAL), restoreDelay);
+            Stream<CoverageUnit> expiredUnits =
+                    selectExpiredUnits(view, lostUnits, interval.multipliedBy(ROUND_COUNT_PER_INTERVAL), restoreDelay);
             if (lostUnits.isEmpty() && idleViews.contains(view)) {
                 return null;
             }
-            UnitPolicy policy = new UnitPolicy(view, tables.getState().workerIds().size());
-            List<CoverageUnit> discardedUnits = Stream.concat(expiredUnits,                            policy.listOversizedUnits().stream())
+            UnitPolicy policy =
+                    new UnitPolicy(view, tables.getState().workerIds().size());
+            List<CoverageUnit> discardedUnits = Stream.concat(expiredUnits, policy.listOversizedUnits().stream())
                     .distinct()
                     .filter(unit -> failedTasks.getIfPresent(unit) == null
                             && !ViewCoverage.hasFileWithoutHolder(

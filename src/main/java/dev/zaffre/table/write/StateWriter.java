@@ -43,7 +43,8 @@ public final class StateWriter {
     }
 
     /** Returns the manifest of new files with the result of {@code query}. They have the layout of {@code view}, and no tail. */
-    public Manifest writeStates(Manifest view, long existingSplitCount, QueryPlan query, long inputRowCount, Set<String> drainedWorkerIds) {
+    public Manifest writeStates(
+            Manifest view, long existingSplitCount, QueryPlan query, long inputRowCount, Set<String> drainedWorkerIds) {
         List<Column> columns = Manifest.listStoredColumns(view.schema().columns());
         List<Expression> values = IntStream.range(0, columns.size())
                 .<Expression>mapToObj(index ->
@@ -58,9 +59,11 @@ public final class StateWriter {
                 view.replicaCount(),
                 drainedWorkerIds);
         job.addPendingRows(inputRowCount);
-        Manifest states = new QueryWriter(job, services).writeRows(target, columns, new WritePlan.NewRows(query, values));
+        Manifest states =
+                new QueryWriter(job, services).writeRows(target, columns, new WritePlan.NewRows(query, values));
         // A shuffle has counted its rows already.
-        job.addCompletedRows(inputRowCount - (view.properties().requiresShuffle() ? states.schema().rowCount() : 0));
+        job.addCompletedRows(inputRowCount
+                - (view.properties().requiresShuffle() ? states.schema().rowCount() : 0));
         return states;
     }
 

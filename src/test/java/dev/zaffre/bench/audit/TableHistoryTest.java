@@ -109,7 +109,13 @@ class TableHistoryTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1000, BUSY, ", "1000, INTERNAL_ERROR, CHANGE_PROGRESS", "18000, BUSY, CHANGE_PROGRESS", "1000, COMMIT_UNKNOWN, ", "18000, COMMIT_UNKNOWN, CHANGE_PROGRESS"})
+    @CsvSource({
+        "1000, BUSY, ",
+        "1000, INTERNAL_ERROR, CHANGE_PROGRESS",
+        "18000, BUSY, CHANGE_PROGRESS",
+        "1000, COMMIT_UNKNOWN, ",
+        "18000, COMMIT_UNKNOWN, CHANGE_PROGRESS"
+    })
     void anErrorMustBeRetryableAndNeedsAFault(long startMs, String code, @Nullable Guarantee expected) {
         addFault(Target.WORKER, 500, 2000);
         addAppend(createFailure(startMs, startMs + 10, code, ""), createSuccess(startMs + 20, startMs + 30, FIVE_ROWS));

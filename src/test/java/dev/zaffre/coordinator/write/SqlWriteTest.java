@@ -199,6 +199,33 @@ final class SqlWriteTest {
                 .containsExactly("[1,\"2026-01-01\"]", "[2,\"2026-01-02\"]");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMaterializedViewOfAnAdminServesEveryReaderOfItsTable(boolean usesFlight) throws IOException, SQLException {
+        String url = usesFlight
+                ? cluster.nodes.getFlightUrl().replace("grpc:", "jdbc:arrow-flight-sql:") + "?useEncryption=false"
+                : "jdbc:postgresql://" + URI.create(cluster.nodes.getUrl()).getAuthority() + "/zaffre";
+        String query = "SELECT store, count(*) FROM sales GROUP BY 1";
+        try (Connection connection = DriverManager.getConnection(url, "owner", ADMIN_TOKEN);
+                Statement statement = connection.createStatement();
+                ZaffreClient reader = createClient(USER_TOKEN)) {
+            assertThat(statement.executeUpdate("CREATE MATERIALIZED VIEW by_store (id, total) AS " + query))
+                    .isEqualTo(50);
+            statement.executeUpdate("REFRESH MATERIALIZED VIEW by_store");
+
+            assertThat(fetchRows("SELECT total FROM by_store WHERE id = 3")).containsExactly("[8000]");
+            assertThat(QueryRows.fetchAll(reader, "EXPLAIN " + query).toString())
+                    .contains("Scan by_store[");
+            assertThat(QueryRows.fetchAll(reader, query)).hasSize(50);
+            QueryRows.assertFailure(ErrorCode.INVALID_SQL, () -> QueryRows.fetchAll(reader, "SELECT * FROM by_store"));
+            QueryRows.assertFailure(
+                    ErrorCode.PERMISSION_DENIED, () -> QueryRows.fetchAll(reader, "DROP MATERIALIZED VIEW by_store"));
+
+            statement.executeUpdate("DROP MATERIALIZED VIEW by_store");
+            assertThat(fetchRows("SHOW TABLES").toString()).doesNotContain("by_store");
+        }
+    }
+
     @Test
     void flightSqlReportsRowCounts() throws IOException, SQLException {
         String url = cluster.nodes.getFlightUrl().replace("grpc:", "jdbc:arrow-flight-sql:") + "?useEncryption=false";

@@ -26,10 +26,12 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Materialized views beside their background maintenance, compaction, concurrent writes and faults. */
+@Tag("slow")
 class ViewBackgroundTest {
     private Path root;
 

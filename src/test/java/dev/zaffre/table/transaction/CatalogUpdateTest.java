@@ -81,6 +81,7 @@ class CatalogUpdateTest {
         String stored = "{\"id\":1,\"blob_ids\":[\"a1\"]}";
 
         assertThat(EntryKind.TABLE.decodeValue(stored)).isEqualTo(new TableEntry(1, List.of("a1"), null, List.of()));
-        assertThat(EntryKind.TABLE.encodeValue(new TableEntry(1, List.of("a1")))).isEqualTo(stored);
+        assertThat(EntryKind.TABLE.encodeValue(new TableEntry(1, List.of("a1"))))
+                .isEqualTo(stored);
     }
 }
