@@ -2,6 +2,7 @@ package dev.zaffre.plan;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,12 +50,15 @@ public record ViewDefinition(
      * arguments instead, which is usually 0 and then takes no space.
      *
      * @param argument absent for COUNT_ROWS
+     * @param overflowName if present, a sum is stored in 64 bits. One that does not fit is NULL there, and is in this column, which is
+     *     otherwise NULL; see journal/view-rewriting.md
      */
     public record State(
-            String name,
-            AggregateCall.Function function,
-            @Nullable Expression argument,
-            Type type) {}
+            String name, AggregateCall.Function function, @Nullable Expression argument, Type type, @Nullable String overflowName) {
+        public Type getStoredType() {
+            return overflowName == null ? type : Type.decimal(Type.MAX_LONG_PRECISION, type.scale());
+        }
+    }
 
     /** A column of the fact table, truncated to {@code timeUnit} if that is present. */
     public record FactColumn(String name, @Nullable String timeUnit) {}
@@ -77,12 +81,17 @@ public record ViewDefinition(
         return outputs.stream().map(NamedValue::toColumn).toList();
     }
 
-    /** Returns the columns of the table of states: the keys, and then the states. */
+    /** Returns the columns of the table of states: the keys, the states, and the overflow columns. */
     public List<Column> listStoredColumns() {
-        return Stream.concat(
-                        keys.stream().map(NamedValue::toColumn),
-                        states.stream().map(state -> new Column(state.name(), state.type())))
-                .toList();
+        List<Column> columns = new ArrayList<>();
+        keys.forEach(key -> columns.add(key.toColumn()));
+        states.forEach(state -> columns.add(new Column(state.name(), state.getStoredType())));
+        for (State state : states) {
+            if (state.overflowName() != null) {
+                columns.add(new Column(state.overflowName(), state.type()));
+            }
+        }
+        return List.copyOf(columns);
     }
 
     /** Returns the fact column that {@code key} is or truncates; absent for any other key. */

@@ -67,7 +67,7 @@ final class RandomStar {
                         "qty",
                         quantityType,
                         () -> choices.nextInt(1_500) == 0 ? FAILING_QUANTITY : choices.nextLong(-3, 9)),
-                createNullable("amt", amountType, () -> BigDecimal.valueOf(choices.nextLong(-9_999, 99_999), 2)),
+                createNullable("amt", amountType, this::chooseAmount),
                 createNullable("ratio", "DOUBLE", () -> choices.pick("-0.0", "0.0", "0.25", "-1.5", "8")));
     }
 
@@ -85,6 +85,13 @@ final class RandomStar {
                 createNullable("label", "VARCHAR", () -> "name " + choices.nextInt(8)),
                 createNullable("cost", "DECIMAL(6,2)", () -> BigDecimal.valueOf(choices.nextInt(900), 2)),
                 createNullable("parent", "INTEGER", () -> choices.nextInt(KEY_COUNT + 2)));
+    }
+
+    /** In the widest type, a few amounts make the sums of their groups exceed 18 digits. */
+    private BigDecimal chooseAmount() {
+        return amountType.equals("DECIMAL(22,3)") && choices.nextInt(400) == 0
+                ? new BigDecimal("7e14").multiply(BigDecimal.valueOf(choices.nextLong(1, 3))).setScale(0)
+                : BigDecimal.valueOf(choices.nextLong(-9_999, 99_999), 2);
     }
 
     /** The dates surround the starts of a year and of a month. */

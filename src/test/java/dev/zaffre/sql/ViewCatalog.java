@@ -21,6 +21,7 @@ final class ViewCatalog implements Catalog {
     final RetailCatalog tables = new RetailCatalog();
     final QueryPlanner planner = new QueryPlanner(this, Configuration.DEFAULTS);
     final Set<String> hiddenNames = new HashSet<>();
+    boolean hasOverflows;
     boolean hasCandidateUncoveredRows = true;
 
     private final Map<String, MaterializedView> viewsByName = new LinkedHashMap<>();
@@ -106,7 +107,9 @@ final class ViewCatalog implements Catalog {
 
     @Override
     public boolean hasCandidateRows(PlanNode.Scan scan) {
-        return hasCandidateUncoveredRows || !scan.tableVersion().endsWith("uncovered");
+        return scan.tableVersion().endsWith("uncovered")
+                ? hasCandidateUncoveredRows
+                : hasOverflows || scan.columns().stream().noneMatch(column -> column.name().startsWith("overflow"));
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.zaffre.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
@@ -42,9 +41,9 @@ class ViewDefinitionTest {
                         "product_id BIGINT",
                         "region VARCHAR",
                         "sale_count BIGINT",
-                        "sum_1 DECIMAL(38,2)",
+                        "sum_1 DECIMAL(18,2)",
                         "null_count_1 BIGINT",
-                        "largest DECIMAL(12,2)");
+                        "largest DECIMAL(12,2)", "overflow_1 DECIMAL(38,2)");
         assertThat(definition.listOutputColumns())
                 .isEqualTo(catalog.planner.describe(MONTHLY_QUERY).columns());
         assertThat(definition.keys())

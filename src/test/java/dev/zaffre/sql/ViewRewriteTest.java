@@ -2,7 +2,6 @@ package dev.zaffre.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import dev.zaffre.common.TimeZones;
 import dev.zaffre.sql.function.Session;
 import java.time.Instant;
@@ -138,6 +137,14 @@ class ViewRewriteTest {
         assertThat(plan.lines().filter(line -> line.startsWith("  Aggregate keys")))
                 .as(plan)
                 .hasSize(mergeCount);
+    }
+
+    @Test
+    void sumsAreReadIn64BitsUnlessOneHasOverflowed() {
+        catalog.setUncoveredRows(10);
+        assertThat(catalog.explain(new SqlStatement(BY_CHANNEL))).contains("Scan by_product[channel, revenue]").doesNotContain("DECIMAL(38,2))");
+        catalog.hasOverflows = true;
+        assertThat(catalog.explain(new SqlStatement(BY_CHANNEL))).contains("Scan by_product[channel, revenue, overflow_1]");
     }
 
     @Test

@@ -2,7 +2,6 @@ package dev.zaffre.sql.view;
 
 import static dev.zaffre.sql.logical.Scalars.createCase;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
-
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
@@ -19,11 +18,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Expresses an aggregate of a query as a partial result for each row of a view.
  *
- * @param stored the columns of the scan of the states
+ * @param stored the keys and the states of the view
  */
 record AggregateRewriter(
         SourceMapping mapping, EqualColumns equalColumns, KeyRewriter keys, List<ColumnReference> stored) {
-    /** Returns the value of {@code type} that the merge function of {@code function} takes; absent if the view lacks it. */
+    /** Returns what the merge function of {@code function} takes: a value of {@code type}, or a narrower sum. Absent if the view lacks it. */
     @Nullable
     Expression createPartial(AggregateCall.Function function, @Nullable Expression argument, Type type) {
         if (argument == null) {
@@ -31,7 +30,7 @@ record AggregateRewriter(
         }
         Expression state = findState(function, argument);
         if (state != null) {
-            return Scalars.cast(state, type);
+            return function == AggregateCall.Function.SUM && state.type().scale() == type.scale() ? state : Scalars.cast(state, type);
         }
         Expression constant = keys.rewrite(argument);
         if (constant != null) {
@@ -109,7 +108,7 @@ record AggregateRewriter(
             if (rewritten == null) {
                 return null;
             }
-            arguments.add(rewritten);
+            arguments.add(isCondition ? rewritten : Scalars.cast(rewritten, type));
         }
         return Scalars.call(ScalarFunction.CASE, type, arguments);
     }

@@ -2,7 +2,6 @@ package dev.zaffre.sql.view;
 
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static java.util.Objects.requireNonNull;
-
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
@@ -51,7 +50,7 @@ final class KeyRewriter {
 
     private @Nullable ColumnReference missingColumn;
 
-    /** {@code stored} are the columns of the scan of the states. */
+    /** {@code stored} starts with the keys of the view. */
     KeyRewriter(
             SourceMapping mapping,
             EqualColumns equalColumns,

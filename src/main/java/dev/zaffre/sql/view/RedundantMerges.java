@@ -2,7 +2,6 @@ package dev.zaffre.sql.view;
 
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static java.util.Objects.requireNonNull;
-
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -71,7 +70,7 @@ record RedundantMerges(Aggregate aggregate, Predicate<Aggregate> isViewMerge) {
         }
         Map<ColumnReference, Expression> partials = new LinkedHashMap<>();
         merge.aggregations().forEach((result, aggregation) -> {
-            ColumnReference partial = requireNonNull(aggregation.argument());
+            Expression partial = Scalars.cast(requireNonNull(aggregation.argument()), result.type());
             partials.put(
                     result, aggregation.startsAtZero() ? Scalars.coalesce(partial, Scalars.toLiteral(0)) : partial);
         });

@@ -2,12 +2,14 @@ package dev.zaffre.sql.view;
 
 import static dev.zaffre.sql.logical.Scalars.createCase;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
-
+import static java.util.Objects.requireNonNull;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.plan.ViewDefinition;
 import dev.zaffre.plan.ViewDefinition.NamedValue;
 import dev.zaffre.plan.ViewDefinition.State;
 import dev.zaffre.sql.logical.ColumnRegistry;
@@ -17,6 +19,7 @@ import dev.zaffre.sql.logical.Relation.Aggregation;
 import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.logical.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -48,7 +51,7 @@ final class UncoveredRows {
     private boolean hasEncodedState;
 
     /**
-     * @param stored the columns of the scan of the states
+     * @param stored the keys and the states of the view
      * @param readIds the columns that later steps read
      * @param deferredIds those whose errors must wait
      */
@@ -66,6 +69,16 @@ final class UncoveredRows {
                 addColumn(index, deferredIds.get(stored.get(index).index()));
             }
         }
+    }
+
+    /** Returns whether the partial result of base rows for the sum {@code state} of {@code definition} always fits its stored type. */
+    static boolean fitsStoredType(State state, ViewDefinition definition) {
+        return Types.isWidening(requireNonNull(state.argument()).type(), state.getStoredType())
+                && definition.states().stream().noneMatch(UncoveredRows::isEncoded);
+    }
+
+    private static boolean isEncoded(State state) {
+        return state.type().equals(Type.VARBINARY) && state.function() != AggregateCall.Function.MIN && state.function() != AggregateCall.Function.MAX;
     }
 
     /** Returns {@code value}, which reads the union, such that it raises the errors that have waited. */
@@ -107,15 +120,13 @@ final class UncoveredRows {
                 ? Scalars.toLiteral(1)
                 : guard(column, mapping.instantiate(definition), defersErrors);
         Expression partial = switch (state.function()) {
-            case COUNT_ROWS, SUM, MIN, MAX -> Scalars.cast(argument, state.type());
+            case COUNT_ROWS, SUM, MIN, MAX -> Scalars.cast(argument, column.type());
             case COUNT ->
                 createCase(
                         createPredicate(ScalarFunction.IS_NULL, argument), Scalars.toLiteral(1), Scalars.toLiteral(0));
-            default -> {
-                hasEncodedState = true;
-                yield argument;
-            }
-        };
+            default -> argument;
+};
+hasEncodedState |= isEncoded(state);
         ColumnReference source = columns.assign(partial, assignments);
         sources.put(column, source);
         merges.put(column, new Aggregation(state.function().getMergeFunction(), source));

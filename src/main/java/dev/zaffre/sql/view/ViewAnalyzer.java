@@ -3,7 +3,6 @@ package dev.zaffre.sql.view;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.zaffre.columnar.Column;
@@ -54,6 +53,9 @@ import org.jspecify.annotations.Nullable;
 public final class ViewAnalyzer {
     /** A table with more distinct join keys than this share of its rows looks like a dimension. */
     private static final double MIN_DIMENSION_KEY_RATIO = 0.5;
+
+    /** With more decimal places, ordinary sums would not fit 64 bits. */
+    private static final int MAX_NARROWED_SCALE = 8;
 
     private static final ColumnReference ZONE_POSITION = new ColumnReference(0, Type.VARCHAR);
 
@@ -323,7 +325,8 @@ public final class ViewAnalyzer {
         String prefix = function == AggregateCall.Function.COUNT
                 ? "null_count"
                 : function.name().toLowerCase(Locale.ROOT);
-        states.add(new State(name.orElseGet(() -> createName(prefix)), function, argument, type));
+        boolean isNarrowed = function == AggregateCall.Function.SUM && type.kind() == Type.Kind.DECIMAL && type.scale() <= MAX_NARROWED_SCALE;
+        states.add(new State(name.orElseGet(() -> createName(prefix)), function, argument, type, isNarrowed ? createName("overflow") : null));
         return states.size() - 1;
     }
 

@@ -3,7 +3,6 @@ package dev.zaffre.sql.view;
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static java.util.Objects.requireNonNull;
-
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -110,9 +109,8 @@ final class ViewMatch {
         if (rejection != null) {
             return rejection;
         }
-        Scan states = ViewRelations.createScan(
-                mapping.view().states(), mapping.getDefinition().listStoredColumns(), columns);
-        List<ColumnReference> stored = List.copyOf(states.columns().keySet());
+        StoredStates states = new StoredStates(mapping.getDefinition(), mapping.view().states(), columns);
+        List<ColumnReference> stored = states.listValues();
         KeyRewriter keys = new KeyRewriter(mapping, equalColumns, stored, columns, uniqueKeys);
         if (!rewriteKeys(keys) || !rewriteJoins(keys) || !rewriteConjuncts(keys, Relations.findIds(stored))) {
             return new Rejection("does not group by " + describeColumns(keys.getMissingColumn()));
@@ -128,7 +126,10 @@ final class ViewMatch {
                         .anyMatch(conjunct -> Scalars.canFail(conjunct) || Scalars.readsCharacters(conjunct))) {
             return new Rejection("would evaluate a condition that can fail before the conditions that guard it");
         }
-        AggregateRewriter aggregates = new AggregateRewriter(mapping, equalColumns, keys, stored);
+        Scan uncovered = findUncoveredRows();
+        boolean mayHaveOverflows = states.mayHaveOverflows(stateFilters, uniqueKeys.catalog());
+        states.widenSums(state -> mayHaveOverflows || (uncovered != null && !UncoveredRows.fitsStoredType(state, mapping.getDefinition())));
+        AggregateRewriter aggregates = new AggregateRewriter(mapping, equalColumns, keys, states.listValues());
         for (Map.Entry<ColumnReference, Aggregation> entry :
                 aggregate.aggregations().entrySet()) {
             ColumnReference input = entry.getValue().argument();
@@ -141,7 +142,7 @@ final class ViewMatch {
             }
             partials.put(entry.getKey(), partial);
         }
-        return createRewrite(new Scan(states.table(), states.columns(), List.copyOf(stateFilters)), keys);
+        return createRewrite(states, uncovered, keys);
     }
 
     /** Checks that the view counts each row of the query's join as often as the query does. */
@@ -247,7 +248,7 @@ final class ViewMatch {
         return joinColumn.isPresent();
     }
 
-    private Result createRewrite(Scan states, KeyRewriter keys) {
+    private Result createRewrite(StoredStates stored, @Nullable Scan uncovered, KeyRewriter keys) {
         List<Expression> conditions = new ArrayList<>(upperConjuncts);
         upperOperands.forEach(operand -> conditions.addAll(operand.conditions()));
         BitSet valueIds = Relations.findIds(concatenate(groupValues.values(), partials.values()));
@@ -255,8 +256,8 @@ final class ViewMatch {
         rejoins.forEach(operand -> conditions.addAll(operand.conditions()));
         List<QueryBlock.Operand> operands = concatenate(rejoins, upperOperands);
         int joinCount = operands.size();
-        Scan uncovered = findUncoveredRows();
-        Relation groups = states;
+        Scan states = stored.createScan(stateFilters);
+        Relation groups = stored.createRows(stateFilters);
         if (uncovered != null) {
             if (states.table().rowCount() == 0
                     || !uniqueKeys.catalog().hasCandidateRows(states.toPlanNode(List.of()))) {
@@ -265,11 +266,11 @@ final class ViewMatch {
             BitSet conditionIds = Relations.findIds(conditions);
             UncoveredRows rows = new UncoveredRows(
                     mapping,
-                    List.copyOf(states.columns().keySet()),
+                    stored.listValues(),
                     Relations.unite(valueIds, conditionIds),
                     joinCount == 0 ? new BitSet() : Relations.subtract(valueIds, conditionIds),
                     columns);
-            groups = rows.unite(states, joinBaseTables(uncovered.table()));
+            groups = rows.unite(groups, joinBaseTables(uncovered.table()));
             groupValues.replaceAll((_, value) -> rows.raiseDeferredErrors(value));
             partials.replaceAll((_, value) -> rows.raiseDeferredErrors(value));
         }

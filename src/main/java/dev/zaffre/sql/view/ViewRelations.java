@@ -3,7 +3,6 @@ package dev.zaffre.sql.view;
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
-
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import dev.zaffre.columnar.Column;
@@ -64,13 +63,14 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
                 outputs.set(index, columns.assign(complementCount(rowCount, outputs.get(index)), nullCounts));
             }
         }
-        return removeEmptyGroup(Relations.extend(groups.relation(), nullCounts), outputs);
+        return toStoredRows(Relations.extend(groups.relation(), nullCounts), outputs);
     }
 
     /** Returns the stored columns of the rows of {@code states}, merged into one row for each group. */
     public Rows mergeStates(TableSchema states) {
-        Scan scan = createScan(states, definition.listStoredColumns(), columns);
-        List<ColumnReference> stored = List.copyOf(scan.columns().keySet());
+        StoredStates rows = new StoredStates(definition, states, columns);
+        rows.widenSums(_ -> true);
+        List<ColumnReference> stored = rows.listValues();
         List<ColumnReference> keys = stored.subList(0, definition.keys().size());
         Map<ColumnReference, Aggregation> merges = new LinkedHashMap<>();
         for (State state : definition.states()) {
@@ -79,7 +79,7 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
                     columns.create(state.type()),
                     new Aggregation(state.function().getMergeFunction(), partial));
         }
-        return removeEmptyGroup(new Aggregate(scan, keys, merges), concatenate(keys, merges.keySet()));
+        return toStoredRows(new Aggregate(rows.createRows(List.of()), keys, merges), concatenate(keys, merges.keySet()));
     }
 
     /** Converts between the counts of the NULL and the non-NULL values of {@code rowCount} rows. */
@@ -96,16 +96,7 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
         return values.stream().map(value -> instantiate(value, inputs)).toList();
     }
 
-    /** Returns a scan of {@code required}, in their order, or throws if {@code table} lacks one. */
-    static Scan createScan(TableSchema table, List<Column> required, ColumnRegistry columns) {
-        Map<ColumnReference, TableColumn> scanColumns = new LinkedHashMap<>();
-        for (Column column : required) {
-            TableColumn source = getColumn(table, column);
-            scanColumns.put(columns.create(table, source), source);
-        }
-        return new Scan(table, scanColumns, List.of());
-    }
-
+    /** Throws if {@code table} lacks {@code column}. */
     static TableColumn getColumn(TableSchema table, Column column) {
         return table.columns().stream()
                 .filter(candidate -> isSameColumn(candidate, column))
@@ -120,15 +111,11 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
     }
 
     /** An aggregation without keys has a row for an empty input, which a join above the view would count as a match. */
-    private Rows removeEmptyGroup(Relation groups, List<ColumnReference> stored) {
-        return new Rows(
-                definition.keys().isEmpty()
-                        ? Relations.filter(
-                                groups,
-                                List.of(createPredicate(
-                                        ScalarFunction.GREATER_THAN, stored.getFirst(), Scalars.toLiteral(0))))
-                        : groups,
-                stored);
+    private Rows toStoredRows(Relation groups, List<ColumnReference> values) {
+        List<Expression> filters = definition.keys().isEmpty()
+                ? List.of(createPredicate(ScalarFunction.GREATER_THAN, values.getFirst(), Scalars.toLiteral(0)))
+                : List.of();
+        return StoredStates.encodeGroups(definition, new Rows(Relations.filter(groups, filters), values), columns);
     }
 
     private List<Expression> listKeyValues() {

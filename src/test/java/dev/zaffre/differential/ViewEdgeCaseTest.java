@@ -1,0 +1,78 @@
+package dev.zaffre.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.testing.QueryRows;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The cases that a single seed of {@link ViewDifferentialTest} may miss. Each query must scan a view, and agree with DuckDB. */
+class ViewEdgeCaseTest {
+    @TempDir
+    static Path root;
+
+    @AutoClose
+    private static MirroredTables tables;
+
+    @BeforeAll
+    static void startCluster() throws IOException, SQLException {
+        tables = new MirroredTables(root, "SELECT 1::BIGINT AS id", Map.of("storage.compaction_interval", "1h"));
+        execute("CREATE TABLE regions AS SELECT * FROM (VALUES (1, 'north'), (1, 'south'), (2, 'north'), (NULL, 'none')) v(id, name)");
+    }
+
+    @Test
+    void sumsBeyond64BitsAreExact() throws IOException, SQLException {
+        execute("CREATE TABLE large (k INTEGER, n BIGINT, d DECIMAL(18,2))");
+        execute("INSERT INTO large VALUES (1, 5, 1.5), (2, NULL, NULL)");
+        for (String sign : List.of("", "", "-")) {
+            execute("INSERT INTO large VALUES (%s3, %1$s9000000000000000000, %1$s9999999999999999.99)".formatted(sign));
+        }
+        createView("large_sums", "SELECT k, sum(n) AS n, sum(d) AS d FROM large GROUP BY k");
+        for (int round = 0; round < 2; round++) {
+            assertAnswer("SELECT * FROM large_sums");
+            assertAnswer("SELECT sum(n), sum(d), count(d), sum(d) FILTER (WHERE k > 1) FROM large");
+            assertAnswer("SELECT sum(n), sum(d) FROM large_sums WHERE k <> -3");
+            execute("INSERT INTO large SELECT * FROM large");
+        }
+    }
+
+    @Test
+    void uncoveredRowFailsOnlyAQueryThatReadsIt() throws IOException, SQLException {
+        execute("CREATE TABLE ratios AS SELECT * FROM (VALUES (1, 4), (2, 5), (2, NULL)) v(k, divisor)");
+        createView("quotients", "SELECT k, sum(100 / divisor) AS whole, sum(100.0 / divisor) AS exact FROM ratios GROUP BY k");
+        execute("INSERT INTO ratios VALUES (3, 0), (1, 8)");
+        for (String dividend : List.of("100", "100.0")) {
+            String sql = "SELECT name, sum(" + dividend + " / divisor) FROM ratios %s regions ON k = id GROUP BY name";
+            assertAnswer(sql.formatted("JOIN"));
+            QueryRows.assertFailure(ErrorCode.ARITHMETIC_ERROR, () -> QueryResult.fetch(tables.client, sql.formatted("LEFT JOIN")));
+        }
+    }
+
+    @Test
+    void viewWithoutKeysHasNoGroupForAnEmptyTable() throws IOException, SQLException {
+        execute("CREATE TABLE emptied AS SELECT 1 AS n");
+        createView("total", "SELECT count(*) AS row_count, max(n) AS n FROM emptied WHERE n > 1");
+        assertAnswer("SELECT * FROM total");
+        assertAnswer("SELECT name, count(*) FROM emptied, regions WHERE n > 1 GROUP BY name");
+    }
+
+    private static void createView(String name, String query) throws IOException, SQLException {
+        tables.execute("CREATE MATERIALIZED VIEW " + name + " AS " + query, "CREATE VIEW " + name + " AS " + query);
+    }
+
+    private static void execute(String sql) throws IOException, SQLException {
+        tables.execute(sql, sql);
+    }
+
+    private static void assertAnswer(String sql) throws IOException, SQLException {
+        assertThat(QueryRows.fetchAll(tables.client, "EXPLAIN " + sql)).asString().containsPattern("Scan (large_sums|quotients|total)\\[");
+        assertThat(tables.oracle.runQuery(sql).findDifference(QueryResult.fetch(tables.client, sql), _ -> false)).as(sql).isEmpty();
+    }
+}
