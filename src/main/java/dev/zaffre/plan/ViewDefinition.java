@@ -8,7 +8,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +53,11 @@ public record ViewDefinition(
      *     otherwise NULL; see journal/view-rewriting.md
      */
     public record State(
-            String name, AggregateCall.Function function, @Nullable Expression argument, Type type, @Nullable String overflowName) {
+            String name,
+            AggregateCall.Function function,
+            @Nullable Expression argument,
+            Type type,
+            @Nullable String overflowName) {
         public Type getStoredType() {
             return overflowName == null ? type : Type.decimal(Type.MAX_LONG_PRECISION, type.scale());
         }

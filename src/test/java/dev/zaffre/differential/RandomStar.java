@@ -90,7 +90,9 @@ final class RandomStar {
     /** In the widest type, a few amounts make the sums of their groups exceed 18 digits. */
     private BigDecimal chooseAmount() {
         return amountType.equals("DECIMAL(22,3)") && choices.nextInt(400) == 0
-                ? new BigDecimal("7e14").multiply(BigDecimal.valueOf(choices.nextLong(1, 3))).setScale(0)
+                ? new BigDecimal("7e14")
+                        .multiply(BigDecimal.valueOf(choices.nextLong(1, 3)))
+                        .setScale(0)
                 : BigDecimal.valueOf(choices.nextLong(-9_999, 99_999), 2);
     }
 

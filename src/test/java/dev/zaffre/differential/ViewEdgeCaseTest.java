@@ -1,6 +1,7 @@
 package dev.zaffre.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.testing.QueryRows;
 import java.io.IOException;
@@ -24,7 +25,8 @@ class ViewEdgeCaseTest {
     @BeforeAll
     static void startCluster() throws IOException, SQLException {
         tables = new MirroredTables(root, "SELECT 1::BIGINT AS id", Map.of("storage.compaction_interval", "1h"));
-        execute("CREATE TABLE regions AS SELECT * FROM (VALUES (1, 'north'), (1, 'south'), (2, 'north'), (NULL, 'none')) v(id, name)");
+        execute(
+                "CREATE TABLE regions AS SELECT * FROM (VALUES (1, 'north'), (1, 'south'), (2, 'north'), (NULL, 'none')) v(id, name)");
     }
 
     @Test
@@ -46,12 +48,15 @@ class ViewEdgeCaseTest {
     @Test
     void uncoveredRowFailsOnlyAQueryThatReadsIt() throws IOException, SQLException {
         execute("CREATE TABLE ratios AS SELECT * FROM (VALUES (1, 4), (2, 5), (2, NULL)) v(k, divisor)");
-        createView("quotients", "SELECT k, sum(100 / divisor) AS whole, sum(100.0 / divisor) AS exact FROM ratios GROUP BY k");
+        createView(
+                "quotients",
+                "SELECT k, sum(100 / divisor) AS whole, sum(100.0 / divisor) AS exact FROM ratios GROUP BY k");
         execute("INSERT INTO ratios VALUES (3, 0), (1, 8)");
         for (String dividend : List.of("100", "100.0")) {
             String sql = "SELECT name, sum(" + dividend + " / divisor) FROM ratios %s regions ON k = id GROUP BY name";
             assertAnswer(sql.formatted("JOIN"));
-            QueryRows.assertFailure(ErrorCode.ARITHMETIC_ERROR, () -> QueryResult.fetch(tables.client, sql.formatted("LEFT JOIN")));
+            QueryRows.assertFailure(
+                    ErrorCode.ARITHMETIC_ERROR, () -> QueryResult.fetch(tables.client, sql.formatted("LEFT JOIN")));
         }
     }
 
@@ -72,7 +77,11 @@ class ViewEdgeCaseTest {
     }
 
     private static void assertAnswer(String sql) throws IOException, SQLException {
-        assertThat(QueryRows.fetchAll(tables.client, "EXPLAIN " + sql)).asString().containsPattern("Scan (large_sums|quotients|total)\\[");
-        assertThat(tables.oracle.runQuery(sql).findDifference(QueryResult.fetch(tables.client, sql), _ -> false)).as(sql).isEmpty();
+        assertThat(QueryRows.fetchAll(tables.client, "EXPLAIN " + sql))
+                .asString()
+                .containsPattern("Scan (large_sums|quotients|total)\\[");
+        assertThat(tables.oracle.runQuery(sql).findDifference(QueryResult.fetch(tables.client, sql), _ -> false))
+                .as(sql)
+                .isEmpty();
     }
 }

@@ -109,7 +109,9 @@ final class ViewCatalog implements Catalog {
     public boolean hasCandidateRows(PlanNode.Scan scan) {
         return scan.tableVersion().endsWith("uncovered")
                 ? hasCandidateUncoveredRows
-                : hasOverflows || scan.columns().stream().noneMatch(column -> column.name().startsWith("overflow"));
+                : hasOverflows
+                        || scan.columns().stream()
+                                .noneMatch(column -> column.name().startsWith("overflow"));
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.zaffre.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
@@ -43,7 +44,8 @@ class ViewDefinitionTest {
                         "sale_count BIGINT",
                         "sum_1 DECIMAL(18,2)",
                         "null_count_1 BIGINT",
-                        "largest DECIMAL(12,2)", "overflow_1 DECIMAL(38,2)");
+                        "largest DECIMAL(12,2)",
+                        "overflow_1 DECIMAL(38,2)");
         assertThat(definition.listOutputColumns())
                 .isEqualTo(catalog.planner.describe(MONTHLY_QUERY).columns());
         assertThat(definition.keys())

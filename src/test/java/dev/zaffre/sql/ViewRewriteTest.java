@@ -2,6 +2,7 @@ package dev.zaffre.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.zaffre.common.TimeZones;
 import dev.zaffre.sql.function.Session;
 import java.time.Instant;
@@ -142,9 +143,12 @@ class ViewRewriteTest {
     @Test
     void sumsAreReadIn64BitsUnlessOneHasOverflowed() {
         catalog.setUncoveredRows(10);
-        assertThat(catalog.explain(new SqlStatement(BY_CHANNEL))).contains("Scan by_product[channel, revenue]").doesNotContain("DECIMAL(38,2))");
+        assertThat(catalog.explain(new SqlStatement(BY_CHANNEL)))
+                .contains("Scan by_product[channel, revenue]")
+                .doesNotContain("DECIMAL(38,2))");
         catalog.hasOverflows = true;
-        assertThat(catalog.explain(new SqlStatement(BY_CHANNEL))).contains("Scan by_product[channel, revenue, overflow_1]");
+        assertThat(catalog.explain(new SqlStatement(BY_CHANNEL)))
+                .contains("Scan by_product[channel, revenue, overflow_1]");
     }
 
     @Test

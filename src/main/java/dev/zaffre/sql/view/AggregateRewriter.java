@@ -2,6 +2,7 @@ package dev.zaffre.sql.view;
 
 import static dev.zaffre.sql.logical.Scalars.createCase;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
+
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
@@ -30,7 +31,9 @@ record AggregateRewriter(
         }
         Expression state = findState(function, argument);
         if (state != null) {
-            return function == AggregateCall.Function.SUM && state.type().scale() == type.scale() ? state : Scalars.cast(state, type);
+            return function == AggregateCall.Function.SUM && state.type().scale() == type.scale()
+                    ? state
+                    : Scalars.cast(state, type);
         }
         Expression constant = keys.rewrite(argument);
         if (constant != null) {

@@ -2,6 +2,7 @@ package dev.zaffre.sql.view;
 
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;

@@ -2,6 +2,7 @@ package dev.zaffre.sql.view;
 
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;

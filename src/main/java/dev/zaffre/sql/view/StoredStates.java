@@ -3,6 +3,7 @@ package dev.zaffre.sql.view;
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.createCase;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
+
 import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression;
@@ -48,7 +49,8 @@ final class StoredStates {
         scan = new Scan(table, scanColumns, List.of());
         List<ColumnReference> stored = List.copyOf(scanColumns.keySet());
         int keyCount = definition.keys().size();
-        values = new ArrayList<>(stored.subList(0, keyCount + definition.states().size()));
+        values =
+                new ArrayList<>(stored.subList(0, keyCount + definition.states().size()));
         for (int position = keyCount; position < values.size(); position++) {
             if (getState(position).overflowName() != null) {
                 overflowsByPosition.put(position, stored.get(values.size() + overflowsByPosition.size()));
@@ -57,7 +59,8 @@ final class StoredStates {
     }
 
     /** Returns the stored columns for {@code groups}, whose outputs are the keys and then the states in their own types. */
-    static ViewRelations.Rows encodeGroups(ViewDefinition definition, ViewRelations.Rows groups, ColumnRegistry columns) {
+    static ViewRelations.Rows encodeGroups(
+            ViewDefinition definition, ViewRelations.Rows groups, ColumnRegistry columns) {
         List<ColumnReference> outputs = new ArrayList<>(groups.outputs());
         Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
         int position = definition.keys().size();
@@ -66,7 +69,8 @@ final class StoredStates {
                 ColumnReference sum = outputs.get(position);
                 Expression narrow = Scalars.call(ScalarFunction.TRY_CAST, state.getStoredType(), sum);
                 outputs.set(position, columns.assign(narrow, assignments));
-                outputs.add(columns.assign(createCase(createPredicate(ScalarFunction.IS_NULL, narrow), sum), assignments));
+                outputs.add(
+                        columns.assign(createCase(createPredicate(ScalarFunction.IS_NULL, narrow), sum), assignments));
             }
             position++;
         }
@@ -93,7 +97,8 @@ final class StoredStates {
                 .map(column -> createPredicate(ScalarFunction.IS_NOT_NULL, column))
                 .toList());
         return !overflowsByPosition.isEmpty()
-                && catalog.hasCandidateRows(createScan(concatenate(List.of(hasOverflow), filters)).toPlanNode(List.of()));
+                && catalog.hasCandidateRows(
+                        createScan(concatenate(List.of(hasOverflow), filters)).toPlanNode(List.of()));
     }
 
     /** Gives the narrow sums that satisfy {@code needsWideType} their own types and their overflows. Call it once. */

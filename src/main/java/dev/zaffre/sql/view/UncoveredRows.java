@@ -3,6 +3,7 @@ package dev.zaffre.sql.view;
 import static dev.zaffre.sql.logical.Scalars.createCase;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
@@ -78,7 +79,9 @@ final class UncoveredRows {
     }
 
     private static boolean isEncoded(State state) {
-        return state.type().equals(Type.VARBINARY) && state.function() != AggregateCall.Function.MIN && state.function() != AggregateCall.Function.MAX;
+        return state.type().equals(Type.VARBINARY)
+                && state.function() != AggregateCall.Function.MIN
+                && state.function() != AggregateCall.Function.MAX;
     }
 
     /** Returns {@code value}, which reads the union, such that it raises the errors that have waited. */
@@ -125,8 +128,8 @@ final class UncoveredRows {
                 createCase(
                         createPredicate(ScalarFunction.IS_NULL, argument), Scalars.toLiteral(1), Scalars.toLiteral(0));
             default -> argument;
-};
-hasEncodedState |= isEncoded(state);
+        };
+        hasEncodedState |= isEncoded(state);
         ColumnReference source = columns.assign(partial, assignments);
         sources.put(column, source);
         merges.put(column, new Aggregation(state.function().getMergeFunction(), source));

@@ -3,6 +3,7 @@ package dev.zaffre.sql.view;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.zaffre.columnar.Column;
@@ -325,8 +326,15 @@ public final class ViewAnalyzer {
         String prefix = function == AggregateCall.Function.COUNT
                 ? "null_count"
                 : function.name().toLowerCase(Locale.ROOT);
-        boolean isNarrowed = function == AggregateCall.Function.SUM && type.kind() == Type.Kind.DECIMAL && type.scale() <= MAX_NARROWED_SCALE;
-        states.add(new State(name.orElseGet(() -> createName(prefix)), function, argument, type, isNarrowed ? createName("overflow") : null));
+        boolean isNarrowed = function == AggregateCall.Function.SUM
+                && type.kind() == Type.Kind.DECIMAL
+                && type.scale() <= MAX_NARROWED_SCALE;
+        states.add(new State(
+                name.orElseGet(() -> createName(prefix)),
+                function,
+                argument,
+                type,
+                isNarrowed ? createName("overflow") : null));
         return states.size() - 1;
     }
 

@@ -3,6 +3,7 @@ package dev.zaffre.sql.view;
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -109,7 +110,8 @@ final class ViewMatch {
         if (rejection != null) {
             return rejection;
         }
-        StoredStates states = new StoredStates(mapping.getDefinition(), mapping.view().states(), columns);
+        StoredStates states =
+                new StoredStates(mapping.getDefinition(), mapping.view().states(), columns);
         List<ColumnReference> stored = states.listValues();
         KeyRewriter keys = new KeyRewriter(mapping, equalColumns, stored, columns, uniqueKeys);
         if (!rewriteKeys(keys) || !rewriteJoins(keys) || !rewriteConjuncts(keys, Relations.findIds(stored))) {
@@ -128,7 +130,8 @@ final class ViewMatch {
         }
         Scan uncovered = findUncoveredRows();
         boolean mayHaveOverflows = states.mayHaveOverflows(stateFilters, uniqueKeys.catalog());
-        states.widenSums(state -> mayHaveOverflows || (uncovered != null && !UncoveredRows.fitsStoredType(state, mapping.getDefinition())));
+        states.widenSums(state -> mayHaveOverflows
+                || (uncovered != null && !UncoveredRows.fitsStoredType(state, mapping.getDefinition())));
         AggregateRewriter aggregates = new AggregateRewriter(mapping, equalColumns, keys, states.listValues());
         for (Map.Entry<ColumnReference, Aggregation> entry :
                 aggregate.aggregations().entrySet()) {

@@ -3,6 +3,7 @@ package dev.zaffre.sql.view;
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import dev.zaffre.columnar.Column;
@@ -79,7 +80,8 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
                     columns.create(state.type()),
                     new Aggregation(state.function().getMergeFunction(), partial));
         }
-        return toStoredRows(new Aggregate(rows.createRows(List.of()), keys, merges), concatenate(keys, merges.keySet()));
+        return toStoredRows(
+                new Aggregate(rows.createRows(List.of()), keys, merges), concatenate(keys, merges.keySet()));
     }
 
     /** Converts between the counts of the NULL and the non-NULL values of {@code rowCount} rows. */
