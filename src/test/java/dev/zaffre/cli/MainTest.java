@@ -36,7 +36,7 @@ class MainTest {
             cluster start --port 0 --state-dir DIR --data DIR --server-cpus 3-1      | range '3-1' is empty
             bench steady                                                     | --state-dir
             bench steady --state-dir DIR --duration soon                     | a duration such as
-            cluster start --port 0 --state-dir DIR --data DIR --set spool.size=1     | Known keys: spool.disk_limit
+            cluster start --port 0 --state-dir DIR --data DIR --set spool.size=1     | Known keys: spool.background_rate
             table list --coordinator http://127.0.0.1:1                      | expected HOST:PORT
             bench export --state-dir DIR --query D1                          | E1 or E2
             """)
