@@ -7,7 +7,7 @@ import java.util.List;
 /** The latency and the faults that the lookup simulator injects. */
 public final class SimulatorSettings {
     public static final Setting<Duration> LATENCY =
-            Setting.ofDuration("lookup_simulator.latency", "Time added to every lookup and version check.", "5ms");
+            Setting.ofDuration("lookup_simulator.latency", "Time added to every lookup and barrier.", "5ms");
     public static final Setting<Duration> JITTER =
             Setting.ofDuration("lookup_simulator.jitter", "Upper bound of a uniformly random extra latency.", "0");
     public static final Setting<Double> OUTLIER_RATE =
