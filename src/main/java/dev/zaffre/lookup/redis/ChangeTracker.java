@@ -58,10 +58,10 @@ final class ChangeTracker implements AutoCloseable {
     private volatile String lastError = "";
     private volatile boolean isClosed;
 
-    ChangeTracker(RedisConfiguration configuration) {
+    ChangeTracker(RedisConfiguration configuration, RedisConnector readConnector) {
         this.configuration = configuration;
         maxWaitNanos = (configuration.cluster() ? CLUSTER_WAIT : SERVER_WAIT).toNanos();
-        connector = new RedisConnector(configuration, /* maxInFlightByteCount= */ 0);
+        connector = new RedisConnector(readConnector);
     }
 
     CompletableFuture<Changes> fetchChanges(ChangeRequest request, MemoryContext memory, Duration timeout) {

@@ -55,11 +55,12 @@ final class RedisConnector implements AutoCloseable {
             Function<byte[], ReplyLimiter> replyLimiterOfKey,
             @Nullable PrimaryCheck primaryCheck) {}
 
-    private final ClientResources resources = ReplyFilter.createClientResources();
-    private final RedisClient serverClient = RedisClient.create(resources);
+    private final ClientResources resources;
+    private final RedisClient serverClient;
     /** They outlive a session, whose replacement must not interrupt a check for a takeover. */
-    private final Map<RedisURI, ReplicaConnection> replicaConnectionsByAddress = new ConcurrentHashMap<>();
+    private final Map<RedisURI, ReplicaConnection> replicaConnectionsByAddress;
 
+    private final boolean ownsResources;
     private final RedisConfiguration configuration;
     private final AbstractRedisClient client;
     private final Supplier<CompletionStage<Session>> opener;
@@ -77,7 +78,21 @@ final class RedisConnector implements AutoCloseable {
     private volatile Partitions topology = new Partitions();
 
     RedisConnector(RedisConfiguration configuration, long maxInFlightByteCount) {
+        this(configuration, maxInFlightByteCount, null);
+    }
+
+    /** Uses the threads and the replica connections of {@code parent}, which is closed later, for a session of its own. */
+    RedisConnector(RedisConnector parent) {
+        this(parent.configuration, /* maxInFlightByteCount= */ 0, parent);
+    }
+
+    private RedisConnector(
+            RedisConfiguration configuration, long maxInFlightByteCount, @Nullable RedisConnector parent) {
         this.configuration = configuration;
+        ownsResources = parent == null;
+        resources = parent == null ? ReplyFilter.createClientResources() : parent.resources;
+        replicaConnectionsByAddress = parent == null ? new ConcurrentHashMap<>() : parent.replicaConnectionsByAddress;
+        serverClient = RedisClient.create(resources);
         ClientOptions options = configuration.createClientOptions();
         if (configuration.cluster()) {
             RedisClusterClient clusterClient = new EndpointClusterClient(
@@ -224,7 +239,9 @@ final class RedisConnector implements AutoCloseable {
         retainReplicaConnections(Set.of());
         client.shutdown(Duration.ZERO, SHUTDOWN_TIMEOUT);
         serverClient.shutdown(Duration.ZERO, SHUTDOWN_TIMEOUT);
-        var _ = resources.shutdown(0, SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        if (ownsResources) {
+            var _ = resources.shutdown(0, SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        }
     }
 
     @GuardedBy("this")

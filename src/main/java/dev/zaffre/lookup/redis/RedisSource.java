@@ -61,7 +61,7 @@ public final class RedisSource implements LookupSource {
     public RedisSource(RedisConfiguration configuration, long maxInFlightByteCount) {
         this.configuration = configuration;
         connector = new RedisConnector(configuration, maxInFlightByteCount);
-        changeTracker = new ChangeTracker(configuration);
+        changeTracker = new ChangeTracker(configuration, connector);
         schemas = configuration.tables().stream()
                 .map(table -> table.createSchema(/* version= */ ""))
                 .toList();

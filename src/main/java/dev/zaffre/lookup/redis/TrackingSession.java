@@ -72,7 +72,8 @@ final class TrackingSession implements AutoCloseable {
         long startNanos = System.nanoTime();
         CompletableFuture<?> confirmation = primaryCheck == null
                 ? CompletableFuture.completedFuture(true)
-                : primaryCheck.confirmAllPrimaries(startNanos, startNanos + RedisConnector.SILENCE_TIMEOUT.toNanos());
+                : primaryCheck.confirmAllPrimaries(
+                        startNanos, startNanos + 2 * RedisConnector.SILENCE_TIMEOUT.toNanos());
         CompletableFuture<?> barriers = Futures.whenAllSucceed(servers.stream()
                 .map(server -> server.runBarrier().thenAccept(hasUntrackedChange -> {
                     if (hasUntrackedChange) {
