@@ -61,7 +61,7 @@ host, the least of 40 alternating runs, in ns for each row:
 | SIMD kernels that widen and narrow | In a microbenchmark, widening fell from 0.74 to 0.43 ns, and packing from 2.0 to 1.3 ns against 0.27 for longs. That removes 1 of the 2.6 ns, so it was dropped |
 | Only `DECIMAL(18)` | A sum that the base query can compute would leave its partition uncovered |
 | The scan narrows a column whose bounds fit | Changes the chunk cache and every encoding for one user |
-| `DECIMAL(18)` and an overflow column that is otherwise NULL | Chosen. A plan reads the overflow only if a candidate file has a value in it |
+| `DECIMAL(18)` and an overflow column that is otherwise NULL | Chosen. A plan reads the overflow only if one of the view's files has a value in it |
 
 ## Cost
 
@@ -82,7 +82,9 @@ Planning without a cache hit, with the four views of the workload and a catalog 
 | D3, which no view serves | 143, 149 | 224, 345 | 218, 421 |
 | D4, which has no aggregation | 187, 263 | 208, 323 | 199, 252 |
 
-## Left out
+## Floating-point sums
 
 A statement that compares floating-point sums computes them exactly (`ReproducibleSums`), and a view stores rounded ones. Exact states would
-make every floating-point sum a variable-length value, so such statements read the fact table.
+make every floating-point sum a variable-length value. At first such statements read the fact table, which includes every share of a total
+and every `ROLLUP`. Now they add the view's rounded sums exactly, if that view is the only source of the table's rows in the whole plan. Equal
+sets of rows then still give equal sums, so `total = (SELECT max(total) ...)` finds its row.

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.common.TimeZones;
+import dev.zaffre.plan.PlanningBudget;
 import dev.zaffre.sql.function.Session;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,6 +156,36 @@ class ViewRewriteTest {
     }
 
     @Test
+    void floatingPointSumsThatMayBeComparedHaveOneSource() {
+        catalog.addView("floats", 1_000, "SELECT store_id, channel, sum(amount::float8) FROM sales GROUP BY 1, 2");
+        String sql =
+                "SELECT store_id FROM sales GROUP BY 1 HAVING sum(amount::float8) = (SELECT sum(amount::float8) FROM sales WHERE %s)";
+        assertThat(listFactSources(sql.formatted("channel = 'web'"))).containsExactly("floats");
+        assertThat(listFactSources(sql.formatted("quantity = 1"))).containsExactly("sales");
+        assertThat(catalog.explain(
+                        new SqlStatement("SELECT sum(amount::float8) FROM sales GROUP BY ROLLUP (store_id, channel)")))
+                .contains("Scan floats[");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            product_id IN (%s) | #                                | ,
+            %s                 | product_id <> #                  | ' AND '
+            %s                 | product_id = # AND channel = '#' | ' OR '
+            """)
+    void longConditionsNeedASmallMultipleOfThePlanningMemoryWithoutViews(
+            String template, String term, String separator) {
+        String condition = IntStream.range(0, 16_000)
+                .mapToObj(index -> term.replace("#", Integer.toString(index)))
+                .collect(Collectors.joining(separator));
+        SqlStatement statement =
+                new SqlStatement("SELECT sum(amount) FROM sales WHERE " + template.formatted(condition));
+        assertThat(listFactSources(statement)).containsExactly("by_product");
+        assertThat(measurePlanningBytes(statement))
+                .isLessThan(3 * measurePlanningBytes(statement.withoutViews()) + (1 << 20));
+    }
+
+    @Test
     void dependentColumnsNeedAUniqueKey() {
         catalog.tables.knowsUniqueKeys = false;
         assertThat(listFactSources(TOP_PRODUCTS)).containsExactly("by_product");
@@ -206,6 +240,13 @@ class ViewRewriteTest {
         assertThat(listFactSources(BY_CHANNEL)).containsExactly("sales");
         catalog.addView("by_channel", 4, BY_CHANNEL);
         assertThat(listFactSources(BY_CHANNEL)).containsExactly("by_channel");
+    }
+
+    private long measurePlanningBytes(SqlStatement statement) {
+        AtomicLong byteCount = new AtomicLong();
+        new PlanningBudget(Long.MAX_VALUE, "no limit", byteCount::set)
+                .runPlanning(() -> catalog.planner.plan(statement));
+        return byteCount.get();
     }
 
     private List<String> listFactSources(String sql) {

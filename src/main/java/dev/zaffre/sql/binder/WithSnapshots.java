@@ -120,7 +120,8 @@ final class WithSnapshots {
     private static Optional<Snapshot> createSnapshot(
             BindContext context, Relation rows, List<ColumnReference> outputs) {
         Relation optimized = Optimizer.applyRewrites(
-                context.views.rewrite(new ReproducibleSums(context.columns).replaceSums(Relations.removeOrder(rows))),
+                context.views.rewriteSnapshot(
+                        new ReproducibleSums(context.columns).replaceSums(Relations.removeOrder(rows))),
                 context.columns,
                 context.estimator,
                 context.uniqueKeys);

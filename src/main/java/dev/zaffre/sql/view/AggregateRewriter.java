@@ -23,11 +23,14 @@ import org.jspecify.annotations.Nullable;
  */
 record AggregateRewriter(
         SourceMapping mapping, EqualColumns equalColumns, KeyRewriter keys, List<ColumnReference> stored) {
-    /** Returns what the merge function of {@code function} takes: a value of {@code type}, or a narrower sum. Absent if the view lacks it. */
+    /** Returns what the merge function of {@code function} takes: a value of {@code type}, or a sum of another type. Absent if the view lacks it. */
     @Nullable
     Expression createPartial(AggregateCall.Function function, @Nullable Expression argument, Type type) {
         if (argument == null) {
             return getRowCount();
+        }
+        if (function == AggregateCall.Function.EXACT_SUM) {
+            return createPartial(AggregateCall.Function.SUM, argument, Type.DOUBLE);
         }
         Expression state = findState(function, argument);
         if (state != null) {

@@ -1,10 +1,11 @@
 package dev.zaffre.sql.view;
 
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.Cancellation;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
-import dev.zaffre.plan.PlanningBudget;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Types;
 import java.util.ArrayList;
@@ -66,11 +67,11 @@ final class EqualColumns {
         if (!(value instanceof Call call)) {
             return value instanceof ColumnReference column ? findRoot(column) : value;
         }
-        PlanningBudget.chargeNode(call.arguments().size());
+        Cancellation.throwIfCancelled();
         List<Expression> arguments = new ArrayList<>(call.arguments());
         arguments.replaceAll(this::normalize);
         ScalarFunction function = call.function();
-        if (COMMUTATIVE_FUNCTIONS.contains(function)) {
+        if (COMMUTATIVE_FUNCTIONS.contains(function) && !call.type().equals(Type.INTERVAL)) {
             arguments.sort(OPERAND_ORDER);
         } else if (function == ScalarFunction.IN) {
             arguments.subList(1, arguments.size()).sort(OPERAND_ORDER);

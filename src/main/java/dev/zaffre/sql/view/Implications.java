@@ -6,12 +6,12 @@ import static java.util.Objects.requireNonNull;
 import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.Cancellation;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Expressions;
-import dev.zaffre.plan.PlanningBudget;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Comparisons;
 import dev.zaffre.sql.logical.Scalars;
@@ -29,7 +29,7 @@ final class Implications {
     private Implications() {}
 
     static boolean isImplied(Expression conclusion, List<Expression> premises) {
-        PlanningBudget.chargeNode(premises.size());
+        Cancellation.throwIfCancelled();
         if (premises.contains(conclusion)) {
             return true;
         }

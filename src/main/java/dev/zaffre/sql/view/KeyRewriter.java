@@ -129,7 +129,7 @@ final class KeyRewriter {
             }
         }
         List<Expression> arguments = rewriteAll(call.arguments(), call.type().equals(Type.BOOLEAN));
-        return arguments == null ? null : Scalars.call(call.function(), call.type(), arguments);
+        return arguments == null ? null : new Call(call.function(), List.copyOf(arguments), call.type());
     }
 
     private @Nullable List<Expression> rewriteAll(List<Expression> values, boolean ignoresSignOfZero) {

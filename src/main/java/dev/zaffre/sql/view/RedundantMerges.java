@@ -56,6 +56,7 @@ record RedundantMerges(Aggregate aggregate, Predicate<Aggregate> isViewMerge) {
             if (inner == null && ignoresCopies) {
                 otherReads.add(argument);
             } else if (inner == null
+                    || function == AggregateCall.Function.EXACT_SUM
                     || function != (inner.startsAtZero() ? AggregateCall.Function.SUM : inner.function())) {
                 return false;
             }

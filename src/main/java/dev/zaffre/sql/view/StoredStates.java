@@ -1,6 +1,5 @@
 package dev.zaffre.sql.view;
 
-import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.createCase;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 
@@ -91,14 +90,13 @@ final class StoredStates {
         return Relations.extend(createScan(filters), wideSums);
     }
 
-    /** Returns false only if no row that passes {@code filters} has a sum in an overflow column. */
-    boolean mayHaveOverflows(List<Expression> filters, Catalog catalog) {
+    /** Returns false only if no row has a sum in an overflow column. */
+    boolean mayHaveOverflows(Catalog catalog) {
         Expression hasOverflow = Scalars.or(overflowsByPosition.values().stream()
                 .map(column -> createPredicate(ScalarFunction.IS_NOT_NULL, column))
                 .toList());
         return !overflowsByPosition.isEmpty()
-                && catalog.hasCandidateRows(
-                        createScan(concatenate(List.of(hasOverflow), filters)).toPlanNode(List.of()));
+                && catalog.hasCandidateRows(createScan(List.of(hasOverflow)).toPlanNode(List.of()));
     }
 
     /** Gives the narrow sums that satisfy {@code needsWideType} their own types and their overflows. Call it once. */

@@ -78,7 +78,7 @@ final class UncoveredRows {
                 && definition.states().stream().noneMatch(UncoveredRows::isEncoded);
     }
 
-    private static boolean isEncoded(State state) {
+    static boolean isEncoded(State state) {
         return state.type().equals(Type.VARBINARY)
                 && state.function() != AggregateCall.Function.MIN
                 && state.function() != AggregateCall.Function.MAX;

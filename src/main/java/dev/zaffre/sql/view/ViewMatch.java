@@ -56,6 +56,9 @@ final class ViewMatch {
             int joinCount,
             @Nullable Scan uncoveredRows) implements Result {}
 
+    static final Rejection ROUNDED_SUMS =
+            new Rejection("has rounded floating-point sums, which the query could compare with others");
+
     private final Aggregate aggregate;
     private final QueryBlock block;
     private final SourceMapping mapping;
@@ -104,6 +107,11 @@ final class ViewMatch {
         equalColumns = new EqualColumns(viewConjuncts);
     }
 
+    static boolean hasExactSum(Aggregate aggregate) {
+        return aggregate.aggregations().values().stream()
+                .anyMatch(aggregation -> aggregation.function() == AggregateCall.Function.EXACT_SUM);
+    }
+
     /** Call it once. */
     Result match() {
         Rejection rejection = compareRows();
@@ -129,7 +137,12 @@ final class ViewMatch {
             return new Rejection("would evaluate a condition that can fail before the conditions that guard it");
         }
         Scan uncovered = findUncoveredRows();
-        boolean mayHaveOverflows = states.mayHaveOverflows(stateFilters, uniqueKeys.catalog());
+        if (uncovered != null
+                && hasExactSum(aggregate)
+                && mapping.getDefinition().states().stream().anyMatch(UncoveredRows::isEncoded)) {
+            return ROUNDED_SUMS;
+        }
+        boolean mayHaveOverflows = states.mayHaveOverflows(uniqueKeys.catalog());
         states.widenSums(state -> mayHaveOverflows
                 || (uncovered != null && !UncoveredRows.fitsStoredType(state, mapping.getDefinition())));
         AggregateRewriter aggregates = new AggregateRewriter(mapping, equalColumns, keys, states.listValues());

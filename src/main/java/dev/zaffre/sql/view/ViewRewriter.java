@@ -24,6 +24,7 @@ import dev.zaffre.sql.optimizer.Optimizer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,6 +49,8 @@ public final class ViewRewriter {
     private final Map<String, TableSchema> scannedTablesByName = new HashMap<>();
     private final Set<Relation> viewMerges = Sets.newIdentityHashSet();
     private final Map<String, String> reasonsByView = new HashMap<>();
+    private final List<MaterializedView> viewsWithRoundedSums = new ArrayList<>();
+    private boolean acceptsRoundedSums;
 
     public ViewRewriter(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys, boolean isEnabled) {
         this.catalog = uniqueKeys.catalog();
@@ -59,6 +62,15 @@ public final class ViewRewriter {
 
     /** Returns a relation with the rows of {@code root}, which is not yet optimized. */
     public Relation rewrite(Relation root) {
+        return rewrite(root, !Relations.containsNode(root, Relation.Snapshot.class::isInstance));
+    }
+
+    /** As {@link #rewrite(Relation)}, for the rows of a snapshot. */
+    public Relation rewriteSnapshot(Relation root) {
+        return rewrite(root, /* isWholeStatement= */ false);
+    }
+
+    private Relation rewrite(Relation root, boolean isWholeStatement) {
         collectTables(root);
         if (!isEnabled
                 || !Relations.containsNode(root, ViewRewriter::ignoresOrCountsCopies)
@@ -67,8 +79,27 @@ public final class ViewRewriter {
         }
         // A filter above an aggregation may decide whether a view has its rows.
         Relation filtered = Optimizer.pushPredicates(root, columns, estimator);
+        acceptsRoundedSums = isWholeStatement;
         Relation rewritten = rewriteNode(filtered);
+        if (!haveOneSourceEach(rewritten)) {
+            acceptsRoundedSums = false;
+            rewritten = rewriteNode(filtered);
+        }
         return rewritten.equals(filtered) ? root : rewritten;
+    }
+
+    /**
+     * A statement with exact floating-point sums expects equal results for equal rows. Those of a view are rounded, so it must then be
+     * the only source of its table's rows.
+     */
+    private boolean haveOneSourceEach(Relation rewritten) {
+        return viewsWithRoundedSums.stream().allMatch(view -> {
+            Set<TableSchema> otherSources = new HashSet<>(Set.of(view.tables().getFirst()));
+            catalog.listViews(view.tables().getFirst()).forEach(other -> otherSources.add(other.states()));
+            otherSources.remove(view.states());
+            return !Relations.containsNode(
+                    rewritten, node -> node instanceof Scan scan && otherSources.contains(scan.table()));
+        });
     }
 
     /** Returns a line for each view of the statement's tables that the user may read and {@code plan} does not scan. */
@@ -175,7 +206,7 @@ public final class ViewRewriter {
         List<Candidate> candidates = new ArrayList<>();
         for (MaterializedView view : catalog.listViews(factScan.table())) {
             switch (matchView(aggregate, block, fact, view)) {
-                case ViewMatch.Rejection(String reason) -> reasonsByView.putIfAbsent(view.name(), reason);
+                case ViewMatch.Rejection(String reason) -> reasonsByView.put(view.name(), reason);
                 case ViewMatch.Rewrite rewrite -> {
                     Scan uncovered = rewrite.uncoveredRows();
                     double cost = estimateCost(rewrite.states(), rewrite.joinCount())
@@ -209,6 +240,9 @@ public final class ViewRewriter {
         if (!isCheaper) {
             return null;
         }
+        if (ViewMatch.hasExactSum(aggregate)) {
+            viewsWithRoundedSums.add(best.view());
+        }
         viewMerges.add(Decomposition.of(best.rows()).base());
         return best.rows();
     }
@@ -219,7 +253,7 @@ public final class ViewRewriter {
         for (SourceMapping mapping : SourceMapping.listMappings(view, block, fact, columns)) {
             ViewMatch.Result result = new ViewMatch(aggregate, block, mapping, columns, uniqueKeys).match();
             if (result instanceof ViewMatch.Rewrite) {
-                return result;
+                return acceptsRoundedSums || !ViewMatch.hasExactSum(aggregate) ? result : ViewMatch.ROUNDED_SUMS;
             }
             firstRejection = Objects.requireNonNullElse(firstRejection, result);
         }
