@@ -77,6 +77,23 @@ final class BucketExecutionTest {
         }
     }
 
+    /** The second load cannot store the buckets of an absent worker beside their earlier files, and repairs then move them. */
+    @Test
+    void aBucketWhoseFilesHaveDifferentHoldersIsOneGroup() throws IOException {
+        Map<String, String> settings = Map.of("query.hedging", "always", "exchange.rows_per_task", "1000");
+        try (TestCluster cluster = TestCluster.start(dataDirectory, stateDirectory, WORKER_COUNT, List.of("profile:id"), settings);
+                ZaffreClient client = cluster.createClient()) {
+            QueryRows.fetchAll(client, "CREATE TABLE hashed WITH (distribute_by = 'hash(code)', file_rows = '20000') AS SELECT * FROM facts WHERE id < 60000");
+            cluster.stopNode("worker-1");
+            QueryRows.fetchAll(client, "INSERT INTO hashed SELECT * FROM facts WHERE id >= 60000");
+            cluster.startWorker("worker-1");
+            verifyStatements(client, 0);
+
+            cluster.stopNode("worker-2");
+            verifyStatements(client, 0);
+        }
+    }
+
     @Test
     void onlyTheTopRowsLeaveAWorkerAlsoAfterALoss() throws IOException {
         try (TestCluster cluster = TestCluster.start(dataDirectory, stateDirectory, WORKER_COUNT, List.of(), Map.of());

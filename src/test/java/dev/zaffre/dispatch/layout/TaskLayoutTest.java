@@ -1,5 +1,8 @@
 package dev.zaffre.dispatch.layout;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import java.util.stream.Collectors;
 import static dev.zaffre.table.metadata.FileDistribution.NO_BUCKET;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,16 +54,8 @@ class TaskLayoutTest {
         int partitionCount = layout.countPartitions(layout.getSpec().fragments().getFirst());
         Map<Integer, TaskGroup> groupsByTask = indexByTask(layout, partitionCount);
 
-        Map<Integer, List<Integer>> inputsByTask = new HashMap<>();
-        groupsByTask.forEach((taskId, group) -> listConsumers(group)
-                .forEach(consumer -> inputsByTask
-                        .computeIfAbsent(consumer, _ -> new ArrayList<>())
-                        .add(group.route().firstInputIndex() + taskId - group.firstTaskId())));
-        groupsByTask.forEach((taskId, group) -> assertThat(
-                        inputsByTask.getOrDefault(taskId, List.of()).stream().sorted())
-                .isEqualTo(
-                        IntStream.range(0, group.input().streamCount()).boxed().toList()));
-        assertThat(layout.findWorkers().stream()).allMatch(workers::isHealthy);
+        assertEachInputHasOneStream(groupsByTask);
+assertThat(layout.findWorkers().stream()).allMatch(workers::isHealthy);
 
         List<Integer> reducers = groupsByTask.keySet().stream()
                 .filter(taskId -> isTaskOf(groupsByTask.get(taskId), 1))
@@ -76,6 +71,52 @@ class TaskLayoutTest {
             if (isRange) {
                 assertThat(owners).containsExactly(reducers.get((int) key));
             }
+        }
+    }
+
+    @Property(tries = 150, seed = "1", shrinking = ShrinkingMode.OFF)
+    void everyRowOfABucketReachesOneGroupOfReducersAlsoInABackup(@ForAll long seed) {
+        Random random = new Random(seed);
+        int workerCount = 3 + random.nextInt(30);
+        int[] owners = random.ints(1 + random.nextInt(40), 0, workerCount).toArray();
+        Set<Integer> shufflingWorkers = random.ints(random.nextInt(3), 0, workerCount).boxed().collect(Collectors.toSet());
+        byte[] taskCounts = new byte[workerCount];
+        IntStream.concat(IntStream.of(owners), shufflingWorkers.stream().mapToInt(index -> index))
+                .forEach(worker -> taskCounts[worker] = (byte) (1 + random.nextInt(3)));
+        Output output = new Output.Hash(List.of(0), null, 1_000, new Output.Buckets(0, List.of(0), List.of("key"), owners.length));
+        WorkerStates workers = createStates(workerCount);
+        Limits limits = new Limits(2 + random.nextInt(8), 64, 1_000);
+        ScanSpec scan = new ScanSpec(taskCounts, List.of(), SplitSet.EMPTY, false, new BucketOwners(owners, shufflingWorkers));
+        TaskLayout primary = new TaskLayout(new LayoutSpec(
+                createSpec(output, 1_000, workers, limits, seed).fragments(), Map.of(0, scan), Map.of(), workers, limits, seed));
+        int replaced = owners[0];
+        List<BackupSpec.ReplicaScan> replicas = List.of(
+                new BackupSpec.ReplicaScan(0, replaced, (replaced + 1) % workerCount, 2),
+                new BackupSpec.ReplicaScan(0, replaced, (replaced + 2) % workerCount, 1));
+        TaskLayout backup = new TaskLayout(primary, new BackupSpec("primary", Set.of(replaced), replicas, 0));
+
+        assertThat(backup.findWorkers().get(replaced)).isFalse();
+        for (TaskLayout layout : List.of(primary, backup)) {
+            assertEachInputHasOneStream(indexByTask(layout, 1));
+            SetMultimap<Integer, Destination> reducersByBucket = HashMultimap.create();
+            for (int worker = 0; worker < workerCount; worker++) {
+                List<Integer> primaryIndexes = new ArrayList<>();
+                TaskLayout.LocalInputs inputs = (_, primaryIndex) -> {
+                    primaryIndexes.add(primaryIndex);
+                    return TaskGroup.AssignedSplits.NONE;
+                };
+                for (TaskGroup group : layout.listGroups(worker, inputs, Map.of())) {
+                    int reader = isTaskOf(group, 0) ? primaryIndexes.removeFirst() : WorkerStates.NO_WORKER;
+                    for (int bucket = 0; bucket < owners.length; bucket++) {
+                        if (shufflingWorkers.contains(reader) || owners[bucket] == reader) {
+                            int index = shufflingWorkers.contains(reader) ? group.route().destinationsByBucket().get(bucket) : 0;
+                            reducersByBucket.put(bucket, group.route().destinations().get(index));
+                        }
+                    }
+                }
+            }
+            assertThat(reducersByBucket.get(0)).hasSize(1);
+            assertThat(reducersByBucket.asMap().values()).allMatch(reducers -> reducers.size() == 1);
         }
     }
 
@@ -253,5 +294,15 @@ class TaskLayoutTest {
 
     private static boolean isTaskOf(TaskGroup group, int fragmentId) {
         return group.fragmentId() == fragmentId && !group.inner();
+    }
+
+    private static void assertEachInputHasOneStream(Map<Integer, TaskGroup> groupsByTask) {
+        Map<Integer, List<Integer>> inputsByTask = new HashMap<>();
+        groupsByTask.forEach((taskId, group) -> listConsumers(group)
+                .forEach(consumer -> inputsByTask
+                        .computeIfAbsent(consumer, _ -> new ArrayList<>())
+                        .add(group.route().firstInputIndex() + taskId - group.firstTaskId())));
+        groupsByTask.forEach((taskId, group) -> assertThat(inputsByTask.getOrDefault(taskId, List.of()).stream().sorted())
+                .isEqualTo(IntStream.range(0, group.input().streamCount()).boxed().toList()));
     }
 }
