@@ -1,6 +1,12 @@
 package dev.zaffre.plan;
 
+import com.google.common.collect.Maps;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.plan.TableSchema.TableColumn;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,4 +22,36 @@ public record MaterializedView(
         ViewDefinition definition,
         List<TableSchema> tables,
         TableSchema states,
-        @Nullable TableSchema uncoveredRows) {}
+        @Nullable TableSchema uncoveredRows) {
+    /**
+     * Returns {@code states}, in which no key has more estimated values than the column that it copies. The states of one day have
+     * each key once, so the statistics of daily appends suggest that keys never recur.
+     */
+    public TableSchema boundKeyEstimates() {
+        List<Long> sourceCounts = new ArrayList<>();
+        for (int index = 0; index < tables.size(); index++) {
+            Map<String, TableColumn> columns =
+                    Maps.uniqueIndex(tables.get(index).columns(), TableColumn::name);
+            for (Column column : definition.sources().get(index).columns()) {
+                TableColumn source = columns.get(column.name());
+                sourceCounts.add(source == null ? 0 : source.distinctCount());
+            }
+        }
+        Map<String, Long> boundsByName = new HashMap<>();
+        for (ViewDefinition.NamedValue key : definition.keys()) {
+            if (key.value() instanceof Expression.ColumnReference column && sourceCounts.get(column.index()) > 0) {
+                boundsByName.put(key.name(), sourceCounts.get(column.index()));
+            }
+        }
+        List<TableColumn> columns = states.columns().stream()
+                .map(column -> new TableColumn(
+                        column.name(),
+                        column.type(),
+                        Math.min(column.distinctCount(), boundsByName.getOrDefault(column.name(), Long.MAX_VALUE)),
+                        column.averageSize(),
+                        column.minimum(),
+                        column.maximum()))
+                .toList();
+        return new TableSchema(states.name(), states.version(), columns, states.rowCount(), null, states.failure());
+    }
+}

@@ -81,9 +81,12 @@ final class BucketExecutionTest {
     @Test
     void aBucketWhoseFilesHaveDifferentHoldersIsOneGroup() throws IOException {
         Map<String, String> settings = Map.of("query.hedging", "always", "exchange.rows_per_task", "1000");
-        try (TestCluster cluster = TestCluster.start(dataDirectory, stateDirectory, WORKER_COUNT, List.of("profile:id"), settings);
+        try (TestCluster cluster = TestCluster.start(
+                        dataDirectory, stateDirectory, WORKER_COUNT, List.of("profile:id"), settings);
                 ZaffreClient client = cluster.createClient()) {
-            QueryRows.fetchAll(client, "CREATE TABLE hashed WITH (distribute_by = 'hash(code)', file_rows = '20000') AS SELECT * FROM facts WHERE id < 60000");
+            QueryRows.fetchAll(
+                    client,
+                    "CREATE TABLE hashed WITH (distribute_by = 'hash(code)', file_rows = '20000') AS SELECT * FROM facts WHERE id < 60000");
             cluster.stopNode("worker-1");
             QueryRows.fetchAll(client, "INSERT INTO hashed SELECT * FROM facts WHERE id >= 60000");
             cluster.startWorker("worker-1");
@@ -107,6 +110,29 @@ final class BucketExecutionTest {
             assertThat(measureSentBytes(cluster, client, GROUPS)).isLessThan(maxByteCount);
             cluster.stopNode("worker-2");
             assertThat(measureSentBytes(cluster, client, GROUPS)).isLessThan(maxByteCount);
+        }
+    }
+
+    @Test
+    void theKeysOfAViewThatGrowsByPartitionAreExpectedToRecur() throws IOException {
+        try (TestCluster cluster = TestCluster.start(dataDirectory, stateDirectory, 2, List.of(), Map.of());
+                ZaffreClient client = cluster.createClient()) {
+            String day = "SELECT %d AS day, id %% 5000 AS code FROM facts WHERE id < 20000";
+            QueryRows.fetchAll(
+                    client,
+                    "CREATE TABLE daily WITH (partition_by = 'day', file_rows = '1000') AS " + day.formatted(0));
+            QueryRows.fetchAll(
+                    client,
+                    "CREATE MATERIALIZED VIEW totals WITH (distribute_by = 'hash(code)') AS SELECT day, code, count(*) AS n FROM daily GROUP BY 1, 2");
+            for (int index = 1; index < 4; index++) {
+                QueryRows.fetchAll(client, "INSERT INTO daily " + day.formatted(index));
+                QueryRows.fetchAll(client, "REFRESH MATERIALIZED VIEW totals");
+            }
+
+            assertThat(String.join(
+                            "", QueryRows.fetchAll(client, "EXPLAIN SELECT code, count(*) FROM daily GROUP BY 1")))
+                    .contains("Scan totals", "bucket_local")
+                    .containsPattern("PARTITIONED estimated_input_rows=[45]\\d{3}\\D");
         }
     }
 

@@ -119,7 +119,7 @@ final class ViewMatch {
             return rejection;
         }
         StoredStates states =
-                new StoredStates(mapping.getDefinition(), mapping.view().states(), columns);
+                new StoredStates(mapping.getDefinition(), mapping.view().boundKeyEstimates(), columns);
         List<ColumnReference> stored = states.listValues();
         KeyRewriter keys = new KeyRewriter(mapping, equalColumns, stored, columns, uniqueKeys);
         if (!rewriteKeys(keys) || !rewriteJoins(keys) || !rewriteConjuncts(keys, Relations.findIds(stored))) {

@@ -1,11 +1,10 @@
 package dev.zaffre.dispatch.layout;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
-import java.util.stream.Collectors;
 import static dev.zaffre.table.metadata.FileDistribution.NO_BUCKET;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.columnar.Type;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
@@ -55,7 +55,7 @@ class TaskLayoutTest {
         Map<Integer, TaskGroup> groupsByTask = indexByTask(layout, partitionCount);
 
         assertEachInputHasOneStream(groupsByTask);
-assertThat(layout.findWorkers().stream()).allMatch(workers::isHealthy);
+        assertThat(layout.findWorkers().stream()).allMatch(workers::isHealthy);
 
         List<Integer> reducers = groupsByTask.keySet().stream()
                 .filter(taskId -> isTaskOf(groupsByTask.get(taskId), 1))
@@ -79,16 +79,24 @@ assertThat(layout.findWorkers().stream()).allMatch(workers::isHealthy);
         Random random = new Random(seed);
         int workerCount = 3 + random.nextInt(30);
         int[] owners = random.ints(1 + random.nextInt(40), 0, workerCount).toArray();
-        Set<Integer> shufflingWorkers = random.ints(random.nextInt(3), 0, workerCount).boxed().collect(Collectors.toSet());
+        Set<Integer> shufflingWorkers =
+                random.ints(random.nextInt(3), 0, workerCount).boxed().collect(Collectors.toSet());
         byte[] taskCounts = new byte[workerCount];
         IntStream.concat(IntStream.of(owners), shufflingWorkers.stream().mapToInt(index -> index))
                 .forEach(worker -> taskCounts[worker] = (byte) (1 + random.nextInt(3)));
-        Output output = new Output.Hash(List.of(0), null, 1_000, new Output.Buckets(0, List.of(0), List.of("key"), owners.length));
+        Output output = new Output.Hash(
+                List.of(0), null, 1_000, new Output.Buckets(0, List.of(0), List.of("key"), owners.length));
         WorkerStates workers = createStates(workerCount);
         Limits limits = new Limits(2 + random.nextInt(8), 64, 1_000);
-        ScanSpec scan = new ScanSpec(taskCounts, List.of(), SplitSet.EMPTY, false, new BucketOwners(owners, shufflingWorkers));
+        ScanSpec scan =
+                new ScanSpec(taskCounts, List.of(), SplitSet.EMPTY, false, new BucketOwners(owners, shufflingWorkers));
         TaskLayout primary = new TaskLayout(new LayoutSpec(
-                createSpec(output, 1_000, workers, limits, seed).fragments(), Map.of(0, scan), Map.of(), workers, limits, seed));
+                createSpec(output, 1_000, workers, limits, seed).fragments(),
+                Map.of(0, scan),
+                Map.of(),
+                workers,
+                limits,
+                seed));
         int replaced = owners[0];
         List<BackupSpec.ReplicaScan> replicas = List.of(
                 new BackupSpec.ReplicaScan(0, replaced, (replaced + 1) % workerCount, 2),
@@ -109,8 +117,11 @@ assertThat(layout.findWorkers().stream()).allMatch(workers::isHealthy);
                     int reader = isTaskOf(group, 0) ? primaryIndexes.removeFirst() : WorkerStates.NO_WORKER;
                     for (int bucket = 0; bucket < owners.length; bucket++) {
                         if (shufflingWorkers.contains(reader) || owners[bucket] == reader) {
-                            int index = shufflingWorkers.contains(reader) ? group.route().destinationsByBucket().get(bucket) : 0;
-                            reducersByBucket.put(bucket, group.route().destinations().get(index));
+                            int index = shufflingWorkers.contains(reader)
+                                    ? group.route().destinationsByBucket().get(bucket)
+                                    : 0;
+                            reducersByBucket.put(
+                                    bucket, group.route().destinations().get(index));
                         }
                     }
                 }
@@ -302,7 +313,9 @@ assertThat(layout.findWorkers().stream()).allMatch(workers::isHealthy);
                 .forEach(consumer -> inputsByTask
                         .computeIfAbsent(consumer, _ -> new ArrayList<>())
                         .add(group.route().firstInputIndex() + taskId - group.firstTaskId())));
-        groupsByTask.forEach((taskId, group) -> assertThat(inputsByTask.getOrDefault(taskId, List.of()).stream().sorted())
-                .isEqualTo(IntStream.range(0, group.input().streamCount()).boxed().toList()));
+        groupsByTask.forEach((taskId, group) -> assertThat(
+                        inputsByTask.getOrDefault(taskId, List.of()).stream().sorted())
+                .isEqualTo(
+                        IntStream.range(0, group.input().streamCount()).boxed().toList()));
     }
 }
