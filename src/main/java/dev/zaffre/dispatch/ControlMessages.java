@@ -19,6 +19,7 @@ import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.MessageType;
 import dev.zaffre.transport.Priority;
 import dev.zaffre.transport.RequestType;
+import dev.zaffre.transport.codec.RecordCache;
 import dev.zaffre.transport.codec.RecordCodec;
 import java.time.Duration;
 import java.util.List;
@@ -201,8 +202,8 @@ public final class ControlMessages {
             return backup == null ? primary : new TaskLayout(primary, backup);
         }
 
-        public static AttemptSpec decode(byte[] bytes) {
-            return RecordCodec.decodeValue(bytes, AttemptSpec.class);
+        public static AttemptSpec decode(byte[] bytes, RecordCache cache) {
+            return RecordCodec.decodeValue(bytes, AttemptSpec.class, cache);
         }
 
         public byte[] encode() {

@@ -3,6 +3,7 @@ package dev.zaffre.worker;
 import dev.zaffre.dispatch.TaskHost;
 import dev.zaffre.exchange.PeerMonitor;
 import dev.zaffre.transport.Transport;
+import dev.zaffre.transport.codec.RecordCache;
 
 /** What all attempts on a worker share. */
 record TaskServices(
@@ -11,4 +12,5 @@ record TaskServices(
         DataServices data,
         PeerMonitor monitor,
         ScanTimer scanTimer,
-        LargePlans largePlans) {}
+        LargePlans largePlans,
+        RecordCache planRecords) {}

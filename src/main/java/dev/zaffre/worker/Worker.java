@@ -18,6 +18,7 @@ import dev.zaffre.storage.StorageSettings.CacheMode;
 import dev.zaffre.table.placement.WorkerStorage;
 import dev.zaffre.transport.Transport;
 import dev.zaffre.transport.TransportSettings;
+import dev.zaffre.transport.codec.RecordCache;
 import dev.zaffre.transport.http.HttpServer;
 import java.time.Duration;
 import java.util.List;
@@ -62,7 +63,8 @@ public final class Worker implements Node {
                 services,
                 new PeerMonitor(transport, peerTimeout, configuration.get(TransportSettings.LEASE_TIMEOUT)),
                 scanTimer,
-                new LargePlans(Runtime.getRuntime().maxMemory() / 8, threadCount)));
+                new LargePlans(Runtime.getRuntime().maxMemory() / 8, threadCount),
+                new RecordCache()));
         transport.start();
 
         Duration heartbeatInterval = configuration.get(DispatchSettings.HEARTBEAT_INTERVAL);

@@ -158,7 +158,7 @@ final class WorkerAttempt {
         if (isLarge(spec)) {
             services.largePlans().reserveHeap(spec.length, releaseStart);
         }
-        return AttemptSpec.decode(spec);
+        return AttemptSpec.decode(spec, services.planRecords());
     }
 
     /** If the rows of several producers do not arrive, the cause is more likely this worker. */

@@ -8,6 +8,7 @@ import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes message headers by position, without names. It covers records, sealed interfaces, enums, lists, sets, maps,
@@ -58,6 +59,11 @@ public final class RecordCodec {
 
     /** Throws WORKER_LOST if {@code bytes} are damaged, and INTERNAL_ERROR if they are not an instance of {@code type}. */
     public static <T> T decodeValue(byte[] bytes, Class<T> type) {
+        return decodeValue(bytes, type, null);
+    }
+
+    /** Like the other overload. The result may share records with other results of {@code cache}. */
+    public static <T> T decodeValue(byte[] bytes, Class<T> type, @Nullable RecordCache cache) {
         int length = bytes.length - Integer.BYTES;
         if (length < 0 || ByteBuffer.wrap(bytes).getInt(length) != computeChecksum(bytes, length)) {
             throw new ZaffreException(
@@ -65,7 +71,7 @@ public final class RecordCodec {
                     "A " + type.getSimpleName() + " of " + bytes.length + " bytes arrived damaged");
         }
         try {
-            return readValue(new WireInput(bytes), type);
+            return readValue(new WireInput(bytes, cache), type);
         } catch (IOException e) {
             throw ZaffreException.from(e);
         }

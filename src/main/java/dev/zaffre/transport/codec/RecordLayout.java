@@ -60,6 +60,13 @@ final class RecordLayout {
 
     Object readRecord(WireInput input) throws IOException, ReflectiveOperationException {
         int endOffset = input.beginBlock();
+        RecordCache cache = input.getCache();
+        Object value = cache == null ? readComponents(input, endOffset) : cache.readRecord(this, input, endOffset);
+        input.endBlock(endOffset);
+        return value;
+    }
+
+    Object readComponents(WireInput input, int endOffset) throws IOException, ReflectiveOperationException {
         if (input.readLong() > components.size()) {
             throw new IOException("The peer uses a component of " + constructor.getName()
                     + " that this release lacks; upgrade this node");

@@ -3,13 +3,20 @@ package dev.zaffre.transport.codec;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what a {@link WireOutput} wrote. */
 public final class WireInput {
     private final byte[] bytes;
+    private final @Nullable RecordCache cache;
     private int offset;
 
     public WireInput(byte[] bytes) {
+        this(bytes, null);
+    }
+
+    WireInput(byte[] bytes, @Nullable RecordCache cache) {
+        this.cache = cache;
         this.bytes = bytes;
     }
 
@@ -38,6 +45,19 @@ public final class WireInput {
         int length = readLength();
         offset += length;
         return Arrays.copyOfRange(bytes, offset - length, offset);
+    }
+
+    byte[] getBytes() {
+        return bytes;
+    }
+
+    int getOffset() {
+        return offset;
+    }
+
+    @Nullable
+    RecordCache getCache() {
+        return cache;
     }
 
     /** Reads the length of a block, and returns the offset of its end. */
