@@ -24,7 +24,7 @@ An aggregation's input is flattened into joins, conjuncts and assignments. The v
 implied. All else must be an expression of the keys. The other joins stay above the view's rows, which carry their row counts, so duplicate, NULL
 and unmatched keys need no special case. Only two steps rely on a unique key: fetching a dimension's column again, and omitting a left join.
 
-Grouping sets, the NULL-extended side of an outer join, and `IN` are first turned into an aggregation that this rule can match. Reading a view by
+Grouping sets, set operations, the NULL-extended side of an outer join, and `IN` are first turned into an aggregation that this rule can match. Reading a view by
 name expands its definition, so it has no second path.
 
 The simplifier rewrites `date_trunc('month', d) >= x` to a bound on `d` before matching starts. Instead of a second set of calendar rules,
@@ -88,3 +88,16 @@ A statement that compares floating-point sums computes them exactly (`Reproducib
 make every floating-point sum a variable-length value. At first such statements read the fact table, which includes every share of a total
 and every `ROLLUP`. Now they add the view's rounded sums exactly, if that view is the only source of the table's rows in the whole plan. Equal
 sets of rows then still give equal sums, so `total = (SELECT max(total) ...)` finds its row.
+
+## The differential test
+
+Six faults were put into the rewriter, one at a time, to see whether `ViewDifferentialTest` notices. Each was found by at least two of four seeds.
+
+| fault | seeds of 4 that fail |
+| --- | --- |
+| A dimension is joined again although its key repeats | 2 |
+| A left join of the view serves an inner join | 4 |
+| A left join that the query lacks is ignored although its key repeats | 4 |
+| A bound within a month is applied to the month | 3 |
+| An unmatched row of an outer join does not count | 2 |
+| A strict bound is taken as inclusive | 2 |

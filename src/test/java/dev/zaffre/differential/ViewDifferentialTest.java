@@ -37,7 +37,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Tag("slow")
 class ViewDifferentialTest {
     private static final long FIRST_SEED = Long.getLong("differential.seed", 1);
-    private static final int SEED_COUNT = Integer.getInteger("differential.seeds", 1);
+    private static final int SEED_COUNT = Integer.getInteger("differential.seeds", 2);
     private static final int ROUND_COUNT = Integer.getInteger("differential.rounds", 12);
     private static final int VIEW_COUNT = 6;
     private static final int QUERIES_PER_ROUND = 20;

@@ -178,7 +178,7 @@ final class ViewGenerator {
     private String generateAggregate(
             View view, List<String> values, List<String> conditions, List<String> decidedTables) {
         String aggregate = choices.pick(isNearMiss() ? AGGREGATES : view.aggregates());
-        return switch (choices.nextInt(10)) {
+        return switch (choices.nextInt(11)) {
             case 0 -> "count(*)";
             case 1 -> aggregate.replace("sum(", choices.pick("avg(", "count("));
             case 2 ->
@@ -194,6 +194,10 @@ final class ViewGenerator {
                         ? aggregate
                         : choices.pick("sum(%s.cost)", "avg(%s.parent)", "sum(f.qty * %s.cost)", "avg(%s.cost * f.qty)")
                                 .formatted(choices.pick(decidedTables));
+            case 5 ->
+                aggregate.replaceAll(
+                        "(?<=sum\\(|avg\\(|min\\()f\\.(amt|qty|ratio)(?=\\))",
+                        choices.pick("-$0", "coalesce($0, 0)", "CAST($0 AS DOUBLE)"));
             default -> aggregate;
         };
     }
@@ -207,11 +211,11 @@ final class ViewGenerator {
         String from = formatJoins(joinKinds, filters);
         String query = formatQuery(keys, aggregates, from);
         int form = choices.nextInt(14);
-        if (form < 4 && hasJoinKey(view, "d2")) {
+        if (form < 5 && hasJoinKey(view, "d2")) {
             return chooseOuterForm(
                     form, aggregates, formatJoins(joinKinds, filters.isEmpty() ? List.of("TRUE") : filters));
         }
-        if (form == 4 || keys.isEmpty()) {
+        if (form == 10 || keys.isEmpty()) {
             return query + choices.pick("", " HAVING count(*) > 5");
         }
         String groupBy = " GROUP BY " + String.join(", ", keys);
@@ -223,6 +227,13 @@ final class ViewGenerator {
             case 7 ->
                 "WITH w AS %s (%s) SELECT a.* FROM w a JOIN w b ON a.c0 = b.c0 WHERE b.c0 IS NOT NULL"
                         .formatted(choices.pick("", "MATERIALIZED"), query);
+            case 9 ->
+                "SELECT %1$s%2$s %3$s SELECT %1$s%4$s"
+                        .formatted(
+                                String.join(", ", keys),
+                                from,
+                                choices.pick("UNION", "EXCEPT ALL", "INTERSECT"),
+                                formatJoins(joinKinds, filters.subList(0, filters.size() / 2)));
             case 8 -> "SELECT DISTINCT " + String.join(", ", keys) + from;
             default -> query;
         };
@@ -238,11 +249,12 @@ final class ViewGenerator {
             return "SELECT o.label FROM d3 o WHERE o.parent %s (SELECT f.k2%s)"
                     .formatted(choices.pick("IN", "NOT IN"), from);
         }
-        return "SELECT o.grp, count(*), count(f.k2), sum(o.cost), %s FROM d3 o %s JOIN (SELECT f.*%s) f ON o.parent = f.k2 GROUP BY 1"
+        String rows = "SELECT f.*" + from + (form == 4 ? " UNION ALL SELECT * FROM f WHERE id < 9" : "");
+        return "SELECT o.grp, count(*), count(f.k2), sum(o.cost), %s FROM d3 o %s JOIN (%s) f ON o.parent = f.k2 GROUP BY 1"
                 .formatted(
                         isAvailable(aggregate, Map.of()) ? aggregate : "sum(coalesce(f.k2, 1))",
-                        choices.pick("LEFT", "FULL"),
-                        from);
+                        choices.pick("LEFT", "FULL", "INNER"),
+                        rows);
     }
 
     private static String formatQuery(List<String> keys, List<String> aggregates, String from) {

@@ -64,6 +64,9 @@ class ViewRewriteTest {
             by_product          | SELECT sku FROM product WHERE product_id NOT IN (SELECT product_id FROM sales WHERE channel = 'web')
             by_product          | SELECT sku, (SELECT sum(quantity) FROM sales s WHERE s.product_id = p.product_id) FROM product p
             by_product          | SELECT channel, count(*) FROM sales WHERE product_id IN (SELECT product_id FROM product WHERE brand = 'b') GROUP BY 1
+            by_product          | SELECT channel, avg(coalesce(amount, 0)), sum(-amount), avg(quantity::float8) FROM sales GROUP BY 1
+            by_product          | SELECT product_id FROM sales WHERE channel = 'a' EXCEPT SELECT product_id FROM sales WHERE channel = 'b'
+            by_product          | SELECT brand, sum(n) FROM (SELECT product_id, quantity FROM sales UNION ALL VALUES (1, 2)) u(product_id, n) JOIN product USING (product_id) GROUP BY 1
             by_customer         | SELECT * FROM by_customer WHERE customer_id = 7
             by_category_product | SELECT * FROM by_category_product
             sales               | SELECT store_id, sum(amount) FROM sales GROUP BY 1

@@ -47,10 +47,9 @@ record AggregateRewriter(
         }
         return switch (call.function()) {
             case CASE -> distributeOverBranches(function, call, type);
-            case CAST ->
-                isExactAndInfallible(call) && call.arguments().getFirst().type().isExactNumeric()
-                        ? createPartial(function, call.arguments().getFirst(), type)
-                        : null;
+            case CAST -> aggregateBeforeCast(function, call, type);
+            case NEGATE -> negatePartial(function, call.arguments().getFirst(), type);
+            case COALESCE -> replaceNulls(function, call, type);
             case MULTIPLY -> isExactAndInfallible(call) ? extractFactor(function, call, type) : null;
             default -> null;
         };
@@ -119,6 +118,52 @@ record AggregateRewriter(
         return Scalars.call(ScalarFunction.CASE, type, arguments);
     }
 
+    /** A cast of an exact number to a wider type or to DOUBLE keeps NULLs, order and, up to rounding, sums. */
+    private @Nullable Expression aggregateBeforeCast(AggregateCall.Function function, Call cast, Type type) {
+        Expression operand = cast.arguments().getFirst();
+        if (!operand.type().isExactNumeric()
+                || !(isExactAndInfallible(cast) || cast.type().equals(Type.DOUBLE))) {
+            return null;
+        }
+        Expression partial = switch (function) {
+            case COUNT -> createPartial(function, operand, type);
+            case SUM -> createPartial(function, operand, getSumType(operand));
+            case MIN, MAX -> createPartial(function, operand, operand.type());
+            default -> null;
+        };
+        return partial == null ? null : Scalars.cast(partial, type);
+    }
+
+    /** The negation of an integer can overflow. */
+    private @Nullable Expression negatePartial(AggregateCall.Function function, Expression operand, Type type) {
+        boolean isCount = function == AggregateCall.Function.COUNT;
+        Expression partial = !operand.type().isInteger() && (isCount || function == AggregateCall.Function.SUM)
+                ? createPartial(function, operand, type)
+                : null;
+        return partial == null || isCount ? partial : Scalars.call(ScalarFunction.NEGATE, partial.type(), partial);
+    }
+
+    /** Handles {@code coalesce(value, 0)} in a sum or an average. */
+    private @Nullable Expression replaceNulls(AggregateCall.Function function, Call coalesce, Type type) {
+        if (coalesce.arguments().size() != 2
+                || !(coalesce.arguments().getLast() instanceof Literal fallback)
+                || !(fallback.getValue() instanceof Number number && number.doubleValue() == 0)) {
+            return null;
+        }
+        boolean isCount = function == AggregateCall.Function.COUNT;
+        Expression partial = isCount || function == AggregateCall.Function.SUM
+                ? createPartial(function, coalesce.arguments().getFirst(), type)
+                : null;
+        if (partial == null) {
+            return null;
+        }
+        return isCount ? getRowCount() : Scalars.coalesce(partial, Scalars.cast(fallback, partial.type()));
+    }
+
+    private static Type getSumType(Expression exactNumber) {
+        return Type.decimal(Type.MAX_PRECISION, exactNumber.type().scale());
+    }
+
     /** Moves a factor that is constant within a group out of an exact sum, or out of the count that goes with it. */
     private @Nullable Expression extractFactor(AggregateCall.Function function, Call product, Type type) {
         boolean isCount = function == AggregateCall.Function.COUNT;
@@ -129,15 +174,8 @@ record AggregateRewriter(
                 List.of(product.arguments(), product.arguments().reversed())) {
             Expression factor = keys.rewrite(operands.getFirst());
             Expression rest = operands.getLast();
-            Expression partial = factor == null
-                    ? null
-                    : createPartial(
-                            function,
-                            rest,
-                            isCount
-                                    ? type
-                                    : Type.decimal(
-                                            Type.MAX_PRECISION, rest.type().scale()));
+            Expression partial =
+                    factor == null ? null : createPartial(function, rest, isCount ? type : getSumType(rest));
             if (factor != null && partial != null) {
                 return aggregateCopies(function, factor, partial, type);
             }

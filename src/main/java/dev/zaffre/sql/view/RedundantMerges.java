@@ -62,7 +62,7 @@ record RedundantMerges(Aggregate aggregate, Predicate<Aggregate> isViewMerge) {
             }
         }
         BitSet resultIds = Relations.findIds(merge.aggregations().keySet());
-        return OuterJoinAggregation.canGroupBy(merge.keys())
+        return JoinSideAggregation.canGroupBy(merge.keys())
                 && otherReads.stream().noneMatch(value -> Scalars.reads(parts.inline(value), resultIds));
     }
 

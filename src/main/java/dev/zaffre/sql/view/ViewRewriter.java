@@ -15,6 +15,7 @@ import dev.zaffre.sql.logical.Relation.Aggregate;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
 import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.optimizer.AggregationBelowExpand;
@@ -158,7 +159,7 @@ public final class ViewRewriter {
     private @Nullable Relation answerExistenceTest(Join join) {
         List<ColumnReference> keys = columns.list(
                 Relations.intersect(Relations.findIds(join.conditions()), Relations.findOutputs(join.right())));
-        Relation groups = OuterJoinAggregation.canGroupBy(keys)
+        Relation groups = JoinSideAggregation.canGroupBy(keys)
                 ? answerAggregation(new Aggregate(join.right(), keys, Map.of()))
                 : null;
         return groups == null ? null : join.withInputs(join.left(), groups);
@@ -173,6 +174,10 @@ public final class ViewRewriter {
             Relation rewritten = answerBelowExpand(merge.input());
             return rewritten == null ? null : new Aggregate(rewritten, merge.keys(), merge.aggregations());
         }
+        Decomposition input = Decomposition.of(aggregate.input());
+        if (input.base() instanceof Union union) {
+            return new UnionAggregation(aggregate, input, union, columns, this::answerAggregation).rewrite();
+        }
         QueryBlock block = QueryBlock.flatten(aggregate.input());
         for (QueryBlock.Operand operand : block.operands()) {
             Relation rows = operand.kind() == JoinKind.INNER && hasViews(operand.rows())
@@ -182,7 +187,7 @@ public final class ViewRewriter {
                 return rows;
             }
         }
-        return new OuterJoinAggregation(aggregate, block, columns, this::answerAggregation).rewrite();
+        return new JoinSideAggregation(aggregate, block, columns, this::answerAggregation).rewrite();
     }
 
     private boolean hasUnaggregatedFactTable(Relation node) {
@@ -224,11 +229,7 @@ public final class ViewRewriter {
             return null;
         }
         boolean isCheaper = best.cost() <= NEGLIGIBLE_COST
-                || best.cost()
-                        <= VIEW_PREFERENCE
-                                * estimateCost(
-                                        block.addFilters(factScan),
-                                        block.operands().size() - 1);
+                || best.cost() <= VIEW_PREFERENCE * estimateBaseCost(aggregate, block, factScan);
         String winnerName = isCheaper ? best.view().name() : factScan.table().name();
         for (Candidate candidate : candidates) {
             reasonsByView.put(
@@ -261,9 +262,20 @@ public final class ViewRewriter {
                 firstRejection, () -> new ViewMatch.Rejection("has an inner join that the query lacks"));
     }
 
+    /** Counting the rows of a table reads none of their values. */
+    private double estimateBaseCost(Aggregate aggregate, QueryBlock block, Scan fact) {
+        Scan scan = block.addFilters(fact);
+        return block.operands().size() == 1
+                        && Relations.listExpressions(aggregate).isEmpty()
+                ? CostModel.estimateStarQueryCost(countScannedRows(scan), 0, 0)
+                : estimateCost(scan, block.operands().size() - 1);
+    }
+
     private double estimateCost(Scan scan, int joinCount) {
-        double scannedRowCount =
-                (double) Math.min(scan.table().rowCount(), catalog.countCandidateRows(scan.toPlanNode(List.of())));
-        return CostModel.estimateStarQueryCost(scannedRowCount, estimator.estimateRowCount(scan), joinCount);
+        return CostModel.estimateStarQueryCost(countScannedRows(scan), estimator.estimateRowCount(scan), joinCount);
+    }
+
+    private double countScannedRows(Scan scan) {
+        return (double) Math.min(scan.table().rowCount(), catalog.countCandidateRows(scan.toPlanNode(List.of())));
     }
 }

@@ -7,11 +7,13 @@ import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.Decomposition;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Aggregate;
 import dev.zaffre.sql.logical.Relation.Aggregation;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
@@ -24,12 +26,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Aggregates the NULL-extended side of an outer join before the join, if a view answers that aggregation. An unmatched row of the
- * other side then counts once.
+ * Aggregates a union or the NULL-extended side of an outer join before the join, if a view answers that aggregation. An unmatched row of
+ * the other side then counts once.
  *
  * @param answer returns the rows of an aggregation from a view; absent if there is none
  */
-record OuterJoinAggregation(
+record JoinSideAggregation(
         Aggregate aggregate, QueryBlock block, ColumnRegistry columns, Function<Aggregate, @Nullable Relation> answer) {
     /** Returns the rows of the aggregation; absent if no view helps. */
     @Nullable
@@ -52,6 +54,9 @@ record OuterJoinAggregation(
                     && join.kind() == JoinKind.FULL) {
                 rewritten = aggregateRightSide(index, join);
                 rewritten = rewritten == null ? aggregateRightSide(index, join.swapSides(JoinKind.FULL)) : rewritten;
+            } else if (operand.kind() == JoinKind.INNER
+                    && Decomposition.of(operand.rows()).base() instanceof Union) {
+                rewritten = aggregateSide(index, operand.rows(), List.of(), QueryBlock.Operand::createInner);
             }
             if (rewritten != null) {
                 return rewritten;
