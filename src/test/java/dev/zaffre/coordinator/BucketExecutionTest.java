@@ -114,6 +114,35 @@ final class BucketExecutionTest {
     }
 
     @Test
+    void aFilterOnEveryHashColumnReadsOnlyItsBucketsAndTheTail() throws IOException {
+        try (TestCluster cluster = TestCluster.start(dataDirectory, stateDirectory, 2, List.of(), Map.of());
+                ZaffreClient client = cluster.createClient()) {
+            String rows = "SELECT id, code, 'n' || code % 50 AS name FROM facts";
+            QueryRows.fetchAll(
+                    client,
+                    "CREATE TABLE hashed WITH (distribute_by = 'hash(name, code)', bucket_count = '16') AS " + rows
+                            + " WHERE id >= 100");
+            QueryRows.fetchAll(client, "INSERT INTO hashed " + rows + " WHERE id < 100");
+            Map<String, Integer> maxSplitCounts = Map.of(
+                    "code = 7919 AND name = 'n19'", 2,
+                    "code IN (7919, 15838, NULL) AND name IN ('n19', 'n38')", 7,
+                    "code = 7919", 17,
+                    "code IS NULL AND name IS NULL", 17,
+                    "(code = 7919 AND name = 'n19') OR id = 500", 17);
+            for (Map.Entry<String, Integer> filter : maxSplitCounts.entrySet()) {
+                String sql = "SELECT count(*), sum(id) FROM %s WHERE " + filter.getKey();
+                assertThat(QueryRows.fetchAll(client, sql.formatted("hashed")))
+                        .isEqualTo(QueryRows.fetchAll(client, sql.formatted("(" + rows + ") t")));
+                String total = QueryRows.fetchAll(client, "EXPLAIN ANALYZE " + sql.formatted("hashed"))
+                        .getLast();
+                assertThat(Integer.parseInt(total.replaceAll(".*splits=(\\d+).*", "$1")))
+                        .as(sql)
+                        .isBetween(1, filter.getValue());
+            }
+        }
+    }
+
+    @Test
     void theKeysOfAViewThatGrowsByPartitionAreExpectedToRecur() throws IOException {
         try (TestCluster cluster = TestCluster.start(dataDirectory, stateDirectory, 2, List.of(), Map.of());
                 ZaffreClient client = cluster.createClient()) {

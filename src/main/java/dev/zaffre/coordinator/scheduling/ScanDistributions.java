@@ -22,6 +22,7 @@ public final class ScanDistributions {
     /** Returns the properties of {@code scan} in a cluster of {@code workerCount} workers. */
     public static ScanProperties describeScan(TableSnapshot tables, PlanNode.Scan scan, int workerCount) {
         Manifest manifest = tables.getManifestIndex(scan).getManifest();
+        Distribution hash = manifest.findHashDistribution();
         Set<String> readerIds = new HashSet<>();
         int fileCount = 0;
         long bucketedRowCount = 0;
@@ -29,7 +30,11 @@ public final class ScanDistributions {
         for (PartSplits splits : tables.listSplits(scan).getParts()) {
             PartIndex part = splits.part();
             int splitIndex = splits.splitIndexes().nextSetBit(0);
-            for (; splitIndex >= 0 && fileCount < MAX_VISITED_FILE_COUNT; fileCount++) {
+            for (;
+                    splitIndex >= 0
+                            && fileCount < MAX_VISITED_FILE_COUNT
+                            && (hash != null || readerIds.size() < workerCount);
+                    fileCount++) {
                 int fileIndex = part.findFileOfSplit(splitIndex);
                 int endIndex = part.getFirstSplitIndex(fileIndex + 1);
                 boolean hasBucket =
@@ -43,7 +48,6 @@ public final class ScanDistributions {
             }
         }
         int readerCount = Math.max(1, Math.min(readerIds.size(), workerCount));
-        Distribution hash = manifest.findHashDistribution();
         return hash == null || 2 * bucketedRowCount <= rowCount
                 ? ScanProperties.ofUndistributed(readerCount)
                 : new ScanProperties(hash.columns(), hash.bucketCount(), readerCount);

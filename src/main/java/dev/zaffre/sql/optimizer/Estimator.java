@@ -126,9 +126,12 @@ public final class Estimator {
                                 type,
                                 Objects.requireNonNull(statistics.maximum().getValue()))
                         / 2;
-        Expression filter = Scalars.createPredicate(
-                ScalarFunction.EQUAL, column, Literal.of(type, JavaValues.fromLong(type, middle)));
-        return catalog.countCandidateRows(new Scan(scan.table(), scan.columns(), List.of(filter)).toPlanNode(List.of()))
+        Literal value = Literal.of(type, JavaValues.fromLong(type, middle));
+        // An equality would also exclude hash buckets, which have no order.
+        List<Expression> range = List.of(
+                Scalars.createPredicate(ScalarFunction.GREATER_THAN_OR_EQUAL, column, value),
+                Scalars.createPredicate(ScalarFunction.LESS_THAN_OR_EQUAL, column, value));
+        return catalog.countCandidateRows(new Scan(scan.table(), scan.columns(), range).toPlanNode(List.of()))
                 < SELECTIVE_FRACTION * scan.table().rowCount();
     }
 

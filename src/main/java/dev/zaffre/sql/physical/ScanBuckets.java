@@ -26,7 +26,7 @@ record ScanBuckets(int chainIndex, List<Integer> keys, ScanProperties properties
                 rows.chains().stream().mapToDouble(Chain::inputRowCount).sum();
         for (int index = 0; index < rows.chains().size(); index++) {
             Chain chain = rows.chains().get(index);
-            if (chain.scanProperties() == null || 2 * chain.inputRowCount() < rowCount) {
+            if (keys.isEmpty() || chain.scanProperties() == null || 2 * chain.inputRowCount() < rowCount) {
                 continue;
             }
             ScanProperties properties = chain.scanProperties().get();

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Prunes the splits of one {@link PartFiles} by the bounds of its files, and of its sampled splits. Thread-safe. */
 final class PartPruner {
@@ -79,11 +80,17 @@ final class PartPruner {
                 .get();
     }
 
-    /** Returns the indexes of the splits that {@code filter} does not exclude, and adds their rows to {@code estimate}. */
-    BitSet findCandidates(BoundsFilter filter, RowEstimate estimate) {
+    /** Returns the indexes of the splits that neither {@code filter} nor {@code buckets} excludes, and adds their rows to {@code estimate}. */
+    BitSet findCandidates(BoundsFilter filter, @Nullable BucketFilter buckets, RowEstimate estimate) {
         int[] rowCounts = files.splitRowCounts();
         BitSet splits = new BitSet();
-        BitRanges.forEachRange(filePruner.findCandidates(filter), (firstFile, endFile) -> {
+        BitSet fileIndexes = filePruner.findCandidates(filter);
+        for (int index = fileIndexes.nextSetBit(0);
+                buckets != null && index >= 0;
+                index = fileIndexes.nextSetBit(index + 1)) {
+            fileIndexes.set(index, buckets.mayMatch(files.distributions().get(index)));
+        }
+        BitRanges.forEachRange(fileIndexes, (firstFile, endFile) -> {
             int start = files.firstSplitIndexes()[firstFile];
             int end = files.firstSplitIndexes()[endFile];
             splits.set(start, end);

@@ -13,11 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers the splits of a table version in table order, and prunes them by the bounds of parts and files. Thread-safe. */
 public final class TableSplits {
     private static final int MAX_CACHED_RANGE_COUNT = 16_384;
 
+    private final Manifest manifest;
     private final List<PartIndex> parts;
     private final SplitPruner partPruner;
     /** For each part, and then the total. */
@@ -32,8 +34,9 @@ public final class TableSplits {
                     .build()
                     .asMap());
 
-    TableSplits(List<PartIndex> parts) {
-        this.parts = parts;
+    TableSplits(ManifestIndex table) {
+        manifest = table.getManifest();
+        parts = table.getParts();
         partPruner =
                 SplitPruner.of(Lists.transform(parts, part -> part.getPart().statistics()));
         firstSplitIds = new int[parts.size() + 1];
@@ -47,11 +50,11 @@ public final class TableSplits {
         return firstSplitIds[parts.size()];
     }
 
-    /** Returns the splits that the filter of {@code scan} does not exclude by their statistics. */
+    /** Returns the splits that the filter of {@code scan} does not exclude by their statistics or their hash bucket. */
     public SplitSelection listCandidates(PlanNode.Scan scan) {
         SplitSelection selection = selectionsByScan.get().get(scan);
         if (selection == null) {
-            selection = pruneSplits(new BoundsFilter(scan));
+            selection = pruneSplits(new BoundsFilter(scan), BucketFilter.create(manifest, scan));
             selectionsByScan.get().put(scan, selection);
         }
         return selection;
@@ -72,11 +75,11 @@ public final class TableSplits {
                 true);
     }
 
-    private SplitSelection pruneSplits(BoundsFilter filter) {
+    private SplitSelection pruneSplits(BoundsFilter filter, @Nullable BucketFilter buckets) {
         PartPruner.RowEstimate estimate = new PartPruner.RowEstimate();
         List<PartSplits> candidates = new ArrayList<>();
         for (int index : partPruner.findCandidates(filter).stream().toArray()) {
-            BitSet splitIndexes = parts.get(index).getPruner().findCandidates(filter, estimate);
+            BitSet splitIndexes = parts.get(index).getPruner().findCandidates(filter, buckets, estimate);
             if (!splitIndexes.isEmpty()) {
                 candidates.add(new PartSplits(parts.get(index), firstSplitIds[index], splitIndexes));
             }

@@ -46,7 +46,7 @@ public final class TableVersion {
         this.scope = scope;
         this.isOutdated = isOutdated;
         index = new ManifestIndex(manifest, previous == null ? null : previous.index);
-        splits = Suppliers.memoize(() -> new TableSplits(index.getParts()));
+        splits = Suppliers.memoize(() -> new TableSplits(index));
     }
 
     /** Reads only the blobs that {@code previous} lacks. */

@@ -31,7 +31,7 @@ class TableVersionTest {
     private static final int ROWS_PER_SPLIT = 50_000;
 
     private static final ManifestIndex TABLE = new ManifestIndex(createManifest(), null);
-    private static final TableSplits SPLITS = new TableSplits(TABLE.getParts());
+    private static final TableSplits SPLITS = new TableSplits(TABLE);
 
     @Test
     void aBoundedSampleEstimatesTheCandidateRows() {

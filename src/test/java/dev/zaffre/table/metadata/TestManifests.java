@@ -50,6 +50,6 @@ public final class TestManifests {
     }
 
     public static SplitSelection selectSplits(ManifestIndex table, PlanNode.Scan scan) {
-        return new TableSplits(table.getParts()).listCandidates(scan);
+        return new TableSplits(table).listCandidates(scan);
     }
 }

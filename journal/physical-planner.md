@@ -1,0 +1,78 @@
+# Bucket-local exchanges and one cost function
+
+Problem: above four workers, the top customers of a month shuffled every customer's partial sums before the lookup, 117 GB at full size
+by the model. A table in hash buckets of the customer made no difference, because no plan knew about buckets.
+
+All figures are CPU milliseconds of six workers with four threads each, on four cores of a busy host, without JIT compiler threads and with
+the aggregate cache off: medians of 5 to 21 runs with new parameters. The host's load moves them by 20% or more.
+
+## How a bucket meets its tail
+
+| option | verdict |
+| --- | --- |
+| The final aggregation runs in the scan task that owns the bucket | Not built. It is the cheapest without a tail, but a task would read both splits and streams, one bucket could use only one core, and a bucket on two workers would need another plan. |
+| The planner emits one scan for the buckets and one for the rest | Not built. What is the rest depends on the workers that are alive in an attempt. |
+| Keep the exchange, and let each attempt place its reducers and omit the streams that can carry no row | Chosen. The plan is that of a shuffle, so backups, the coverage check and the plan cache need no new case, and an attempt can fall back to the shuffle. It costs a local exchange of each group. |
+
+A backup copies the set of consumers that each producer reaches. Without a tail each worker's exchange is a hop of its own, so replacing a
+worker repeats only its reducers.
+
+## A2 on 6 of 300 buckets
+
+15.6M rows of 30 days, 520,000 customers; the keys are the generator's and the sums are synthetic.
+
+| change | CPU | groups exchanged |
+| --- | --- | --- |
+| Four tasks share each bucket, 128-bit sums | 693 | 2.1M |
+| A bucket is divided only from 32 rows for each group and task | 516 | |
+| 4 and 16 buckets for each worker, each task starting in its own | 573 and 485 | 0.67M with 16 |
+| One bucket for each worker, 64-bit sums | 297 | |
+| 4 buckets for each worker, 64-bit sums | 362 | |
+
+Wrong guess: that smaller buckets, whose groups fit the L2 cache, would be much faster. With 24 threads on four cores they were not, so the
+default bucket count stays. The first day of a bucket has each key once, so a partial aggregation that judges by its first rows stops grouping;
+the plan now tells it how many groups to expect. That estimate failed for a view that grows by a day at a time, whose key looked unique; it is now
+bounded by the fact column's.
+
+The workers send 0.36 MB, the result's 33,000 rows. 19 ns for a row is about three times our estimate of the limit, 2 ns to decode three columns
+and 4 ns for one prefetched cache miss. A fifth of the samples are in probing the table, and a tenth in growing it. Allocating it at its expected size is untried.
+
+## Lookup or aggregation first
+
+30M sales, 2M customers, warm lookup caches, three alternating rounds:
+
+| query | look up first | aggregate first |
+| --- | --- | --- |
+| A2, 1.2M rows | 179, 144, 123; 0.9 MB sent | 266, 221, 219; 3.7 MB |
+| Totals by segment, 15M rows | 561, 561, 543; 0.04 MB | 1,751, 1,703, 1,641; 28 MB |
+
+The earlier rule chose the right column for both: it feared that each worker requests every key, which the lookup cache's owners and
+invalidation now prevent. `CostModel` replaces its four thresholds. Its coefficients are rounded from these runs and from `aggregation.md`.
+Of the 53 queries of `benchmarks/queries` other than the exports, it changes only A2's plan on this dataset.
+
+Still thresholds: 50,000 groups for one merging task, 10,000 rows for the coordinator, and those of partitioned and reversed joins. They bound
+one task's time rather than the total CPU, which the model does not express. They now count the workers of the pruned scan.
+
+The order of a file's rows is not a property of the plan, because no step could use it yet: a task reads many files.
+
+## A1 and D2
+
+| query and table | rows | CPU | sent |
+| --- | --- | --- | --- |
+| A1, 6 of 300 product buckets, 30 days, 12M products; 128-bit sums | 28.8M | 342 | 3.2 MB |
+| The same with vector instructions for the 128-bit addends | | 366, within the noise; their packing had been 16% of the samples | |
+| The same with 64-bit sums | | 229 | |
+| D2, one category of 300,000 products for 4 days, `range(category, product_id)` | 1.2M | 143 | 5.2 MB |
+| The same in `hash(product_id)`, ordered by category | | 77 to 88 | 0.016 MB |
+
+A category's days are on different workers under `range`, and no day has a product twice, so every row is shuffled.
+
+With 10,000 products, 4,323 brands had no dictionary in the image, and were grouped as strings. Short strings now get one of up to 16,384
+values. Giving it to all strings left long text uncompressed.
+
+## `LIKE` on a dimension
+
+One scan of the dimension with a broadcast of its matching keys already existed. It costs a probe for each fact row and loses the join index:
+744 for A1 above, against 342 without the filter. In a bucket of the join key, a worker matches only its own share of the dimension, so it now
+remembers each row's result in two bits instead. That measured 714, no gain here: the names did not fit these workers' image cache, so over a third of the samples
+verified blocks, against a fifth for reading the bits. A broadcast bitmap over image rows would cost the same for each row, plus a stage; it is not built.
