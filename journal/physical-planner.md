@@ -75,4 +75,6 @@ values. Giving it to all strings left long text uncompressed.
 One scan of the dimension with a broadcast of its matching keys already existed. It costs a probe for each fact row and loses the join index:
 744 for A1 above, against 342 without the filter. In a bucket of the join key, a worker matches only its own share of the dimension, so it now
 remembers each row's result in two bits instead. That measured 714, no gain here: the names did not fit these workers' image cache, so over a third of the samples
-verified blocks, against a fifth for reading the bits. A broadcast bitmap over image rows would cost the same for each row, plus a stage; it is not built.
+verified blocks, against a fifth for reading the bits. With 1M products whose names were resident, and 10.9M rows of 30,000 of them, three alternating
+rounds took 115, 110 and 108 with the remembered results, 146, 152 and 158 with the broadcast on a table without buckets, and 66, 80 and 71 without the filter.
+A broadcast bitmap over image rows would cost the same for each row, plus a stage; it is not built.

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,7 +73,9 @@ final class BucketExecutionTest {
             QueryRows.fetchAll(client, "INSERT INTO hashed SELECT * FROM facts WHERE id < 100");
             verifyStatements(client, 0);
 
-            cluster.stopNode("worker-1");
+            CompletableFuture<Void> stop = CompletableFuture.runAsync(() -> cluster.stopNode("worker-1"));
+            verifyStatements(client, 0);
+            stop.join();
             verifyStatements(client, 0);
         }
     }

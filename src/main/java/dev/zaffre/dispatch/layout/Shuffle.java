@@ -26,6 +26,9 @@ record Shuffle(TaskLayout layout, List<TaskGroupBuilder> producers, Fragment fra
     /** Another worker brings its own network link, so it pays for fewer rows than another task on the same one. */
     private static final int MAX_WORKERS_PER_USEFUL_TASK = 4;
 
+    /** The workers of a few producers run all reducers while each gets at most this many times the rows of a task. */
+    private static final int MAX_NEAR_TASK_FACTOR = 4;
+
     /** Returns the groups of {@code fragment}, in partition order. */
     List<TaskGroupBuilder> addReducers() {
         LayoutSpec spec = layout.getSpec();
@@ -46,9 +49,14 @@ record Shuffle(TaskLayout layout, List<TaskGroupBuilder> producers, Fragment fra
                 countUsefulTasks(estimateShuffledRowCount() * MAX_WORKERS_PER_USEFUL_TASK, healthyIndexes.length);
         int[] nearIndexes = layout.listNearWorkers(producers);
         int maxPartitionCount = spec.limits().maxPartitionCount();
-        if (reducerCount <= Math.min(nearIndexes.length, maxPartitionCount)
-                && nearIndexes.length < healthyIndexes.length) {
-            return addOneHop(nearIndexes, reducerCount);
+        int nearCount = Math.min(nearIndexes.length, maxPartitionCount);
+        if (nearCount > 0
+                && nearIndexes.length < healthyIndexes.length
+                && estimateShuffledRowCount()
+                        <= (long) nearCount
+                                * MAX_NEAR_TASK_FACTOR
+                                * spec.limits().rowsPerTask()) {
+            return addOneHop(nearIndexes, Math.min(reducerCount, nearCount));
         }
         return spec.getGrid().workerCount() <= maxPartitionCount
                 ? addOneHop(healthyIndexes, reducerCount)

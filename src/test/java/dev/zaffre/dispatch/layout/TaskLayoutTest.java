@@ -172,11 +172,11 @@ class TaskLayoutTest {
         WorkerStates workers = createStates(300);
         byte[] taskCounts = new byte[300];
         taskCounts[5] = taskCounts[200] = 1;
-        Output output = placement == Placement.SINGLE ? GATHER : new Output.Hash(List.of(0), null, 50_000);
+        Output output = placement == Placement.SINGLE ? GATHER : new Output.Hash(List.of(0), null, 700_000);
         for (int seed = 0; seed < 10; seed++) {
             List<Fragment> fragments = new ArrayList<>(
-                    createSpec(output, 50_000, workers, DEFAULT_LIMITS, seed).fragments());
-            fragments.set(1, new Fragment(1, fragments.get(1).root(), placement, GATHER, 50_000, null));
+                    createSpec(output, 700_000, workers, DEFAULT_LIMITS, seed).fragments());
+            fragments.set(1, new Fragment(1, fragments.get(1).root(), placement, GATHER, 700_000, null));
             Map<Integer, ScanSpec> scans = Map.of(0, new ScanSpec(taskCounts, List.of(), SplitSet.EMPTY));
 
             assertThat(new TaskLayout(new LayoutSpec(fragments, scans, Map.of(), workers, DEFAULT_LIMITS, seed))
