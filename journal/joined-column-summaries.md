@@ -1,0 +1,44 @@
+# Skipping blocks by a joined column
+
+**Problem.** A3 selects one of 400 subcategories, and read every block of its dates: 19 bytes a row on the data below. In files ordered by subcategory, its rows
+are in two of 256 blocks. But the subcategory is not in the file, and `product` changes, so the order proves nothing.
+
+| option | bytes a row when nothing has changed | the first query after a 1% refresh |
+| --- | --- | --- |
+| The stored joined column, as before | 1.1 for that column | Reads the join index, 3 bytes, and rewrites the column |
+| The column in the file, and the changed products | About 0.2 | 300 products enter the subcategory, from 70% of the blocks, whose keys must be read: 3 bytes |
+| Minimum and maximum of each block | About 0.2 | One changed product widens the bounds of its block, and each block has 19 |
+| A delta encoding of the sorted keys in the file | 1.5, or 0.2 with a summary | 1.5, and a probe for each distinct key. It also changes the stored format |
+| **The distinct values of each block, and its distinct image rows** | **0.2** | **0.95 for the image rows** |
+
+The first four rows are computed, and were not built. Each refresh figure excludes the blocks that do have matching rows, about 1.1 bytes in every design.
+
+Image rows are dense, so their sorted differences take 16 bits for the 46% of a block's keys that are distinct. Raw keys are a thousand times sparser. A row
+keeps its number across versions, so the summary of any later version is a gather through the pinned column. A block with an unmatched or deleted key is
+unknown under a version with other keys, because that key may have returned under a new number.
+
+No hint reaches the worker. It notices long runs when it computes a joined column, which also covers tables that are ordered by a correlated column. A scan
+looks for summaries only if the worker has some of that column, so other tables pay nothing.
+
+Two things would have brought the pass back. Repeated queries add up to the demand at which a joined column is computed for a whole split, so a split that a summary
+has made sparse adds none. And the queue of derived files drops writes when the disk lags, so summaries are dropped last.
+
+## Measured
+
+A3 over four days of three stores at full density: 42.3M sales in 40 files, 12M products, two workers. Before each query, the workers' files were evicted from the
+page cache, and the column cache was off. Bytes are `read_bytes` of the workers' processes. Each query has another subcategory, and 88,000 to 136,000 rows. The row
+counts equal those of `85eea516`, which had the same ranges without the order.
+
+| state | bytes a row | CPU of the workers, s |
+| --- | --- | --- |
+| `85eea516`, before and after a refresh | 18.2 to 19.1 | 1.0 to 1.8 |
+| The first query ever of these splits | 4.4 | 4.4 |
+| Later queries | 0.14 to 0.21 | 0.17 to 0.38 |
+| The first query after 1% of the products have moved | 2.05 | 0.9 |
+| Seven later queries | 1.05 to 1.60 | 0.35 to 0.46 |
+| The first query after they have moved back | 1.15 | 0.7 |
+
+The first refresh that I tried gave 0.17 for most subcategories and over 4 for two. Its two hashes were correlated, so it moved all products into a few subcategories.
+
+The first query of a split still reads its keys, once for each worker that scans it. The writer could store both summaries, but they depend on a numbering of the
+dimension that the file would outlive.

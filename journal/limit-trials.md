@@ -1,0 +1,43 @@
+# Small limits run as trials
+
+**Problem.** D4 selects the 100 latest sales of one store and day. With ranges by store and time, they are in one file. The coordinator pruned to the store's
+files, up to 30 of them, and the splits of each alternated among its three holders. So D4 started tasks on dozens of workers, each of which found its own top
+100. An unordered `LIMIT 10` started all workers.
+
+| option | why not |
+| --- | --- |
+| Workers share a threshold through the coordinator | They have already started. Not built |
+| Run the best files, and compare the last row's key with the bounds of the others | The key may not be in the result, and joins after the limit run on a worker. Not built |
+| Continue with the remaining files and a smaller limit | Each fragment's limit and offset would have to be rewritten. Not built |
+| **Run the best files with a filter for the rows before all other files, and count the result** | Chosen. A full result is the answer. A short one is dropped |
+
+The filter makes ties, NULLs, tails, overlapping loads and rows that joins drop one case: too few rows. An unordered limit is the same without a filter.
+The rows of a trial wait in the root task, because a deferred result that met a full spool would otherwise be delivered early.
+
+## Bounds at a store's boundary
+
+A file that ends one store and begins the next has times from 00:00 to 23:59, so both files at a store's ends seemed to have its latest sale. Disjointness
+cannot be assumed, because loads overlap. The writer therefore records the bounds of each range column within the least and the greatest value of the previous
+one. They are stored as statistics of further columns, which are compressed and decoded on demand. A field in each file's resident record would have cost
+hundreds of megabytes at 1.75M files.
+
+## When a trial is not worth it
+
+For `ORDER BY amount` on files in time order, every file may have the largest amount. A file counts toward a trial only if it ends before the next one starts,
+so such files never give a trial. A first draft compared whole key tuples for that. Adjacent ranges often share the second at which they are cut, and the
+next key, `sale_id`, then overlaps, so no file would have counted. Only the keys up to the first that varies within the file are compared now.
+
+A trial was first admitted with the cost of the whole scan, which made `LIMIT 10` of a large table a batch query behind all others. It now has its own cost.
+
+## Measured
+
+D4 on all sales of three stores at full density (7.0M, 2.6M and 1.0M a day, in files of 1M rows), 12M products, two workers with one replica. The
+four cores were shared with other work. Each figure is the median of 50 warm runs, for two dates. The answers of the builds were equal.
+
+| build | rows scanned | task time, ms |
+| --- | --- | --- |
+| `85eea516` | 2.0M to 3.7M | 10.5 to 19.3 |
+| Trials, with files ordered by subcategory, and the threshold before the join | 0.9M to 1.1M | 8.6 to 9.9 |
+| The threshold also applied again within a split | 0.9M to 1.1M | 4.9 to 7.4 |
+
+The earlier build had already skipped most files on two workers, by each worker's own threshold. That does not work with one file on each worker.
