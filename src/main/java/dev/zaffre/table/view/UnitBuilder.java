@@ -1,5 +1,7 @@
 package dev.zaffre.table.view;
 
+import org.slf4j.event.Level;
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
@@ -131,12 +133,12 @@ final class UnitBuilder {
                         ErrorCode.INTERNAL_ERROR,
                         "The plan of a view has the columns " + plan.columns() + ", expected " + columns);
             }
-            return writer.writeStates(
-                    layout,
-                    splitCount,
-                    plan,
-                    PartSubset.countRows(files),
-                    tables.getTables().getState().drainedWorkerIds());
+            Stopwatch stopwatch = Stopwatch.createStarted();
+            TableSchema input = scope.getManifest().schema();
+            Manifest states = writer.writeStates(layout, splitCount, plan, input.rowCount(), tables.getTables().getState().drainedWorkerIds());
+            LOGGER.atLevel(input.rowCount() < table.getManifest().properties().fileRowCount() ? Level.DEBUG : Level.INFO)
+                    .log("Aggregated {} rows of {} into {} rows of the view {} in {}", input.rowCount(), input.name(), states.schema().rowCount(), layout.schema().name(), stopwatch);
+            return states;
         } finally {
             Reference.reachabilityFence(scope);
         }
