@@ -169,9 +169,14 @@ public final class CoordinatorStorage implements AutoCloseable {
         catalog.getNode().registerMetrics(metrics);
         metrics.registerGauge(
                 "zaffre_catalog_lease", "1 while this coordinator may plan statements.", () -> hasLease() ? 1 : 0);
-        metrics.registerGauge("zaffre_view_uncovered_rows", "The most fact rows that any materialized view does not cover.",
+        metrics.registerGauge(
+                "zaffre_view_uncovered_rows",
+                "The most fact rows that any materialized view does not cover.",
                 () -> pins.getCurrent().listViews().stream()
-                        .mapToLong(view -> view.summarizeView(replicaLocations::getPlacement).uncoveredRowCount()).max().orElse(0));
+                        .mapToLong(view -> view.summarizeView(replicaLocations::getPlacement)
+                                .uncoveredRowCount())
+                        .max()
+                        .orElse(0));
     }
 
     public StatementWriter getStatementWriter() {

@@ -1,6 +1,5 @@
 package dev.zaffre.table.view;
 
-import org.slf4j.event.Level;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
@@ -23,6 +22,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Runs the plans that maintain one view in one change of the catalog, for one definition and one content of its dimensions. It
@@ -135,9 +135,23 @@ final class UnitBuilder {
             }
             Stopwatch stopwatch = Stopwatch.createStarted();
             TableSchema input = scope.getManifest().schema();
-            Manifest states = writer.writeStates(layout, splitCount, plan, input.rowCount(), tables.getTables().getState().drainedWorkerIds());
-            LOGGER.atLevel(input.rowCount() < table.getManifest().properties().fileRowCount() ? Level.DEBUG : Level.INFO)
-                    .log("Aggregated {} rows of {} into {} rows of the view {} in {}", input.rowCount(), input.name(), states.schema().rowCount(), layout.schema().name(), stopwatch);
+            Manifest states = writer.writeStates(
+                    layout,
+                    splitCount,
+                    plan,
+                    input.rowCount(),
+                    tables.getTables().getState().drainedWorkerIds());
+            LOGGER.atLevel(
+                            input.rowCount() < table.getManifest().properties().fileRowCount()
+                                    ? Level.DEBUG
+                                    : Level.INFO)
+                    .log(
+                            "Aggregated {} rows of {} into {} rows of the view {} in {}",
+                            input.rowCount(),
+                            input.name(),
+                            states.schema().rowCount(),
+                            layout.schema().name(),
+                            stopwatch);
             return states;
         } finally {
             Reference.reachabilityFence(scope);

@@ -38,8 +38,8 @@ final class UnitPolicy {
     /** A unit with less than this fraction of a file's rows is cheap to rewrite, whatever it is merged with. */
     private static final int SMALL_UNIT_DIVISOR = 16;
 
-    /** Neighboring partitions are merged until each bucket has this fraction of a file's rows. */
-    private static final int FULL_BUCKET_DIVISOR = 8;
+    /** Neighboring units are merged while each bucket stays small, up to this many times the shared rows. */
+    private static final int MAX_MERGED_FACTOR = 4;
 
     /** Files are immutable, so the summary of a set holds in every version of its table. */
     private static final Cache<SummaryKey, Summary> SUMMARIES =
@@ -143,7 +143,7 @@ final class UnitPolicy {
     private boolean isOversized(List<SizedUnit> units) {
         Summary fact =
                 units.stream().map(SizedUnit::fact).reduce(Summary::combine).orElseThrow();
-        return fact.spansPartitions() && fact.rowCount > 2 * maxSharedRowCount;
+        return fact.spansPartitions() && fact.rowCount > 2 * MAX_MERGED_FACTOR * maxSharedRowCount;
     }
 
     /** Returns the units that have common partitions. */
@@ -166,7 +166,7 @@ final class UnitPolicy {
         int bucketCount = stateProperties.distribution() == null
                 ? 0
                 : stateProperties.distribution().bucketCount();
-        long maxStateCount = (long) Math.max(1, bucketCount) * stateProperties.fileRowCount() / FULL_BUCKET_DIVISOR;
+        long maxStateCount = (long) Math.max(1, bucketCount) * stateProperties.fileRowCount() / SMALL_UNIT_DIVISOR;
         List<List<SizedUnit>> groups = new ArrayList<>();
         long rowCount = 0;
         long stateCount = 0;
@@ -177,7 +177,7 @@ final class UnitPolicy {
                     units.stream().mapToLong(SizedUnit::stateCount).sum();
             rowCount += addedRowCount;
             stateCount += addedStateCount;
-            if (groups.isEmpty() || rowCount > maxSharedRowCount || stateCount > maxStateCount) {
+            if (groups.isEmpty() || rowCount > MAX_MERGED_FACTOR * maxSharedRowCount || stateCount > maxStateCount) {
                 groups.add(new ArrayList<>());
                 rowCount = addedRowCount;
                 stateCount = addedStateCount;

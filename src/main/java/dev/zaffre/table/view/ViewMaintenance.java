@@ -37,7 +37,10 @@ public final class ViewMaintenance {
     /** Rounds for each interval of the compaction. A query pays for uncovered rows, and an idle round costs almost nothing. */
     private static final int ROUND_COUNT_PER_INTERVAL = 5;
 
-    /** The pause after a round is this many times its duration, unless queries must read many uncovered rows. */
+    /**
+     * The pause after a round is this many times its duration, unless queries must read many uncovered rows. New rows are covered
+     * during the pause after merges.
+     */
     private static final int IDLE_FACTOR = 3;
 
     private static final int MAX_TASK_COUNT = 16;
@@ -73,6 +76,7 @@ public final class ViewMaintenance {
     /** Runs rounds while {@code isResponsible}, until the thread is interrupted. A lost worker has {@code restoreDelay} to return. */
     public void runRounds(Duration compactionInterval, Duration restoreDelay, BooleanSupplier isResponsible) {
         Duration interval = compactionInterval.dividedBy(ROUND_COUNT_PER_INTERVAL);
+        long nextRewriteNanos = System.nanoTime();
         try {
             while (true) {
                 Thread.sleep(interval);
@@ -84,11 +88,17 @@ public final class ViewMaintenance {
                         : List.of();
                 backoffsByName.keySet().retainAll(names);
                 lostUnitsByName.keySet().retainAll(names);
-                names.forEach(name -> maintainView(name, interval, restoreDelay));
-                if (pins.getCurrent().listViews().stream().noneMatch(ViewMaintenance::hasBacklog)) {
-                    Thread.sleep(Comparators.min(
-                            MAX_BACKOFF,
-                            stopwatch.elapsed().multipliedBy(IDLE_FACTOR).minus(interval)));
+                boolean allowsRewrites = System.nanoTime() - nextRewriteNanos >= 0;
+                boolean hasRewritten = false;
+                for (String name : names) {
+                    hasRewritten |= maintainView(name, allowsRewrites, interval, restoreDelay);
+                }
+                Duration pause =
+                        Comparators.min(MAX_BACKOFF, stopwatch.elapsed().multipliedBy(IDLE_FACTOR));
+                if (hasRewritten) {
+                    nextRewriteNanos = System.nanoTime() + pause.toNanos();
+                } else if (pins.getCurrent().listViews().stream().noneMatch(ViewMaintenance::hasBacklog)) {
+                    Thread.sleep(pause.minus(interval));
                 }
             }
         } catch (InterruptedException e) {
@@ -96,14 +106,15 @@ public final class ViewMaintenance {
         }
     }
 
-    private void maintainView(String name, Duration interval, Duration restoreDelay) {
+    /** Returns whether it has merged or rebuilt a unit. */
+    private boolean maintainView(String name, boolean allowsRewrites, Duration interval, Duration restoreDelay) {
         Backoff backoff = backoffsByName.get(name);
         if (backoff != null && backoff.sinceFailure.elapsed().compareTo(backoff.duration) < 0) {
-            return;
+            return false;
         }
         Request request = null;
         try {
-            request = findRequest(name, interval, restoreDelay);
+            request = findRequest(name, allowsRewrites, interval, restoreDelay);
             if (request != null) {
                 commitRequest(name, request);
             }
@@ -117,6 +128,7 @@ public final class ViewMaintenance {
             Duration duration = backoff == null ? interval : backoff.duration.multipliedBy(2);
             backoffsByName.put(name, new Backoff(Comparators.min(duration, MAX_BACKOFF), Stopwatch.createStarted()));
         }
+        return request != null && !request.equals(Request.NONE);
     }
 
     private void commitRequest(String name, Request request) throws IOException {
@@ -133,7 +145,8 @@ public final class ViewMaintenance {
     }
 
     /** Returns null if the view needs no maintenance. */
-    private @Nullable Request findRequest(String name, Duration interval, Duration restoreDelay) {
+    private @Nullable Request findRequest(
+            String name, boolean allowsRewrites, Duration interval, Duration restoreDelay) {
         try (TableSnapshot snapshot = new TableSnapshot(pins, null)) {
             TableSet tables = snapshot.getTables();
             ViewCoverage view = tables.findView(name);
@@ -142,6 +155,9 @@ public final class ViewMaintenance {
             }
             if (!view.isCurrent()) {
                 return Request.NONE;
+            }
+            if (!allowsRewrites) {
+                return view.getPendingFiles().isEmpty() ? null : Request.NONE;
             }
             Set<CoverageUnit> lostUnits = view.findLostUnits(locations::getPlacement);
             Stream<CoverageUnit> expiredUnits =

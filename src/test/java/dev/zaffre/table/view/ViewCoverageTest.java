@@ -127,11 +127,19 @@ class ViewCoverageTest {
     @Test
     void aUnitThatSpansLargePartitionsIsAggregatedAgainInsteadOfMerged() throws IOException {
         CoverageUnit spanning = CoverageUnit.combineUnits(List.of(addUnit(1, 1, 10), addUnit(2, 1, 10)));
-        catalog.setUnits(List.of(spanning, addUnit(1, 20, 50), addUnit(2, 20, 50)));
+        catalog.setUnits(List.of(spanning, addUnit(1, 70, 50), addUnit(2, 70, 50)));
 
         UnitPolicy policy = new UnitPolicy(catalog.getView(), 1);
         assertThat(policy.listOversizedUnits()).containsExactly(spanning);
         assertThat(policy.selectMerges()).isEmpty();
+    }
+
+    @Test
+    void neighborsWithFewStatesAreMergedUpToABoundedNumberOfFactRows() throws IOException {
+        List<CoverageUnit> units = List.of(addUnit(1, 30, 5), addUnit(2, 30, 4), addUnit(3, 30, 5), addUnit(4, 1, 500));
+        catalog.setUnits(units);
+
+        assertThat(new UnitPolicy(catalog.getView(), 1).selectMerges()).containsExactly(units.subList(0, 2));
     }
 
     private CoverageUnit addUnit(int day, int factFileCount, int stateCount) throws IOException {
