@@ -113,7 +113,7 @@ final class ClusterCatalog implements Catalog {
         return views.isEmpty() || fact.lookupKey() != null
                 ? List.of()
                 : views.stream()
-                        .map(view -> view.describeView(locations::getPlacement))
+                        .map(view -> view.describeView(locations::findLostFiles))
                         .toList();
     }
 
@@ -123,7 +123,7 @@ final class ClusterCatalog implements Catalog {
         ViewCoverage view = tables.getTables().findView(name);
         return view == null || (tables.isPrivate(name) && !USER.get().isAdministrator())
                 ? null
-                : view.describeView(locations::getPlacement);
+                : view.describeView(locations::findLostFiles);
     }
 
     @Override

@@ -173,7 +173,7 @@ public final class CoordinatorStorage implements AutoCloseable {
                 "zaffre_view_uncovered_rows",
                 "The most fact rows that any materialized view does not cover.",
                 () -> pins.getCurrent().listViews().stream()
-                        .mapToLong(view -> view.summarizeView(replicaLocations::getPlacement)
+                        .mapToLong(view -> view.summarizeView(replicaLocations::findLostFiles)
                                 .uncoveredRowCount())
                         .max()
                         .orElse(0));
@@ -301,6 +301,6 @@ public final class CoordinatorStorage implements AutoCloseable {
                 manifest.replicaCount(),
                 manifest.schema().failure() == null ? countHolders.applyAsInt(table) : 0,
                 manifest.schema().failure(),
-                view == null ? null : view.summarizeView(replicaLocations::getPlacement));
+                view == null ? null : view.summarizeView(replicaLocations::findLostFiles));
     }
 }

@@ -13,6 +13,7 @@ import dev.zaffre.table.placement.StorageMessages.Report;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,8 @@ public final class ReplicaLocations implements TablePins.Listener {
 
     private final TablePins pins;
     private final List<PendingTables> pendingTables = new CopyOnWriteArrayList<>();
+    private final LostFiles lostFiles = new LostFiles(replicas::getPlacement, workers::containsKey);
+
     private volatile Supplier<Set<String>> unresponsiveWorkerIds = Set::of;
 
     /** Follows the tables of {@code pins}, which has none yet. */
@@ -107,6 +110,11 @@ public final class ReplicaLocations implements TablePins.Listener {
     /** Returns who may read the files of {@code part}. It takes no lock unless their holders have changed. */
     public PartPlacement getPlacement(PartIndex part) {
         return replicas.getPlacement(part);
+    }
+
+    /** Returns the indexes of the files of {@code part} that no connected worker holds. Do not modify them. */
+    public BitSet findLostFiles(PartIndex part) {
+        return lostFiles.findFileIndexes(part);
     }
 
     /** Returns a function that gives the fewest {@link #getRequiredHolders} that any file of a table has now. */
@@ -267,7 +275,9 @@ public final class ReplicaLocations implements TablePins.Listener {
                     report.removedFileIds().toArray());
         }
         blobs.updateWorker(worker.id(), report.addedBlobIds(), report.removedBlobIds());
-        workers.put(worker.id(), worker);
+        if (workers.put(worker.id(), worker) == null) {
+            lostFiles.recordWorkerChange();
+        }
         return true;
     }
 
@@ -288,6 +298,7 @@ public final class ReplicaLocations implements TablePins.Listener {
         if (worker != null && worker.connection().equals(connection)) {
             removalNanosByWorkerId.put(workerId, System.nanoTime());
             workers.remove(workerId, worker);
+            lostFiles.recordWorkerChange();
         }
     }
 

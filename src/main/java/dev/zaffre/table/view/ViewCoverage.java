@@ -12,7 +12,7 @@ import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.PartIndex;
 import dev.zaffre.table.metadata.PartSubset;
 import dev.zaffre.table.metadata.TableVersion;
-import dev.zaffre.table.placement.PartPlacement;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -99,36 +99,32 @@ public final class ViewCoverage {
     }
 
     /** Returns what a query can use of the view. The units that have a file without a live copy are left out. */
-    public MaterializedView describeView(Function<PartIndex, PartPlacement> getPlacement) {
+    public MaterializedView describeView(Function<PartIndex, BitSet> findLostFiles) {
         return descriptionsByLostUnits
-                .computeIfAbsent(findLostUnits(getPlacement), this::createDescription)
+                .computeIfAbsent(findLostUnits(findLostFiles), this::createDescription)
                 .view();
     }
 
-    public ViewSummary summarizeView(Function<PartIndex, PartPlacement> getPlacement) {
-        TableSchema uncoveredRows = describeView(getPlacement).uncoveredRows();
+    public ViewSummary summarizeView(Function<PartIndex, BitSet> findLostFiles) {
+        TableSchema uncoveredRows = describeView(findLostFiles).uncoveredRows();
         return new ViewSummary(
                 getDefinition().getFactTableName(), uncoveredRows == null ? 0 : uncoveredRows.rowCount());
     }
 
     /** Returns the intact units that have a state file without a live copy. */
-    Set<CoverageUnit> findLostUnits(Function<PartIndex, PartPlacement> getPlacement) {
+    Set<CoverageUnit> findLostUnits(Function<PartIndex, BitSet> findLostFiles) {
         if (states.getIndex().getParts().stream()
-                .noneMatch(part -> getPlacement.apply(part).hasFileWithoutHolder())) {
+                .allMatch(part -> findLostFiles.apply(part).isEmpty())) {
             return Set.of();
         }
         return intactUnits.stream()
-                .filter(unit -> hasFileWithoutHolder(listStateFiles(unit.stateFiles()), getPlacement))
+                .filter(unit -> hasLostFile(listStateFiles(unit.stateFiles()), findLostFiles))
                 .collect(Collectors.toSet());
     }
 
-    static boolean hasFileWithoutHolder(List<PartSubset> files, Function<PartIndex, PartPlacement> getPlacement) {
-        return files.stream().anyMatch(subset -> {
-            PartPlacement placement = getPlacement.apply(subset.part());
-            return placement.hasFileWithoutHolder()
-                    && subset.fileIndexes().stream()
-                            .anyMatch(index -> placement.getHolders(index).isEmpty());
-        });
+    static boolean hasLostFile(List<PartSubset> files, Function<PartIndex, BitSet> findLostFiles) {
+        return files.stream()
+                .anyMatch(subset -> findLostFiles.apply(subset.part()).intersects(subset.fileIndexes()));
     }
 
     /** Returns the coverage of the fact table by other {@code units}. */

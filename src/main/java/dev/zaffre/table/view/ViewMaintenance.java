@@ -159,7 +159,7 @@ public final class ViewMaintenance {
             if (!allowsRewrites) {
                 return view.getPendingFiles().isEmpty() ? null : Request.NONE;
             }
-            Set<CoverageUnit> lostUnits = view.findLostUnits(locations::getPlacement);
+            Set<CoverageUnit> lostUnits = view.findLostUnits(locations::findLostFiles);
             Stream<CoverageUnit> expiredUnits =
                     selectExpiredUnits(view, lostUnits, interval.multipliedBy(ROUND_COUNT_PER_INTERVAL), restoreDelay);
             if (lostUnits.isEmpty() && idleViews.contains(view)) {
@@ -170,8 +170,8 @@ public final class ViewMaintenance {
             List<CoverageUnit> discardedUnits = Stream.concat(expiredUnits, policy.listOversizedUnits().stream())
                     .distinct()
                     .filter(unit -> failedTasks.getIfPresent(unit) == null
-                            && !ViewCoverage.hasFileWithoutHolder(
-                                    view.listFactFiles(unit.factFiles()), locations::getPlacement))
+                            && !ViewCoverage.hasLostFile(
+                                    view.listFactFiles(unit.factFiles()), locations::findLostFiles))
                     .limit(hasBacklog(view) ? 0 : MAX_TASK_COUNT)
                     .toList();
             List<List<CoverageUnit>> merges = policy.selectMerges().stream()

@@ -334,7 +334,7 @@ final class ViewReviser {
     /** Leaves out the groups that would wait for absent workers. The background starts with the last ones, which most queries read. */
     private List<List<PartSubset>> selectGroups(List<List<PartSubset>> groups) {
         List<List<PartSubset>> available = groups.stream()
-                .filter(group -> !ViewCoverage.hasFileWithoutHolder(group, writer::getPlacement))
+                .filter(group -> !ViewCoverage.hasLostFile(group, writer::findLostFiles))
                 .toList();
         return cause == Cause.BACKGROUND
                 ? available.subList(Math.max(0, available.size() - MAX_BACKGROUND_UNIT_COUNT), available.size())

@@ -8,7 +8,7 @@ import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.PartIndex;
 import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableSet;
-import dev.zaffre.table.placement.PartPlacement;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -76,8 +76,8 @@ public final class StateWriter {
         return job.runPlan(plan);
     }
 
-    public PartPlacement getPlacement(PartIndex part) {
-        return services.locations().getPlacement(part);
+    public BitSet findLostFiles(PartIndex part) {
+        return services.locations().findLostFiles(part);
     }
 
     public void checkCancellation() {

@@ -41,7 +41,7 @@ class ViewBackgroundTest {
     @BeforeEach
     void startCluster(@TempDir Path directory) throws IOException {
         root = directory;
-        views = new ViewCluster(root, Map.of());
+        views = new ViewCluster(root, Map.of("storage.restore_delay", "2s"));
     }
 
     @Test
@@ -135,6 +135,36 @@ class ViewBackgroundTest {
         views.cluster.nodes.startWorker("worker-1");
         views.waitUntilCovered();
         views.assertResults();
+    }
+
+    @Test
+    void statesOnAnAbsentWorkerAreReplacedByTheFactTableAndThenRebuilt() {
+        views.cluster.addTable("sales", views.writeFile(selectSales(0, 500, "0")), Map.of());
+        views.changeTable(new TableChange(
+                Action.REPLACE,
+                "sales",
+                new Source(views.writeFile(selectSales(0, 500, "0")).toString(), false, 1)));
+        String query = "SELECT id, count(*) AS n FROM sales GROUP BY 1";
+        views.fetchRows("CREATE MATERIALIZED VIEW by_id WITH (distribute_by = 'hash(id)') AS " + query);
+        Polling.waitUntil(
+                "one worker has the sales",
+                () -> views.cluster.listCopies("sales", WriteCluster.WORKER_IDS).size() == 1);
+        String version = views.getSummary("by_id").version();
+
+        views.cluster.nodes.stopNode(WriteCluster.WORKER_IDS.stream()
+                .filter(id -> views.cluster.listCopies("sales", List.of(id)).isEmpty())
+                .findFirst()
+                .orElseThrow());
+
+        Polling.waitUntil(
+                "the loss is known",
+                () -> views.countUncoveredRows("by_id") == 500
+                        || !views.getSummary("by_id").version().equals(version));
+        views.assertResult("by_id", query);
+        Polling.waitUntil(
+                "by_id is rebuilt", () -> !views.getSummary("by_id").version().equals(version));
+        assertThat(views.countUncoveredRows("by_id")).isZero();
+        views.assertResult("by_id", query);
     }
 
     @Test

@@ -12,14 +12,12 @@ import dev.zaffre.plan.ViewDefinition;
 import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestRevision;
-import dev.zaffre.table.metadata.PartIndex;
 import dev.zaffre.table.metadata.TablePins;
 import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableSet;
-import dev.zaffre.table.placement.PartPlacement;
 import dev.zaffre.table.transaction.CatalogUpdate;
 import java.io.IOException;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +42,6 @@ final class MemoryCatalog {
             List.of(KEY));
 
     private final Map<String, byte[]> blobs = new HashMap<>();
-    private final Map<PartIndex, PartPlacement> placements = new HashMap<>();
     private TableSet tables = new TablePins().getCurrent();
     private long lastFileId;
     private long lastCommitByteCount;
@@ -127,8 +124,7 @@ final class MemoryCatalog {
     }
 
     MaterializedView describeView(ViewCoverage view) {
-        return view.describeView(part -> placements.computeIfAbsent(
-                part, _ -> PartPlacement.create(part, Collections.nCopies(part.getFileCount(), List.of("worker")))));
+        return view.describeView(_ -> new BitSet());
     }
 
     long getLastCommitByteCount() {
