@@ -1,5 +1,6 @@
 package dev.zaffre.table.placement;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.zaffre.common.BlockingTasks;
@@ -60,7 +61,8 @@ public final class ReplicaLocations implements TablePins.Listener {
 
     private final TablePins pins;
     private final List<PendingTables> pendingTables = new CopyOnWriteArrayList<>();
-    private final LostFiles lostFiles = new LostFiles(replicas::getPlacement, workers::containsKey);
+    private final LostFiles lostFiles =
+            new LostFiles(replicas::getPlacement, workers::containsKey, Ticker.systemTicker());
 
     private volatile Supplier<Set<String>> unresponsiveWorkerIds = Set::of;
 
@@ -276,7 +278,7 @@ public final class ReplicaLocations implements TablePins.Listener {
         }
         blobs.updateWorker(worker.id(), report.addedBlobIds(), report.removedBlobIds());
         if (workers.put(worker.id(), worker) == null) {
-            lostFiles.recordWorkerChange();
+            lostFiles.recordWorkerChange(worker.id());
         }
         return true;
     }
@@ -298,7 +300,7 @@ public final class ReplicaLocations implements TablePins.Listener {
         if (worker != null && worker.connection().equals(connection)) {
             removalNanosByWorkerId.put(workerId, System.nanoTime());
             workers.remove(workerId, worker);
-            lostFiles.recordWorkerChange();
+            lostFiles.recordWorkerChange(workerId);
         }
     }
 
