@@ -1,0 +1,46 @@
+# Slow and throttling lookup stores
+
+## Throttling
+
+**Problem.** A store that served 50,000 keys a second failed a lone export. Each worker had 192 requests in flight with independent backoffs, 96% of all requests were
+retries, and a request that kept losing timed out. A dashboard's request competed on equal terms.
+
+**Choice.** A throttled attempt waits in one queue for its shard, which repeats one attempt at a time, interactive ones first, and its timeout restarts at each response.
+The interval does not grow, because a worker that backs off further loses every slot to the others. `AdaptiveLimit` halves the bulk requests and bytes on throttling, and
+lowers them while the fastest response of a round trip is delayed. The minimum is used because a mean would also react to jitter and outliers. It starts at the maximum, so a
+first query still needs one round trip. The effect of the delay rule alone was not measured.
+
+An export of 1.1M rows beside 40 runs of D4, at 20,000 keys a second, three workers on three shared cores, one run each:
+
+| | before | now |
+| --- | --- | --- |
+| The export | `LOOKUP_FAILED` after 24 s | Complete in 32 s |
+| D4, median and maximum | 37 and 5,268 ms | 75 and 156 ms |
+| Retries | 50,582 | 2,621 |
+
+## Latency
+
+**Problem.** Queries that waited for a store with 4 s of latency held all run permits, and their timeouts counted as congestion, so most dashboards without lookups were refused.
+
+**Choice.** After 200 ms, and then at up to 1 s intervals, the coordinator asks the dispatch tree whether a worker has waited 100 ms for the store, and if so releases the
+permit. A message from each waiting worker would cost the coordinator one for each worker and query. The search for stragglers asks the same, and starts no backup for a
+waiting worker. That alone would make a worker that cannot reach the store delay every query by `lookup.timeout`, so a minority that waits far longer than the others still gets one.
+
+`steady` with 80 dashboards a second and a third of the other clients, 30M sales, 1,000 updates a second, servers on 16 quiet cores. Three runs of 25 s for each state:
+
+| store | D1 p50, ms | D1 p99 | D2 p99 | workers' cores |
+| --- | --- | --- | --- | --- |
+| 5 ms | 13.0, 13.9, 13.9 | 25, 32, 25 | 27, 32, 25 | 1.6 to 1.9 |
+| 4 s | 12.0, 13.1, 12.6 | 38, 42, 35 | 35, 39, 38 | 2.0 to 2.1 |
+| None | 10.3, 10.5, 10.2 | 61, 38, 40 | 68, 44, 61 | 3.6 |
+
+No D1 or D2 was refused or failed. Their p99 misses the target of 1.25 times: it is 1.2 to 1.5 times with 4 s, and 1.2 to 2.5 times without a store.
+
+With 500 ms and 10 dashboards a second, the store served 54,977 keys with 9 backups, against 63,233 with 12 before (one run each). That load did not reproduce the repeated
+lookups in the earlier build, so only `AttemptRaceTest` shows the new rule.
+
+**Open.** Neither cause below has been confirmed.
+
+- With 4 s of latency under that load, nearly every D3 and D4 exceeded the client's 15 s. The limit of 256 requests allows a worker 64 a second however few keys they have;
+  permits could be weighted by keys. A lone D3 also takes two round trips where it took one.
+- Without a store the workers use twice the CPU, probably because the coordinator repeats each failed query until it is `lookup.timeout` old.
