@@ -2,6 +2,7 @@ package dev.zaffre.execution.sort;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchBuilder;
+import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression.Literal;
@@ -20,6 +21,9 @@ public final class RangePartitioner {
     private static final int BUCKET_BITS = 11;
 
     private final RowOrder order;
+    /** Whether rows with the same first prefix word have the same key, unless that word is extreme. */
+    private final boolean hasOneWord;
+
     private final Batch boundRows;
     /** The first prefix word of each bound. */
     private final long[] boundWords;
@@ -43,6 +47,8 @@ public final class RangePartitioner {
      */
     public RangePartitioner(List<Type> types, List<SortKey> order, List<List<Literal>> bounds, MemoryContext memory) {
         this.order = new RowOrder(order);
+        hasOneWord =
+                order.size() == 1 && types.get(order.getFirst().columnIndex()).getLayout() == Layout.LONG;
         BatchBuilder builder = new BatchBuilder(types, memory);
         for (List<Literal> bound : bounds) {
             @Nullable Object[] values = new Object[types.size()];
@@ -101,6 +107,7 @@ public final class RangePartitioner {
 
     private int searchBounds(Batch batch, int row, int firstBound, int endBound) {
         long word = rowWords[row];
+        boolean isKeyInWord = hasOneWord && !KeyWords.isExtreme(word);
         int low = firstBound;
         int high = endBound;
         while (low < high) {
@@ -108,7 +115,8 @@ public final class RangePartitioner {
             int comparison = boundWords[middle] != word
                     ? Long.compare(boundWords[middle], word)
                     : Long.compare(secondBoundWords[middle], secondRowWords[row]);
-            if (comparison < 0 || (comparison == 0 && order.compareRows(boundRows, middle, batch, row) < 0)) {
+            if (comparison < 0
+                    || (comparison == 0 && !isKeyInWord && order.compareRows(boundRows, middle, batch, row) < 0)) {
                 low = middle + 1;
             } else {
                 high = middle;

@@ -53,6 +53,8 @@ public final class PlacementWriter {
     /** Steady deletes or compactions may rewrite a file of a table during every attempt to move it. */
     private static final int MAX_INCOMPLETE_MOVE_COUNT = 3;
 
+    private static final int MIN_RECEIVER_COUNT = 8;
+
     /** The files and the tables that one repair should change. */
     public record RepairBatch(Set<String> tableNames, Set<Long> fileIds) {}
 
@@ -453,7 +455,20 @@ public final class PlacementWriter {
                         .map(Worker::connection)
                         .toList());
         copies.removeIf(file -> completedCopies.contains(describeCopy.apply(file)));
-        workerCalls.copyFiles(copies, workers, replicaLocations::listSources);
+        Set<String> sourceIds = new HashSet<>();
+        Set<String> targetIds = new HashSet<>();
+        for (AssignedFile file : copies) {
+            sourceIds.addAll(replicaLocations.getHolders(file.fileId()));
+            targetIds.addAll(file.workerIds());
+        }
+        // The few workers that share files with a drained one must also serve queries, so each has about one receiver
+        // at a time.
+        Lists.partition(
+                        workers.stream()
+                                .filter(worker -> targetIds.contains(worker.id()))
+                                .toList(),
+                        Math.max(MIN_RECEIVER_COUNT, sourceIds.size()))
+                .forEach(receivers -> workerCalls.copyFiles(copies, receivers, replicaLocations::listSources));
         copies.forEach(file -> completedCopies.add(describeCopy.apply(file)));
         return movedTables;
     }

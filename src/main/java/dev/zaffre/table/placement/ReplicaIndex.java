@@ -181,13 +181,25 @@ final class ReplicaIndex {
                 .toList();
     }
 
-    synchronized List<PlacedFile> listAssignedFiles(String workerId) {
+    /** Other threads run between the files. */
+    List<PlacedFile> listAssignedFiles(String workerId) {
+        return LongStream.of(listAssignedFileIds(workerId))
+                .mapToObj(id -> findAssignedFile(id, workerId))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private synchronized long[] listAssignedFileIds(String workerId) {
         WorkerState worker = getWorker(workerId);
         return LongStream.concat(
                         worker.missingIds.longStream(),
                         worker.heldIds.longStream().filter(id -> !worker.extraIds.contains(id)))
-                .mapToObj(id -> describeFile(id, getFile(id)))
-                .toList();
+                .toArray();
+    }
+
+    private synchronized @Nullable PlacedFile findAssignedFile(long fileId, String workerId) {
+        FileState file = findFile(fileId);
+        return file != null && file.assignedIds.contains(workerId) ? describeFile(fileId, file) : null;
     }
 
     /** Returns whether the worker has an unassigned copy of a current file that lacks an assigned one. */
@@ -381,7 +393,7 @@ final class ReplicaIndex {
         file.lackingCount = lackingIds.size();
         lackingIds.forEach(id -> markAffected(id).missingIds.add(fileId));
         listExtraIds(file).forEach(id -> markAffected(id).extraIds.add(fileId));
-        recordChange(fileId, file);
+        recordChange(fileId, file, /* changesReaders= */ true);
     }
 
     private WorkerState markAffected(String workerId) {
@@ -391,13 +403,14 @@ final class ReplicaIndex {
 
     private void addHolder(long fileId, String workerId, WorkerState worker) {
         FileState file = getFile(fileId);
+        boolean wasComplete = isComplete(file);
         file.holders = holderSets.toggleWorker(file.holders, workerId);
         if (worker.missingIds.remove(fileId)) {
             file.lackingCount--;
         } else {
             worker.extraIds.add(fileId);
         }
-        recordChange(fileId, file);
+        recordChange(fileId, file, !wasComplete);
     }
 
     private void removeHolder(long fileId, String workerId, WorkerState worker) {
@@ -407,11 +420,14 @@ final class ReplicaIndex {
             worker.missingIds.add(fileId);
             file.lackingCount++;
         }
-        recordChange(fileId, file);
+        recordChange(fileId, file, !isComplete(file));
     }
 
-    private void recordChange(long fileId, FileState file) {
-        invalidatePlacements(file);
+    /** A surplus copy changes no readers, so no query waits for the lock while a move copies and deletes files. */
+    private void recordChange(long fileId, FileState file, boolean changesReaders) {
+        if (changesReaders) {
+            invalidatePlacements(file);
+        }
         if (isComplete(file)) {
             listExtraIds(file).forEach(id -> getWorker(id).surplusNanos = System.nanoTime());
         } else if (file.holders == WorkerSets.EMPTY && file.parts.isEmpty()) {

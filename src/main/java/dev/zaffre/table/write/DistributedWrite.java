@@ -34,6 +34,9 @@ final class DistributedWrite {
     /** Each unit of a batch reads all of its rows. With more units, a second pass costs less. */
     private static final int MAX_BATCH_UNIT_COUNT = 3;
 
+    /** Smaller batches write too many of their rows again. */
+    private static final int MIN_BATCH_FILES_PER_WORKER = 4;
+
     private final WriteJob job;
     private final WriteSteps steps;
     private final WriteTarget target;
@@ -112,13 +115,17 @@ final class DistributedWrite {
         return new ShuffleBatch(runner, steps, slices).writeFiles(getUnitRowCount());
     }
 
-    /** Only ranges gain from a batch that has a whole partition. */
+    /** The smallest batch has about one file for each task, which sorts it without spilling. Only ranges gain from a whole partition. */
     LayoutSweep.BatchLimits getBatchLimits() {
         long unitRowCount = getUnitRowCount();
         TableProperties properties = target.properties();
+        long fileCount = Math.max(
+                properties.getBucketCount(),
+                runner.listReceivers().stream()
+                        .mapToLong(worker -> Math.max(MIN_BATCH_FILES_PER_WORKER, job.getTaskLimit(worker.id()) - 1))
+                        .sum());
         return new LayoutSweep.BatchLimits(
-                Math.clamp(
-                        (long) properties.getBucketCount() * properties.fileRowCount(), unitRowCount / 2, unitRowCount),
+                Math.min(fileCount * properties.fileRowCount(), unitRowCount),
                 (properties.usesRanges() ? MAX_BATCH_UNIT_COUNT : 1) * unitRowCount);
     }
 

@@ -171,13 +171,17 @@ public final class WorkerCalls {
     /** Blocks until each of {@code workers} has stored the files that {@code entries} assign to it. */
     public void copyFiles(
             List<AssignedFile> entries, List<Worker> workers, LongFunction<List<NodeAddress>> listSources) {
+        Set<String> workerIds = Set.copyOf(getIds(workers));
         Map<String, List<FileCopy>> copiesByWorkerId = new HashMap<>();
         for (AssignedFile entry : entries) {
-            FileCopy copy = new FileCopy(entry.fileId(), listSources.apply(entry.fileId()));
-            entry.workerIds()
-                    .forEach(id -> copiesByWorkerId
-                            .computeIfAbsent(id, _ -> new ArrayList<>())
-                            .add(copy));
+            List<String> targetIds =
+                    entry.workerIds().stream().filter(workerIds::contains).toList();
+            if (!targetIds.isEmpty()) {
+                FileCopy copy = new FileCopy(entry.fileId(), listSources.apply(entry.fileId()));
+                targetIds.forEach(id -> copiesByWorkerId
+                        .computeIfAbsent(id, _ -> new ArrayList<>())
+                        .add(copy));
+            }
         }
         callWorkers(
                 workers.stream()
