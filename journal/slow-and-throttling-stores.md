@@ -41,6 +41,6 @@ lookups in the earlier build, so only `AttemptRaceTest` shows the new rule.
 
 **Open.** Neither cause below has been confirmed.
 
-- With 4 s of latency under that load, nearly every D3 and D4 exceeded the client's 15 s. The limit of 256 requests allows a worker 64 a second however few keys they have;
-  permits could be weighted by keys. A lone D3 also takes two round trips where it took one.
+- With 4 s of latency under that load, nearly every D3 and D4 exceeded the client's 15 s. The first guess was the limit of 256 requests, but at half the
+  load D3 still timed out with at most 165 in flight in six samples. Sequential round trips are more likely: a lone D3 takes two where it took one.
 - Without a store the workers use twice the CPU, probably because the coordinator repeats each failed query until it is `lookup.timeout` old.
