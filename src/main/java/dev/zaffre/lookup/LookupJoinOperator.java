@@ -92,7 +92,7 @@ final class LookupJoinOperator implements Operator {
         return !last.isBorrowed()
                 && queuedInputBytes + lookupBytes < maxQueuedBytes
                 && memory.canGrow(0)
-                && cache.canBufferMoreKeys();
+                && cache.canBufferMoreKeys(cpuAccount.isInteractive());
     }
 
     @Override
@@ -276,7 +276,7 @@ final class LookupJoinOperator implements Operator {
                 held.cancelProbe();
             } else if (!held.isProbed()
                     && 2 * byteCount < maxQueuedBytes
-                    && getCache().canBufferMoreKeys()) {
+                    && getCache().canBufferMoreKeys(cpuAccount.isInteractive())) {
                 probeBatch(held);
             }
             byteCount += held.getProbedRowCount() * rowBytes;

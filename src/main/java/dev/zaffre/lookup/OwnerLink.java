@@ -20,7 +20,9 @@ import java.util.function.Supplier;
  */
 final class OwnerLink {
     private static final long CHECK_INTERVAL_MILLIS = 100;
-    private static final Duration PING_TIMEOUT = Duration.ofMillis(400);
+    private static final long MIN_PING_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long MAX_PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+    private static final int LATENCY_FACTOR = 4;
     private static final long RECOVERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** Covers the queue of a store that throttles. */
@@ -33,6 +35,7 @@ final class OwnerLink {
     private final Set<Call> calls = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean isChecking = new AtomicBoolean();
     private volatile boolean isAvailable = true;
+    private volatile long pingTimeoutNanos = MIN_PING_TIMEOUT_NANOS;
     private volatile long lastPingNanos = System.nanoTime();
 
     OwnerLink(Supplier<Connection> connection, ScheduledExecutorService scheduler) {
@@ -48,7 +51,10 @@ final class OwnerLink {
         return isAvailable;
     }
 
-    CompletableFuture<OwnerProtocol.Rows> fetchRows(OwnerProtocol.GetRows request) {
+    /** {@code barrierLatencyNanos} shows how slow the workers or the store are in general, when a fallback would not help. */
+    CompletableFuture<OwnerProtocol.Rows> fetchRows(OwnerProtocol.GetRows request, long barrierLatencyNanos) {
+        pingTimeoutNanos =
+                Math.clamp(LATENCY_FACTOR * barrierLatencyNanos, MIN_PING_TIMEOUT_NANOS, MAX_PING_TIMEOUT_NANOS);
         Priority priority = request.isInteractive() ? Priority.INTERACTIVE : Priority.BULK;
         CompletableFuture<OwnerProtocol.Rows> response =
                 connection.get().call(OwnerProtocol.GET_ROWS, request, priority, CALL_TIMEOUT);
@@ -75,17 +81,22 @@ final class OwnerLink {
             finishCheck();
             return;
         }
-        var _ = connection
-                .get()
-                .call(OwnerProtocol.PING, Empty.INSTANCE, PING_TIMEOUT)
+        Connection current = connection.get();
+        long messageCount = current.getReceivedMessageCount();
+        var _ = current.call(OwnerProtocol.PING, Empty.INSTANCE, Duration.ofNanos(pingTimeoutNanos))
                 .whenComplete((_, failure) -> {
-                    isAvailable = failure == null;
+                    isAvailable =
+                            failure == null || (isTimeout(failure) && current.getReceivedMessageCount() > messageCount);
                     lastPingNanos = System.nanoTime();
-                    if (failure != null) {
+                    if (failure != null && !isAvailable) {
                         calls.forEach(call -> call.response().completeExceptionally(failure));
                     }
                     finishCheck();
                 });
+    }
+
+    private static boolean isTimeout(Throwable failure) {
+        return ZaffreException.from(failure) instanceof TransportException cause && cause.isTimeout();
     }
 
     private void finishCheck() {

@@ -1,5 +1,7 @@
 package dev.zaffre.lookup;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.VectorBuilder;
@@ -16,10 +18,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The keys of one cache for one owner. They leave at once while few requests are in flight, and share one otherwise. Thread-safe. */
 final class OwnerQueue {
-    private static final int MAX_IN_FLIGHT_COUNT = 32;
+    private static final Logger LOGGER = LoggerFactory.getLogger(OwnerQueue.class);
+    private static final int MAX_IN_FLIGHT_KEY_COUNT = 32 * OwnerProtocol.MAX_KEY_COUNT;
+    private static final long MAX_HOLD_MILLIS = 10;
     private static final int MAX_SMALL_KEY_COUNT = 128;
 
     /** A cache that is older by less than this has little that the refilling one lacks. */
@@ -42,6 +48,12 @@ final class OwnerQueue {
     @GuardedBy("this")
     private int inFlightCount;
 
+    @GuardedBy("this")
+    private int inFlightKeyCount;
+
+    @GuardedBy("this")
+    private boolean isTimerScheduled;
+
     OwnerQueue(StoreClient client, RowCache cache, Target target, OwnerLink link) {
         this.client = client;
         this.cache = cache;
@@ -57,41 +69,61 @@ final class OwnerQueue {
             }
             queuedKeyCount += keyIndexes.length;
         }
-        sendRequests();
+        sendRequests(/* mayHold= */ true);
     }
 
-    private void sendRequests() {
-        for (List<Part> parts = takeParts(); !parts.isEmpty(); parts = takeParts()) {
+    private void sendRequests(boolean mayHold) {
+        for (List<Part> parts = takeParts(mayHold); !parts.isEmpty(); parts = takeParts(mayHold)) {
+            int keyCount =
+                    parts.stream().mapToInt(part -> part.keyIndexes().length).sum();
             CompletableFuture<?> completion = sendRequest(parts);
             if (completion.isDone()) {
-                finishRequest();
+                finishRequest(keyCount);
             } else {
                 var _ = completion.whenComplete((_, _) -> {
-                    finishRequest();
-                    sendRequests();
+                    finishRequest(keyCount);
+                    sendRequests(/* mayHold= */ true);
                 });
             }
         }
     }
 
-    private synchronized List<Part> takeParts() {
+    private synchronized List<Part> takeParts(boolean mayHold) {
         List<Part> parts = new ArrayList<>();
-        if (inFlightCount
-                < (queuedKeyCount <= MAX_SMALL_KEY_COUNT ? client.maxSmallRequestCount() : MAX_IN_FLIGHT_COUNT)) {
-            int keyCount = 0;
-            while (!queuedParts.isEmpty()
-                    && keyCount + queuedParts.element().keyIndexes().length <= OwnerProtocol.MAX_KEY_COUNT) {
-                parts.add(queuedParts.remove());
-                keyCount += parts.getLast().keyIndexes().length;
-            }
-            queuedKeyCount -= keyCount;
-            inFlightCount += parts.isEmpty() ? 0 : 1;
+        if (queuedParts.isEmpty() || inFlightKeyCount >= MAX_IN_FLIGHT_KEY_COUNT) {
+            return parts;
         }
+        if (mayHold && queuedKeyCount <= MAX_SMALL_KEY_COUNT && inFlightCount >= client.maxSmallRequestCount()) {
+            if (!isTimerScheduled) {
+                isTimerScheduled = true;
+                var _ = client.retryPolicy()
+                        .scheduler()
+                        .schedule(this::handleTimer, MAX_HOLD_MILLIS, TimeUnit.MILLISECONDS);
+            }
+            return parts;
+        }
+        int keyCount = 0;
+        while (!queuedParts.isEmpty()
+                && keyCount + queuedParts.element().keyIndexes().length <= OwnerProtocol.MAX_KEY_COUNT) {
+            parts.add(queuedParts.remove());
+            keyCount += parts.getLast().keyIndexes().length;
+        }
+        queuedKeyCount -= keyCount;
+        inFlightKeyCount += keyCount;
+        inFlightCount++;
         return parts;
     }
 
-    private synchronized void finishRequest() {
+    private void handleTimer() {
+        synchronized (this) {
+            isTimerScheduled = false;
+        }
+        sendRequests(/* mayHold= */ false);
+    }
+
+    private synchronized void finishRequest(int keyCount) {
         inFlightCount--;
+        inFlightKeyCount -= keyCount;
     }
 
     /** Whatever fails is left to the store, which also reports the errors that are its own. */
@@ -110,14 +142,17 @@ final class OwnerQueue {
                 return CompletableFuture.completedFuture(true);
             }
             long ageNanos = sendNanos - cache.getFreshness().getCreationNanos();
-            return link.fetchRows(new OwnerProtocol.GetRows(
-                            cache.getProjection(),
-                            Frames.encodeBatch(new Batch(keys.getRowCount(), List.of(keys.build())), memory),
-                            target.isInteractive(),
-                            target.fingerprint(),
-                            target.isRefill() ? ageNanos + MIN_AGE_DIFFERENCE_NANOS : 0))
+            return link.fetchRows(
+                            new OwnerProtocol.GetRows(
+                                    cache.getProjection(),
+                                    Frames.encodeBatch(new Batch(keys.getRowCount(), List.of(keys.build())), memory),
+                                    target.isInteractive(),
+                                    target.fingerprint(),
+                                    target.isRefill() ? ageNanos + MIN_AGE_DIFFERENCE_NANOS : 0),
+                            requireNonNull(cache.getFeed()).getLatencyNanos())
                     .thenAccept(rows -> storeRows(rows, sentParts, sendNanos))
-                    .exceptionally(_ -> {
+                    .exceptionally(failure -> {
+                        LOGGER.debug("A lookup at {} failed: {}", target, failure.getMessage());
                         cache.getRouter().fallBack(target, sentParts);
                         return null;
                     });

@@ -184,8 +184,8 @@ final class PackedProber {
 
     private boolean joinPendingEntry(long entry, Vector keys, int row, ProbeResult result) {
         int keyIndex = PackedLayout.getKeyIndex(entry);
-        int dependencyIndex = claims.joinGroup(
-                PackedLayout.getGroupId(entry, result.getCache().getLastGroupId()), result);
+        int dependencyIndex =
+                claims.joinGroup(result.getCache().findGroupId(PackedLayout.getGroupIdBits(entry)), result);
         if (dependencyIndex == KeyClaims.NO_DEPENDENCY
                 || !claims.hasKey(dependencyIndex, keyIndex, keys, row, result)
                 || !KeyClaims.isCurrent(dependencyIndex, PartitionedKeys.hashKey(keys.getLong(row)), result)) {

@@ -1,7 +1,5 @@
 package dev.zaffre.lookup;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.lookup.StoreRequest.Part;
 import dev.zaffre.lookup.table.PartitionedKeys;
@@ -11,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Packs the missing keys of one cache, from any tasks, into requests of the store's maximum size. A full request leaves
@@ -22,14 +21,16 @@ final class RequestPacker {
     private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int SMALL_REQUEST_DIVISOR = 8;
 
-    /** The unsent keys for one shard. The packer's lock guards the fields. */
+    /** The unsent keys of one class for one shard. The packer's lock guards the fields. */
     private static final class OpenRequest {
         final int shardIndex;
         List<Part> parts = new ArrayList<>();
         int keyCount;
         long firstKeyNanos;
-        /** The small requests in flight, by whether they are interactive. Bulk ones may wait long for a permit. */
-        final Multiset<Boolean> smallRequests = HashMultiset.create();
+        int smallInFlightCount;
+
+        @Nullable
+        StoreRequest lastRequest;
 
         OpenRequest(int shardIndex) {
             this.shardIndex = shardIndex;
@@ -39,6 +40,8 @@ final class RequestPacker {
     private final StoreClient client;
     private final RowCache cache;
     private final int maxKeyCount;
+
+    /** The bulk requests, then the interactive ones, with which bulk keys must not pass the queue. */
     private final List<OpenRequest> openRequests;
 
     @GuardedBy("this")
@@ -48,17 +51,20 @@ final class RequestPacker {
         this.client = client;
         this.cache = cache;
         maxKeyCount = client.source().getMaxKeyCount();
-        openRequests = IntStream.range(0, client.source().getShardCount())
-                .mapToObj(OpenRequest::new)
+        int shardCount = client.source().getShardCount();
+        openRequests = IntStream.range(0, 2 * shardCount)
+                .mapToObj(index -> new OpenRequest(index % shardCount))
                 .toList();
     }
 
     /** Requests some keys of {@code group}, to which the caller has a reference. */
     void addKeys(KeyGroup group, int[] keyIndexes) {
-        int[][] indexesByShard = splitByShard(group, keyIndexes, openRequests.size());
+        int shardCount = openRequests.size() / 2;
+        int firstIndex = group.isInteractive() ? shardCount : 0;
+        int[][] indexesByShard = splitByShard(group, keyIndexes, shardCount);
         List<StoreRequest> fullRequests = new ArrayList<>();
         synchronized (this) {
-            for (OpenRequest open : openRequests) {
+            for (OpenRequest open : openRequests.subList(firstIndex, firstIndex + shardCount)) {
                 appendKeys(group, open, indexesByShard[open.shardIndex], fullRequests);
             }
         }
@@ -66,7 +72,7 @@ final class RequestPacker {
         scheduleTimer();
     }
 
-    /** Sends the partial requests, except small ones that have to wait. */
+    /** Sends the partial requests, except small ones that have to wait, and those that would only queue and can still fill. */
     void flushRequests() {
         openRequests.forEach(this::flushRequest);
     }
@@ -76,27 +82,26 @@ final class RequestPacker {
         boolean isSmall;
         synchronized (this) {
             isSmall = open.keyCount < maxKeyCount / SMALL_REQUEST_DIVISOR;
-            boolean isInteractive =
-                    open.parts.stream().anyMatch(part -> part.group().isInteractive());
             if (open.keyCount == 0
+                    || (open.lastRequest != null && !open.lastRequest.isStarted())
                     || (isSmall
-                            && open.smallRequests.count(isInteractive) >= client.maxSmallRequestCount()
+                            && open.smallInFlightCount >= client.maxSmallRequestCount()
                             && System.nanoTime() - open.firstKeyNanos < MAX_HOLD_NANOS)) {
                 return;
             }
-            open.smallRequests.add(isInteractive, isSmall ? 1 : 0);
+            open.smallInFlightCount += isSmall ? 1 : 0;
             request = closeRequest(open);
         }
         if (isSmall) {
-            var _ = request.getCompletion().thenRun(() -> finishSmallRequest(open, request.isInteractive()));
+            var _ = request.getCompletion().thenRun(() -> finishSmallRequest(open));
         }
         request.submit();
     }
 
-    private void finishSmallRequest(OpenRequest open, boolean isInteractive) {
+    private void finishSmallRequest(OpenRequest open) {
         boolean wasAtLimit;
         synchronized (this) {
-            wasAtLimit = open.smallRequests.remove(isInteractive, 1) == client.maxSmallRequestCount();
+            wasAtLimit = open.smallInFlightCount-- == client.maxSmallRequestCount();
         }
         if (wasAtLimit) {
             flushRequest(open);
@@ -140,6 +145,7 @@ final class RequestPacker {
     @GuardedBy("this")
     private StoreRequest closeRequest(OpenRequest open) {
         StoreRequest request = new StoreRequest(client, cache, open.shardIndex, open.parts);
+        open.lastRequest = request;
         open.parts = new ArrayList<>();
         open.keyCount = 0;
         return request;

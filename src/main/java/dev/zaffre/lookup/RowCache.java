@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.lookup.change.ChangeFeed;
 import dev.zaffre.lookup.change.RecentChanges;
 import dev.zaffre.lookup.source.Projection;
+import dev.zaffre.lookup.table.PackedLayout;
 import dev.zaffre.lookup.table.PartitionedKeys;
 import dev.zaffre.lookup.table.RowFormat;
 import dev.zaffre.lookup.table.RowTable;
@@ -14,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,9 @@ final class RowCache {
 
     private static final long MAX_PUSHED_IDLE_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+    /** More only lengthen the queue of a store that is saturated. */
+    private static final int MAX_AWAITED_GROUP_COUNT = 512;
+
     private final StoreClient client;
     private final Projection projection;
     private final CachePartitions partitions;
@@ -45,6 +50,11 @@ final class RowCache {
     private final @Nullable RowTable[] tables = new RowTable[PartitionedKeys.PARTITION_COUNT];
 
     private final Map<Long, KeyGroup> groupsById = new ConcurrentHashMap<>();
+
+    /** A live group for each value of the low bits of an id, which are all that a packed entry has. */
+    private final AtomicLongArray groupIdsByLowBits = new AtomicLongArray(PackedLayout.GROUP_ID_COUNT);
+
+    private final AtomicInteger awaitedGroupCount = new AtomicInteger();
     private final AtomicLong lastGroupId = new AtomicLong();
     private final AtomicInteger referenceCount = new AtomicInteger(1);
     private volatile long lastProbeNanos = System.nanoTime();
@@ -168,19 +178,27 @@ final class RowCache {
     /** Returns a new group with one reference. The group keeps this cache, and so its dictionaries, alive. */
     KeyGroup createGroup(ProbeOptions options, boolean isPacked) {
         KeyGroup group = new KeyGroup(
-                lastGroupId.incrementAndGet(),
+                allocateGroupId(),
                 this,
                 options,
                 isPacked,
                 client.bufferMemory().createChild());
         retain();
         groupsById.put(group.getId(), group);
+        awaitedGroupCount.incrementAndGet();
+        var _ = group.getCompletion().whenComplete((_, _) -> awaitedGroupCount.decrementAndGet());
         return group;
     }
 
     /** Returns whether the groups of all queries leave room for a task to probe ahead of the batch that it waits for. */
-    boolean canBufferMoreKeys() {
-        return client.bufferMemory().canGrow(0);
+    boolean canBufferMoreKeys(boolean isInteractive) {
+        return (isInteractive || awaitedGroupCount.get() < MAX_AWAITED_GROUP_COUNT)
+                && client.bufferMemory().canGrow(0);
+    }
+
+    /** Returns the id of the live group with {@code lowBits}, or 0. */
+    long findGroupId(int lowBits) {
+        return groupIdsByLowBits.get(lowBits);
     }
 
     @Nullable
@@ -190,7 +208,26 @@ final class RowCache {
 
     void removeGroup(KeyGroup group) {
         groupsById.remove(group.getId());
+        groupIdsByLowBits.compareAndSet(getLowBits(group.getId()), group.getId(), 0);
+        // Nothing waits for it any more.
+        group.getCompletion().cancel(false);
         release();
+    }
+
+    /** Skips the ids whose low bits are in use. If many are, it takes them from an older group, whose keys can then not be joined. */
+    private long allocateGroupId() {
+        long id = lastGroupId.incrementAndGet();
+        for (int attempt = 0;
+                attempt < PackedLayout.GROUP_ID_COUNT && groupIdsByLowBits.get(getLowBits(id)) != 0;
+                attempt++) {
+            id = lastGroupId.incrementAndGet();
+        }
+        groupIdsByLowBits.set(getLowBits(id), id);
+        return id;
+    }
+
+    private static int getLowBits(long groupId) {
+        return (int) (groupId % PackedLayout.GROUP_ID_COUNT);
     }
 
     void recordProbe() {

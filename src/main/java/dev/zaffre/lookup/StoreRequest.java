@@ -31,6 +31,8 @@ final class StoreRequest {
 
     private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
 
+    private volatile boolean isStarted;
+
     StoreRequest(StoreClient client, RowCache cache, int shardIndex, List<Part> parts) {
         this.client = client;
         this.cache = cache;
@@ -58,7 +60,13 @@ final class StoreRequest {
         client.shardQueues().get(shardIndex).submitRequest(this);
     }
 
+    /** Returns whether the request has left its queue. */
+    boolean isStarted() {
+        return isStarted;
+    }
+
     void execute(long startNanos) {
+        isStarted = true;
         if (parts.stream().noneMatch(part -> part.group().isAwaited())) {
             completion.complete(false);
             return;

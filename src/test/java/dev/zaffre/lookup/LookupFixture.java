@@ -11,6 +11,7 @@ import dev.zaffre.common.Metrics;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.lookup.change.FeedId;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
@@ -44,6 +45,13 @@ final class LookupFixture implements AutoCloseable {
     LookupFixture(FakeStore store, Map<String, String> settings, long cacheLimit) {
         cachePool = new MemoryPool("worker.cache_limit", cacheLimit);
         service = new LookupService(store, new Configuration(settings), metrics, cachePool);
+        if (store.barrierGate.get().isDone()) {
+            // Requests then reach the store on the thread of the test.
+            service.getRegistry()
+                    .openFeed(new FeedId("profiles", Type.BIGINT))
+                    .whenStarted()
+                    .join();
+        }
     }
 
     /** Creates a worker that has peers. */

@@ -35,14 +35,17 @@ import org.slf4j.LoggerFactory;
 public final class ChangeFeed {
     private static final Logger LOGGER = LoggerFactory.getLogger(ChangeFeed.class);
 
-    /** Bounds the changes that a query after an idle period waits for, and those that a switch invalidates again. */
+    /** The store is polled this often, because it retains few changes. */
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-    /** A round is late, or fails, after this many average round trips, but not before the following minimums. */
+    /** Workers are polled on one tick in this many, which bounds the changes that a switch invalidates again. */
+    private static final int PEER_POLL_TICK_COUNT = 4;
+
+    /** A round is late after this many average round trips, but not before {@link #MIN_HEDGE_NANOS}. */
     private static final int LATENCY_FACTOR = 3;
 
     private static final long MIN_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final long MIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final int MAX_ATTEMPT_COUNT = 6;
 
     private final FeedId id;
@@ -55,6 +58,7 @@ public final class ChangeFeed {
     private final Map<Optional<NodeAddress>, Upstream> upstreamsByAddress = new LinkedHashMap<>();
     private final Map<Column, Long> requestNanosByColumn = new HashMap<>();
     private @Nullable Upstream active;
+    private long tickCount;
     private long confirmedNanos = System.nanoTime();
     private volatile boolean isAvailable = true;
     private volatile String serverSetId = "";
@@ -79,6 +83,11 @@ public final class ChangeFeed {
     /** Returns false from the failure of a round until the next barrier. */
     public boolean isAvailable() {
         return isAvailable;
+    }
+
+    /** Returns the average duration of a barrier. */
+    public long getLatencyNanos() {
+        return rounds.getLatencyNanos();
     }
 
     /** Rows must not be read for a cache before this completes, since their changes could precede the stream. */
@@ -112,6 +121,11 @@ public final class ChangeFeed {
     private void pollParents() {
         List<Upstream> upstreams = listUpstreams();
         Upstream preferred = chooseUpstream(upstreams);
+        tickCount++;
+        boolean isSettled = isAvailable && upstreams.stream().allMatch(Upstream::isContinuous);
+        if (isSettled && tickCount % PEER_POLL_TICK_COUNT != 0 && !upstreamsByAddress.containsKey(Optional.empty())) {
+            return;
+        }
         for (Upstream upstream : upstreams) {
             if (!upstream.equals(preferred)) {
                 services.counters().barriers().increment();
@@ -127,7 +141,9 @@ public final class ChangeFeed {
                                 services.executor());
             }
         }
-        var _ = rounds.joinRound(System.nanoTime());
+        if (!isSettled || System.nanoTime() - confirmedNanos > POLL_INTERVAL.toNanos() / 2) {
+            var _ = rounds.joinRound(System.nanoTime());
+        }
     }
 
     /** Returns the parents in order of preference. A former parent stays while it is active. */
@@ -157,9 +173,7 @@ public final class ChangeFeed {
 
     private void sendRound(CompletableFuture<Boolean> result) {
         long lateNanos = LATENCY_FACTOR * rounds.getLatencyNanos();
-        long timeoutNanos = Math.min(
-                Math.max(MIN_TIMEOUT_NANOS, lateNanos), services.timeout().toNanos() / 2);
-        runUnlessDone(result, timeoutNanos, () -> failRound(result));
+        runUnlessDone(result, services.timeout().toNanos() / 2, () -> failRound(result));
         List<Upstream> upstreams = listUpstreams();
         Upstream upstream = chooseUpstream(upstreams);
         if (upstreams.size() > 1) {
@@ -225,7 +239,9 @@ public final class ChangeFeed {
 
     /** Returns the columns that this worker and its followers would like to receive. */
     private List<Column> listColumns(long nowNanos) {
-        requestNanosByColumn.values().removeIf(nanos -> nowNanos - nanos > 8 * POLL_INTERVAL.toNanos());
+        requestNanosByColumn
+                .values()
+                .removeIf(nanos -> nowNanos - nanos > 3 * PEER_POLL_TICK_COUNT * POLL_INTERVAL.toNanos());
         return Stream.concat(listener.listPushedColumns().stream(), requestNanosByColumn.keySet().stream())
                 .distinct()
                 .toList();

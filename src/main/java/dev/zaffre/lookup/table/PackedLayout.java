@@ -13,6 +13,7 @@ public final class PackedLayout {
     static final int HEADER_MASK = (1 << HEADER_BIT_COUNT) - 1;
     private static final int AVAILABLE_BIT_COUNT = Long.SIZE - 1 - HEADER_BIT_COUNT;
     private static final int PENDING_FIELD_BIT_COUNT = 12;
+    public static final int GROUP_ID_COUNT = 1 << PENDING_FIELD_BIT_COUNT;
     private static final int PENDING_FIELD_MASK = (1 << PENDING_FIELD_BIT_COUNT) - 1;
     private static final int MIN_TAG_SHIFT = HEADER_BIT_COUNT + 2 * PENDING_FIELD_BIT_COUNT;
 
@@ -45,10 +46,9 @@ public final class PackedLayout {
         return (fields << HEADER_BIT_COUNT) | RowHeader.REFERENCED | RowHeader.PENDING;
     }
 
-    /** Returns the latest id up to {@code lastGroupId} that the entry can mean. The caller verifies the group's key. */
-    public static long getGroupId(long pendingEntry, long lastGroupId) {
-        long lowBits = pendingEntry >>> (HEADER_BIT_COUNT + PENDING_FIELD_BIT_COUNT);
-        return lastGroupId - ((lastGroupId - lowBits) & PENDING_FIELD_MASK);
+    /** Returns the low bits of the group id. The caller verifies the group's key. */
+    public static int getGroupIdBits(long pendingEntry) {
+        return (int) (pendingEntry >>> (HEADER_BIT_COUNT + PENDING_FIELD_BIT_COUNT)) & PENDING_FIELD_MASK;
     }
 
     public static int getKeyIndex(long pendingEntry) {
