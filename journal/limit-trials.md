@@ -41,3 +41,14 @@ four cores were shared with other work. Each figure is the median of 50 warm run
 | The threshold also applied again within a split | 0.9M to 1.1M | 4.9 to 7.4 |
 
 The earlier build had already skipped most files on two workers, by each worker's own threshold. That does not work with one file on each worker.
+
+The workers of each attempt were counted on 120 workers in one process, with two replicas, for 118 of the 1,000 stores. The table was one day at 1/500 of the density, in
+files of 5,000 rows, so D4 had `LIMIT 1`. Three hundred workers exceeded the test's heap.
+
+| query | workers that scan | workers with any task |
+| --- | --- | --- |
+| D4 | 1 | 1 or 2 |
+| D3 | 1 to 12, by the store's files | The same |
+| `SELECT * ... LIMIT 10` | 1 | 1 |
+
+D4's second worker runs the final sort and the lookups, probably because the layout moves those away from a worker whose scans have lately been slow.

@@ -34,6 +34,9 @@ The client fetched 1,000 to 10,000 rows a second and left after 60 s. The figure
 No fetch took over 70 ms. The lone result was bound by the four cores. The second row also has other changes since `85eea516`. Its ranges fit in memory, which I take
 to be most of its gain, but I did not separate them.
 
+Sixteen such clients of a 7.5M-row E2 shared a rate of 20MB for 44 s. They caused 934 MB, of which the rate and its burst allow 920, and each got 56 or 75 MB. No fetch after the first
+took over 80 ms. With a worker of three killed 0.3, 1, 2 or 3 s into that query, the result had the same bytes as without a fault.
+
 By these figures, each of four coordinators receives 419 MB/s of later ranges, at most 42 MB/s of needed ones, and about 35 MB/s of exports by the mix's rates. That is 40% of
 its link. It is a model: no run had the full mix.
 
