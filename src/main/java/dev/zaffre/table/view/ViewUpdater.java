@@ -38,6 +38,9 @@ public final class ViewUpdater implements UpdateExtension {
     private final Supplier<StateWriter> writer;
     private final Map<String, ViewReviser> revisersByName = new HashMap<>();
 
+    /** No other view joins an update that changes none of its tables, because an update that writes an entry ends the change. */
+    private final Set<String> requestedNames = new TreeSet<>();
+
     public ViewUpdater(
             TablePins pins, BlobReader blobs, Supplier<MaintenancePlanner> planner, Supplier<StateWriter> writer) {
         this.pins = pins;
@@ -48,6 +51,7 @@ public final class ViewUpdater implements UpdateExtension {
 
     /** Makes each later update maintain the view, even if it changes none of its tables. */
     void requestMaintenance(String viewName, Request request) {
+        requestedNames.add(viewName);
         revisersByName.put(viewName, createReviser(viewName, Cause.BACKGROUND, request));
     }
 
@@ -56,7 +60,7 @@ public final class ViewUpdater implements UpdateExtension {
         try (TableSnapshot before = new TableSnapshot(pins, null)) {
             CatalogState current = before.getTables().getState();
             CatalogState next = update.applyTo(current);
-            Set<String> viewNames = new TreeSet<>(revisersByName.keySet());
+            Set<String> viewNames = new TreeSet<>(requestedNames);
             if (!next.equals(current)) {
                 viewNames.addAll(next.listAffectedViewNames(next.listChangedNames(EntryKind.TABLE, current)));
             }

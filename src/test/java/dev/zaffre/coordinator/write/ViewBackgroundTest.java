@@ -77,6 +77,10 @@ class ViewBackgroundTest {
         clients.add(repeatAction(
                 2, index -> views.replaceTable("product", selectProducts("'c' || range % " + (2 + index), "''"))));
         clients.add(repeatAction(1, _ -> views.fetchRows("CREATE MATERIALIZED VIEW by_day AS " + totalQuery)));
+        clients.add(repeatAction(
+                3,
+                index -> views.fetchRows(
+                        "ALTER TABLE sales SET (cluster_by = '%s')".formatted(index % 2 == 0 ? "store" : "id"))));
         // One statement pins one version of the view and of the table.
         clients.add(repeatAction(
                 20,
