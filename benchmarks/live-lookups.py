@@ -2,14 +2,13 @@
 """Measures `steady` from empty caches while profiles change, on the simulator or on one Redis.
 
 `prepare` generates and imports the data, and saves the profiles as a Redis snapshot. `run` starts a new cluster for each
-store. Redis needs `redis-server`, `redis-cli` and the Python package `duckdb`. ZAFFRE names another build's launcher.
+store. Redis needs `redis-server` and `redis-cli`. ZAFFRE names another build's launcher.
 """
 import argparse
 import contextlib
 import json
 import os
 import re
-import socket
 import subprocess
 import threading
 import time
@@ -74,30 +73,20 @@ def start_cluster(options, store):
         run_zaffre("cluster", "stop", "--state-dir", options.directory / "state", cpus=options.client_cpus)
 
 
-def save_redis_snapshot(options):
-    import duckdb
+def list_profile_arguments(options):
+    return ["bench", "profiles", "--data", options.directory / "data", "--redis-file", options.directory / "redis.json"]
 
-    data_directory = options.directory / "data"
-    commands_path = options.directory / "commands.txt"
-    fields = ", ".join(f"'{name}', {name}" for name in PROFILE_COLUMNS if name != "customer_id")
-    duckdb.execute(
-        f"""COPY (SELECT concat_ws(' ', 'HSET', 'customer:' || customer_id, {fields})
-        FROM '{data_directory}/customer_profile/*.parquet') TO '{commands_path}' (HEADER false)"""
-    )
-    duckdb.execute(
-        f"""COPY (SELECT customer_id FROM (SELECT customer_id FROM '{data_directory}/sales/*.parquet' LIMIT 500000)
-        SEMI JOIN '{data_directory}/customer_profile/*.parquet' USING (customer_id) ORDER BY random())
-        TO '{options.directory}/updated-keys.txt' (HEADER false)"""
-    )
-    with start_redis(options), commands_path.open() as commands:
-        wait_for_redis(options)
-        call_redis(options, "--pipe", stdin=commands, check=True)
-        row_count = int(call_redis(options, "DBSIZE"))
-        call_redis(options, "SAVE", check=True)
-    commands_path.unlink()
+
+def save_redis_snapshot(options):
     table = {"name": "customer_profile", "key_column": "customer_id", "key_prefix": "customer:"}
-    table |= {"row_count": row_count, "columns": PROFILE_COLUMNS}
+    table |= {"columns": PROFILE_COLUMNS}
     declaration = {"endpoints": [f"redis://127.0.0.1:{options.redis_port}"], "tables": [table]}
+    (options.directory / "redis.json").write_text(json.dumps(declaration))
+    with start_redis(options):
+        wait_for_redis(options)
+        run_zaffre(*list_profile_arguments(options), "--load", "--duration", "0s", cpus=options.client_cpus)
+        table["row_count"] = int(call_redis(options, "DBSIZE"))
+        call_redis(options, "SAVE", check=True)
     (options.directory / "redis.json").write_text(json.dumps(declaration))
 
 
@@ -115,17 +104,14 @@ def prepare_data(options):
         loader.join()
 
 
-def update_redis(options, stop_event):
-    """Changes UPDATE_RATE profiles a second, drawn like the customers of sales."""
-    keys = (options.directory / "updated-keys.txt").read_text().split()
-    with socket.create_connection(("127.0.0.1", options.redis_port)) as connection:
-        connection.sendall(b"CLIENT REPLY OFF\r\n")
-        start_time, update_count = time.monotonic(), 0
-        while not stop_event.wait(0.001):
-            while update_count < (time.monotonic() - start_time) * UPDATE_RATE:
-                update_count += 1
-                key = keys[update_count % len(keys)]
-                connection.sendall(f"HSET customer:{key} lifetime_value {update_count}\r\n".encode())
+@contextlib.contextmanager
+def update_redis(options):
+    command = [ZAFFRE, *list_profile_arguments(options), "--update-rate", UPDATE_RATE, "--duration", "1h"]
+    with subprocess.Popen(["taskset", "-c", options.client_cpus, *map(str, command)]) as updater:
+        try:
+            yield
+        finally:
+            updater.kill()
 
 
 def sum_counters(options):
@@ -149,11 +135,7 @@ def run_steady(options, store):
         stack.enter_context(start_cluster(options, store))
         if store == "redis":
             wait_for_redis(options)
-            stop_event = threading.Event()
-            updater = threading.Thread(target=update_redis, args=[options, stop_event])
-            updater.start()
-            stack.callback(updater.join)
-            stack.callback(stop_event.set)
+            stack.enter_context(update_redis(options))
         arguments = ["--state-dir", options.directory / "state", "--seed", options.seed, "--json", report_path]
         arguments += ["--warm-up", "0s", "--timeout", "30s", *options.bench_options.split()]
         run_zaffre("bench", "steady", *arguments, cpus=options.client_cpus, check=False)
