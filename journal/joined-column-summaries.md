@@ -38,6 +38,9 @@ counts equal those of `85eea516`, which had the same ranges without the order.
 | Seven later queries | 1.05 to 1.60 | 0.35 to 0.46 |
 | The first query after they have moved back | 1.15 | 0.7 |
 
+After a restart, that first query took 14 s instead of 4.4 s. Most of its profile was the verification of image blocks, which a worker does for sections
+beyond its share of the cache.
+
 The first refresh that I tried gave 0.17 for most subcategories and over 4 for two. Its two hashes were correlated, so it moved all products into a few subcategories.
 
 The first query of a split still reads its keys, once for each worker that scans it. The writer could store both summaries, but they depend on a numbering of the

@@ -9,6 +9,7 @@ import dev.zaffre.memory.MemoryContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +58,7 @@ public final class BlockValues {
                 }
             }
             // The values of an ordered split come in a few ascending runs, which a merge sort only copies.
-            long[] sortedValues = distinctValues.toLongArray();
+            long[] sortedValues = Arrays.copyOf(distinctValues.elements(), distinctValues.size());
             LongArrays.mergeSort(sortedValues);
             words.add((long) sortedValues.length << FLAG_COUNT | flags);
             for (int index = 0; index < sortedValues.length; index++) {
