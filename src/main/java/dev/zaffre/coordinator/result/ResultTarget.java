@@ -40,6 +40,11 @@ public interface ResultTarget {
         return true;
     }
 
+    /** Discards the rows so that another plan can produce the result. Returns false if a client may have read some. */
+    default boolean tryDiscardRows() {
+        return true;
+    }
+
     /** Prepares for another attempt, after the root task of the last one has ended. It throws if none can continue the result. */
     void prepareRetry();
 

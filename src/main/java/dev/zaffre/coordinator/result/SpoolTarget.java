@@ -93,6 +93,11 @@ public final class SpoolTarget implements ResultTarget {
     }
 
     @Override
+    public boolean tryDiscardRows() {
+        return writer.tryReset();
+    }
+
+    @Override
     public void prepareRetry() {
         hasProgressed = false;
         if (result.tryRollBack()) {

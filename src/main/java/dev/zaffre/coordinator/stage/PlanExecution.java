@@ -92,6 +92,7 @@ final class PlanExecution {
     private Duration backoff = Duration.ZERO;
     private boolean wasSuspended;
     private boolean wasRejected;
+    private @Nullable ZaffreException copyLoss;
 
     /** Completes when the workers have acknowledged the next attempt; it releases the permit of a retry. */
     private CompletableFuture<Void> acknowledgement = new CompletableFuture<>();
@@ -270,6 +271,13 @@ final class PlanExecution {
     }
 
     private State backOff(ResultTarget target) {
+        if (copyLoss != null
+                && stage.kind() == StageKind.QUERY
+                && LostViewFailure.hasOutdatedStates(
+                        plan, tables, stage.services().storage().getReplicaLocations())
+                && target.tryDiscardRows()) {
+            throw new LostViewFailure(copyLoss);
+        }
         scope.countRetry();
         target.prepareRetry();
         placer.setCompleteSplits(target.getCompleteSplits());
@@ -364,7 +372,8 @@ final class PlanExecution {
     private void recordFailure(ZaffreException failure) {
         acknowledgement.completeExceptionally(failure);
         wasRejected = failure.getCode() == ErrorCode.BUSY;
-        placer.setNeedsCurrentView(isCopyLost(failure));
+        copyLoss = isCopyLost(failure) ? failure : null;
+        placer.setNeedsCurrentView(copyLoss != null);
     }
 
     private static boolean isCopyLost(ZaffreException failure) {

@@ -22,7 +22,7 @@ enum PlanFallback {
     INLINED_PARTITIONED,
     /** The states of a materialized view may have been lost since the planning, which now leaves them out. */
     REPLANNED,
-    /** The workers may not have reported yet that the states of a materialized view are damaged. */
+    /** Each plan may discover further damaged states. */
     WITHOUT_VIEWS;
 
     /** The order in which the plans are tried. A sequence ends at the first plan that does not handle the latest error. */
@@ -43,7 +43,8 @@ enum PlanFallback {
                         && (failure.getCode() == ErrorCode.DATA_UNAVAILABLE
                                 || failure.getCode() == ErrorCode.DATA_CORRUPT);
             case WITHOUT_VIEWS ->
-                readsView(failedPlan.getExecutedPlan()) && failure.getCode() == ErrorCode.DATA_CORRUPT;
+                failure instanceof LostViewFailure
+                        || (readsView(failedPlan.getExecutedPlan()) && failure.getCode() == ErrorCode.DATA_CORRUPT);
         };
     }
 

@@ -15,6 +15,7 @@ import dev.zaffre.table.metadata.TableVersion;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -100,8 +101,15 @@ public final class ViewCoverage {
 
     /** Returns what a query can use of the view. The units that have a file without a live copy are left out. */
     public MaterializedView describeView(Function<PartIndex, BitSet> findLostFiles) {
+        Set<CoverageUnit> lostUnits = findLostUnits(findLostFiles);
+        if (!lostUnits.isEmpty()) {
+            // During an outage of all workers, queries must not turn to the fact table.
+            lostUnits.removeIf(unit -> listFactFiles(unit.factFiles()).stream()
+                    .allMatch(
+                            subset -> subset.fileIndexes().stream().allMatch(findLostFiles.apply(subset.part())::get)));
+        }
         return descriptionsByLostUnits
-                .computeIfAbsent(findLostUnits(findLostFiles), this::createDescription)
+                .computeIfAbsent(lostUnits, this::createDescription)
                 .view();
     }
 
@@ -119,7 +127,7 @@ public final class ViewCoverage {
         }
         return intactUnits.stream()
                 .filter(unit -> hasLostFile(listStateFiles(unit.stateFiles()), findLostFiles))
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(HashSet::new));
     }
 
     static boolean hasLostFile(List<PartSubset> files, Function<PartIndex, BitSet> findLostFiles) {

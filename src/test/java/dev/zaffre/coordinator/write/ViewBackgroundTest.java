@@ -100,11 +100,11 @@ class ViewBackgroundTest {
     @Test
     void lostStatesCostOnlyTimeAndAreRebuilt() throws IOException {
         views.createTablesAndViews(ViewCluster.SALES_LAYOUT);
-        Set<Long> lostIds = views.listFileIds("by_category");
+        Set<Long> lostIds = views.listFileIds("by_product");
 
         for (String workerId : WriteCluster.WORKER_IDS) {
             StorageDirectory directory = new StorageDirectory(views.cluster.nodes.getDirectory(workerId));
-            for (FileIndex copy : views.cluster.listCopies("by_category", List.of(workerId))) {
+            for (FileIndex copy : views.cluster.listCopies("by_product", List.of(workerId))) {
                 Path path = directory.resolve(
                         StorageDirectory.getDataName(copy.file().id()));
                 Files.write(path, new byte[(int) Files.size(path)]);
@@ -114,10 +114,10 @@ class ViewBackgroundTest {
         assertThat(views.fetchRows("EXPLAIN SELECT * FROM by_store").toString()).contains("Scan by_store[");
         views.assertResults();
         Polling.waitUntil(
-                "by_category is rebuilt",
-                () -> views.countUncoveredRows("by_category") == 0
-                        && views.getSummary("by_category").liveReplicaCount() == 2
-                        && views.listFileIds("by_category").stream().noneMatch(lostIds::contains));
+                "by_product is rebuilt",
+                () -> views.countUncoveredRows("by_product") == 0
+                        && views.getSummary("by_product").liveReplicaCount() == 2
+                        && views.listFileIds("by_product").stream().noneMatch(lostIds::contains));
         views.assertResults();
     }
 
