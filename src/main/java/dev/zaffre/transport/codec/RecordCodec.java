@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordCodec {
     /** Nodes with different values refuse each other. Only a change that is not compatible increments it. */
-    public static final int PROTOCOL_VERSION = 8;
+    public static final int PROTOCOL_VERSION = 9;
 
     private static final ClassValue<ValueCodec> CODECS = new ClassValue<>() {
         @Override
