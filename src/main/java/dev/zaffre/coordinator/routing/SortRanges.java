@@ -38,10 +38,12 @@ public final class SortRanges {
     /** The planner's estimate of the rows weighs as much as the actual rows of this many sampled keys. */
     private static final double ESTIMATE_WEIGHT = 8;
 
-    /** {@code plan} emits the rows of one range. {@code sample} holds the sampled keys within it. */
+    /** {@code plan} emits the rows of one range. {@code sample} holds the sampled keys within it, and the fractions locate it in the result. */
     public record Range(
             QueryPlan plan,
             List<List<Literal>> sample,
+            double startFraction,
+            double endFraction,
             long scannedRowCount,
             long estimatedByteCount,
             boolean isLast) {}
@@ -110,6 +112,8 @@ public final class SortRanges {
         return new Range(
                 replaceScan(scan, rangeRowCount),
                 keys,
+                (double) start.sampleIndex() / sample.size(),
+                (double) end.sampleIndex() / sample.size(),
                 tables.countCandidateRows(scan),
                 (long) (rangeRowCount * rowSize),
                 end.values().isEmpty());

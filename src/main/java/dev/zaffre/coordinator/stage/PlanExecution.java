@@ -26,6 +26,7 @@ import dev.zaffre.coordinator.scheduling.LayoutRequest;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.Output;
+import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.sql.SubqueryBounds;
 import dev.zaffre.table.metadata.SplitSelection;
@@ -259,6 +260,11 @@ final class PlanExecution {
 
     private State runRange(SortRanges.Range range, ResultTarget target) {
         samples.restrictKeys(0, range.sample());
+        monitor.beginPortion(
+                range.startFraction(),
+                range.endFraction(),
+                tables.listSplits((PlanNode.Scan) plan.fragments().getFirst().getSource())
+                        .size());
         admission.setScannedRowCount(range.scannedRowCount());
         State next = runAttempts(placer.createRequest(target.adaptPlan(range.plan()), Map.of()), target, monitor);
         return next == State.FINISHED && !range.isLast() ? State.BETWEEN_RANGES : next;

@@ -12,13 +12,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Follows the latest attempt of a plan and of each of its subqueries. It sends nothing unless it is asked. */
 public final class PlanMonitor {
+    /** The attempts do the work from {@code startFraction} to {@code endFraction} of a plan that has {@code splitCount} splits. */
+    private record Portion(double startFraction, double endFraction, int splitCount) {
+        int countCompletedSplits(Usage usage) {
+            double attemptFraction = (double) usage.completedSplitCount() / Math.max(1, usage.splitCount());
+            return (int) Math.round(splitCount * (startFraction + attemptFraction * (endFraction - startFraction)));
+        }
+    }
+
     private final boolean isTimed;
     private final Map<Integer, PlanMonitor> subqueriesByImageId = new ConcurrentHashMap<>();
     private final AtomicLong imageWaitNanos = new AtomicLong();
     private volatile Supplier<CompletableFuture<Usage>> source = () -> CompletableFuture.completedFuture(Usage.NONE);
+
+    private volatile @Nullable Portion portion;
 
     /** {@code isTimed} makes the operators measure all that EXPLAIN ANALYZE shows. */
     PlanMonitor(boolean isTimed) {
@@ -31,6 +42,12 @@ public final class PlanMonitor {
 
     public void setSource(Supplier<CompletableFuture<Usage>> usageSource) {
         source = usageSource;
+    }
+
+    /** Counts the splits of the next attempts as a part of {@code splitCount}, so that progress continues from one range to the next. */
+    void beginPortion(double startFraction, double endFraction, int splitCount) {
+        source = () -> CompletableFuture.completedFuture(Usage.NONE);
+        portion = new Portion(startFraction, endFraction, splitCount);
     }
 
     PlanMonitor getSubqueryMonitor(int imageId) {
@@ -48,13 +65,16 @@ public final class PlanMonitor {
     /** The split counts are those of this plan alone, because a subquery's are unknown until it starts. */
     CompletableFuture<QueryProgress> fetchProgress() {
         Map<Integer, CompletableFuture<Usage>> usages = new HashMap<>();
+        Portion current = portion;
         CompletableFuture<Usage> ownUsage = requestUsage(PlanOutline.MAIN_PLAN, usages);
         return Futures.whenAllEnd(usages.values()).thenApply(_ -> {
             Map<Integer, PlanStatistics> statistics = new HashMap<>();
             usages.forEach(
                     (planId, usage) -> statistics.put(planId, usage.join().statistics()));
-            return new QueryProgress(
-                    ownUsage.join().completedSplitCount(), ownUsage.join().splitCount(), statistics);
+            Usage usage = ownUsage.join();
+            return current == null
+                    ? new QueryProgress(usage.completedSplitCount(), usage.splitCount(), statistics)
+                    : new QueryProgress(current.countCompletedSplits(usage), current.splitCount(), statistics);
         });
     }
 

@@ -184,6 +184,13 @@ final class RoutedQueryTest {
                             == 0);
             assertThat(second.fetchStatus().state()).isEqualTo(QueryStatus.State.RUNNING);
             assertThat(second.fetchStatus().rowCount()).isLessThan(ROW_COUNT / 2);
+            Polling.waitUntil("the progress is that of the complete ranges", () -> {
+                double progress = QueryRows.fetchStatus(second)
+                        .statistics()
+                        .path("progress")
+                        .asDouble();
+                return progress > 0 && progress < 0.5;
+            });
             cluster.stopNode("worker-0");
             try {
                 List<String> rows = new ArrayList<>();
