@@ -278,7 +278,7 @@ final class PlanExecution {
 
     private State backOff(ResultTarget target) {
         if (copyLoss != null
-                && stage.kind() == StageKind.QUERY
+                && (stage.kind() == StageKind.QUERY || stage.kind() == StageKind.WRITE)
                 && LostViewFailure.hasOutdatedStates(
                         plan, tables, stage.services().storage().getReplicaLocations())
                 && target.tryDiscardRows()) {

@@ -32,7 +32,11 @@ public record WriteEngine(DistributedEngine engine, CoordinatorStorage storage, 
         try {
             WritePlan plan = runPlanner(user, statement, tables, WritePlanner::planStatement);
             return new WriteQuery(
-                    plan, tables, new ClusterWriteExecutor(engine, storage, membership, owner), submittedNanos);
+                    plan,
+                    () -> runPlanner(user, statement.withoutViews(), tables, WritePlanner::planStatement),
+                    tables,
+                    new ClusterWriteExecutor(engine, storage, membership, owner),
+                    submittedNanos);
         } catch (RuntimeException | Error e) {
             tables.close();
             throw e;

@@ -13,6 +13,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.query.PreparedQuery;
 import dev.zaffre.coordinator.query.QueryProgress;
 import dev.zaffre.coordinator.stage.InternalExecution;
+import dev.zaffre.coordinator.stage.LostViewFailure;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.Fragment;
@@ -23,6 +24,7 @@ import dev.zaffre.plan.WriteSpec;
 import dev.zaffre.spool.ResultWriter;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.write.StatementWriter;
 import dev.zaffre.table.write.WriteExecutor;
 import dev.zaffre.table.write.WriteJob;
 import dev.zaffre.table.write.WriteProgress;
@@ -31,6 +33,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +46,7 @@ final class WriteQuery implements PreparedQuery, WriteExecutor {
             0, new PlanNode.Values(List.of(), List.of()), Fragment.Placement.ROOT, new Output.Gather(null), 0, null);
 
     private final WritePlan plan;
+    private final Supplier<WritePlan> planWithoutViews;
     private final QueryPlan resultPlan;
     private final TableSnapshot tables;
     private final ClusterWriteExecutor executor;
@@ -60,8 +64,14 @@ final class WriteQuery implements PreparedQuery, WriteExecutor {
 
     private volatile @Nullable Double releasedAfterMillis;
 
-    WriteQuery(WritePlan plan, TableSnapshot tables, ClusterWriteExecutor executor, long submittedNanos) {
+    WriteQuery(
+            WritePlan plan,
+            Supplier<WritePlan> planWithoutViews,
+            TableSnapshot tables,
+            ClusterWriteExecutor executor,
+            long submittedNanos) {
         this.plan = plan;
+        this.planWithoutViews = planWithoutViews;
         this.tables = tables;
         this.executor = executor;
         this.submittedNanos = submittedNanos;
@@ -155,9 +165,7 @@ final class WriteQuery implements PreparedQuery, WriteExecutor {
             tables.close();
         }
         try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
-            long rowCount = executor.storage()
-                    .getStatementWriter()
-                    .runStatement(plan, executor.owner().user(), job);
+            long rowCount = writeRows();
             BatchBuilder row = new BatchBuilder(List.of(Type.BIGINT), memory);
             row.appendJavaRow(List.of(rowCount));
             writer.append(new BatchEncoder(memory).encode(row.build(Batch.NO_SOURCE)));
@@ -170,6 +178,23 @@ final class WriteQuery implements PreparedQuery, WriteExecutor {
             writer.fail(failure);
         } finally {
             releaseResources();
+        }
+    }
+
+    /** Repeats a write whose query has lost the states of a materialized view. */
+    private long writeRows() {
+        StatementWriter statements = executor.storage().getStatementWriter();
+        try {
+            return statements.runStatement(plan, executor.owner().user(), job);
+        } catch (ZaffreException e) {
+            if (job.mayHaveCommitted()
+                    || (e.getCode() != ErrorCode.DATA_UNAVAILABLE && e.getCode() != ErrorCode.DATA_CORRUPT)
+                    || !LostViewFailure.hasOutdatedStates(
+                            resultPlan, tables, executor.storage().getReplicaLocations())) {
+                throw e;
+            }
+            return statements.runStatement(
+                    planWithoutViews.get(), executor.owner().user(), job);
         }
     }
 

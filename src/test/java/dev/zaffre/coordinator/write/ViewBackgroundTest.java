@@ -102,15 +102,11 @@ class ViewBackgroundTest {
         views.createTablesAndViews(ViewCluster.SALES_LAYOUT);
         Set<Long> lostIds = views.listFileIds("by_product");
 
-        for (String workerId : WriteCluster.WORKER_IDS) {
-            StorageDirectory directory = new StorageDirectory(views.cluster.nodes.getDirectory(workerId));
-            for (FileIndex copy : views.cluster.listCopies("by_product", List.of(workerId))) {
-                Path path = directory.resolve(
-                        StorageDirectory.getDataName(copy.file().id()));
-                Files.write(path, new byte[(int) Files.size(path)]);
-            }
-        }
+        damageFiles("by_product");
+        damageFiles("by_category");
 
+        assertThat(views.fetchRows("CREATE TABLE copied AS SELECT * FROM by_category"))
+                .containsExactly("[200]");
         assertThat(views.fetchRows("EXPLAIN SELECT * FROM by_store").toString()).contains("Scan by_store[");
         views.assertResults();
         Polling.waitUntil(
@@ -186,6 +182,17 @@ class ViewBackgroundTest {
         assertThat(views.getSummary("by_store").version()).isEqualTo(version);
         views.deleteRows("sales", "store = 3");
         views.assertCovered();
+    }
+
+    private void damageFiles(String viewName) throws IOException {
+        for (String workerId : WriteCluster.WORKER_IDS) {
+            StorageDirectory directory = new StorageDirectory(views.cluster.nodes.getDirectory(workerId));
+            for (FileIndex copy : views.cluster.listCopies(viewName, List.of(workerId))) {
+                Path path = directory.resolve(
+                        StorageDirectory.getDataName(copy.file().id()));
+                Files.write(path, new byte[(int) Files.size(path)]);
+            }
+        }
     }
 
     private static Callable<Boolean> repeatAction(int count, IntConsumer action) {
