@@ -21,12 +21,18 @@ final class OwnerProtocol {
     /**
      * A request for the rows of some keys.
      *
+     * @param serverSetId that of the stream which reports the changes of the rows to the caller
      * @param fingerprint the caller's {@link PeerTopology#getFingerprint}
      * @param minCacheAgeNanos positive if the caller owns the keys and refills its cache. Only an older cache answers.
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record GetRows(
-            Projection projection, byte[] keyFrame, boolean isInteractive, long fingerprint, long minCacheAgeNanos) {}
+            Projection projection,
+            byte[] keyFrame,
+            boolean isInteractive,
+            String serverSetId,
+            long fingerprint,
+            long minCacheAgeNanos) {}
 
     /**
      * The rows of a request. A TTL counts from its arrival.

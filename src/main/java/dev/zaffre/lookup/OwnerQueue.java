@@ -147,6 +147,7 @@ final class OwnerQueue {
                                     cache.getProjection(),
                                     Frames.encodeBatch(new Batch(keys.getRowCount(), List.of(keys.build())), memory),
                                     target.isInteractive(),
+                                    requireNonNull(cache.getServerSetId()),
                                     target.fingerprint(),
                                     target.isRefill() ? ageNanos + MIN_AGE_DIFFERENCE_NANOS : 0),
                             requireNonNull(cache.getFeed()).getLatencyNanos())

@@ -178,6 +178,10 @@ final class OwnerServer implements AutoCloseable {
         }
 
         private OwnerProtocol.Rows encodeRows() {
+            if (!request.serverSetId().equals(result.getCache().getServerSetId())) {
+                throw new ZaffreException(
+                        ErrorCode.BUSY, "The owner follows other servers than " + request.serverSetId());
+            }
             LookupRows rows = result.getRows();
             List<Integer> expiringRows = new ArrayList<>();
             int hitCount = listExpiringRows(rows, expiringRows);

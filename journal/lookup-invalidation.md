@@ -1,0 +1,48 @@
+# Invalidating lookup rows by key, and owners of keys
+
+## Problem
+
+A cached row served a later query only if the whole table's version was unchanged. Redis has no version, and a live table changes
+a thousand times a second, so nothing was cached between queries: with `host`'s profiles in one Redis, half of `steady` had 947 of 1,600
+dashboards refused. Each worker also read its own copy of every row.
+
+## Design
+
+- **Changes are pulled.** One request returns the changes since a position, and is also the barrier. Two *roots* ask the store, up to 32 workers
+  ask the roots, and above that the square root of the workers relay. A worker sends at most one round in a quarter of the round trip
+  (1 to 5 ms), so the store answers at most 1,000 barriers a second from a root, whatever the number of queries and workers.
+- **Reads are ordered by causality, not by position.** A read that is sent after a change was applied reflects it. A table of the last change
+  of each hash slot (`RecentChanges`) decides whether a response was overtaken, whether a request in flight may be joined, and which speculative
+  hits must be read again once the barrier arrives.
+- **An owner is a linearizable proxy.** It answers like a query, behind its own barrier, so a copy needs no epoch or position, and falling
+  back to the store is always right.
+- **Two parents.** A position at the second one, taken before the first one's last barrier, covers everything after it. So a root that restarts or
+  pauses empties no cache, although Redis numbers changes for each connection. Both parents must follow the same servers.
+- **Expiry** travels with the read, since Redis reports it late. A row that expires within an hour is not cached, and any other limits the life of the
+  whole cache. An expiry time for each row does not fit an 8-byte entry.
+
+## Options that were not built
+
+| option | why not |
+| --- | --- |
+| Each worker follows each owner's stream, and copies carry positions | Eight times the messages for a barrier, and a restarted owner empties its share of every cache |
+| Each worker follows the store | At 300 workers, 300 copies of each change and over 100,000 barriers a second |
+| The coordinator takes the barrier | Its position must reach the workers before the start, or in a second wave of messages |
+| One barrier in flight | Each level of the tree then adds up to one more round trip |
+| Sending a whole owner's cache | Fills already carry 4,096 keys a request. Not measured. |
+
+## What failed
+
+- **A reader could restore a replaced row.** Setting the REFERENCED bit rewrote the whole word, which was harmless while rows never changed.
+  It is now a compare-and-set.
+- **Owners deadlocked.** A group of keys completes as a whole. Each of two owners served the other by joining its own group, which waited for the other.
+  A fallback after 4.4 s hid it, and only the store's key count (6,600 for 2,300 keys) showed it. A probe now joins no group with an earlier route.
+- **Short timeouts turned overload into reads.** With 100 cold workers on three busy cores, barriers missed their 1 s and pings their 400 ms. The store served
+  3.9M keys for 203,000 distinct ones, against 1.6M without owners. A barrier now gets half of `lookup.timeout`, and a ping four times the barriers' latency.
+- **One Redis, from empty caches, timed out most of D3 and D4** (1,831 to 2,788 of 5,600 dashboards in three runs). It serves about 230,000 keys a second,
+  so it is saturated for 90 s. Three causes were found by reading the code, and fixed together: owners triple the number of partial requests, which then queued for
+  permits without filling; an interactive request took up to 999 bulk keys past the queue; and a packed entry could name only the last 4,096 groups, so
+  workers claimed 100M keys for 20M.
+
+## Measurements
+
