@@ -21,6 +21,9 @@ final class BarrierRounds {
     private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final int ROUNDS_PER_ROUND_TRIP = 4;
 
+    /** After an idle period, this many rounds leave at once, as for the tiles of a dashboard. */
+    private static final int MAX_BURST_ROUND_COUNT = 16;
+
     /** Covers the first connection to the store. */
     private static final long INITIAL_LATENCY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -90,8 +93,11 @@ final class BarrierRounds {
             long nowNanos = System.nanoTime();
             result = requireNonNull(nextResult);
             nextResult = null;
+            long intervalNanos =
+                    Math.clamp(latencyNanos / ROUNDS_PER_ROUND_TRIP, MIN_INTERVAL_NANOS, 5 * MIN_INTERVAL_NANOS);
             nextSendNanos = nowNanos
-                    + Math.clamp(latencyNanos / ROUNDS_PER_ROUND_TRIP, MIN_INTERVAL_NANOS, 5 * MIN_INTERVAL_NANOS);
+                    + intervalNanos
+                    - Math.min(nowNanos - nextSendNanos, MAX_BURST_ROUND_COUNT * intervalNanos);
             sentRounds.removeIf(round -> round.result().isDone());
             sentRounds.add(new Round(nowNanos, result));
         }

@@ -11,12 +11,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -56,7 +56,7 @@ public final class ChangeFeed {
     private final RelayLog log = new RelayLog();
     private final CompletableFuture<Boolean> start = new CompletableFuture<>();
     private final Map<Optional<NodeAddress>, Upstream> upstreamsByAddress = new LinkedHashMap<>();
-    private final Map<Column, Long> requestNanosByColumn = new HashMap<>();
+    private final Map<Column, Long> requestNanosByColumn = new ConcurrentHashMap<>();
     private @Nullable Upstream active;
     private long tickCount;
     private long confirmedNanos = System.nanoTime();
@@ -103,10 +103,8 @@ public final class ChangeFeed {
     /** Answers a worker that follows this one. */
     public CompletableFuture<RelayLog.Suffix> relayChanges(RelayLog.GetChanges request) {
         long arrivalNanos = System.nanoTime();
-        return CompletableFuture.runAsync(
-                        () -> request.columns().forEach(column -> requestNanosByColumn.put(column, arrivalNanos)),
-                        services.executor())
-                .thenCompose(_ -> requestBarrier(arrivalNanos))
+        request.columns().forEach(column -> requestNanosByColumn.put(column, arrivalNanos));
+        return requestBarrier(arrivalNanos)
                 .thenApplyAsync(
                         isConfirmed -> {
                             if (!isConfirmed) {

@@ -85,14 +85,13 @@ final class StoreCursor extends ChangeCursor {
     private CompletableFuture<List<ChangeSet>> encodeSets(
             Batch keys, List<Column> columns, @Nullable Batch rows, String serverSetId, MemoryContext memory) {
         int keyCount = keys.rowCount();
-        if (!columns.isEmpty()
-                && keyCount <= Math.min(MAX_SET_KEY_COUNT, services.source().getMaxKeyCount())) {
+        if (!columns.isEmpty() && keyCount <= MAX_SET_KEY_COUNT) {
             byte[] keyFrame = Frames.encodeBatch(keys, memory);
             if (rows != null) {
                 return CompletableFuture.completedFuture(
                         List.of(new ChangeSet(keyFrame, columns, Frames.encodeBatch(rows, memory))));
             }
-            if (rowLimiter.tryAcquire(keyCount)) {
+            if (keyCount <= services.source().getMaxKeyCount() && rowLimiter.tryAcquire(keyCount)) {
                 return readRows(keys, columns, serverSetId)
                         .orTimeout(MAX_READ_MILLIS, TimeUnit.MILLISECONDS)
                         .handleAsync(
