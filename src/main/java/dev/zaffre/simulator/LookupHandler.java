@@ -82,14 +82,16 @@ final class LookupHandler {
             VectorBuilder keys = new VectorBuilder(entry.table().keyType(), frameMemory);
             changedKeys.forEach(key -> JavaValues.append(keys, key));
             Batch batch = new Batch(changedKeys.size(), List.of(keys.build()));
-            boolean hasRows = columnIndexes.length > 0 && batch.rowCount() <= SimulatorProtocol.MAX_KEY_COUNT;
+            boolean hasRows = columnIndexes.length > 0 && batch.rowCount() <= RowReader.MAX_ROW_COUNT;
             Barrier barrier = new Barrier(changes.end(), false, hasRows);
             if (!hasRows) {
                 return new Response<>(barrier, SimulatorProtocol.encodeFrame(new BatchEncoder(frameMemory), batch));
             }
             long end = changes.end().changeCount();
             int unsentCount = Math.clamp(
-                    end - entry.updates().advanceSubscriber(request.subscriberId(), end), 0, batch.rowCount());
+                    end - entry.updates().advanceSubscriber(request.subscriberId(), end),
+                    0,
+                    Math.min(batch.rowCount(), SimulatorProtocol.MAX_KEY_COUNT));
             RowReader reader = entry.readers().get();
             keyCount.add(reader.readRows(batch, batch.rowCount() - unsentCount, unsentCount));
             return new Response<>(barrier, reader.encodeResponse(batch.columns(), columnIndexes));

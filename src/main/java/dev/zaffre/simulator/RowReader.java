@@ -26,6 +26,9 @@ final class RowReader {
     /** Once a response has this many string bytes, its remaining keys are left unprocessed. */
     private static final int MAX_STRING_BYTES = 4 << 20;
 
+    /** The keys of a barrier include those of the overlapping ones, whose rows are not read again. */
+    static final int MAX_ROW_COUNT = 16 * SimulatorProtocol.MAX_KEY_COUNT;
+
     private final ServedTable table;
     private final TableUpdates updates;
     private final BatchDecoder keyDecoder;
@@ -34,7 +37,7 @@ final class RowReader {
     private final RowBlock rows;
     private final List<ScratchVector> columns;
     private final Buffer statuses;
-    private final long[] slotsByRow = new long[SimulatorProtocol.MAX_KEY_COUNT];
+    private final long[] slotsByRow = new long[MAX_ROW_COUNT];
 
     RowReader(ServedTable table, TableUpdates updates, MemoryContext memory) {
         this.updates = updates;
@@ -44,7 +47,7 @@ final class RowReader {
         rows = new RowBlock(table.format(), memory);
         columns = ScratchVector.createAll(
                 table.columns().stream().map(Column::type).toList(), memory);
-        statuses = memory.allocate((long) Long.BYTES * SimulatorProtocol.MAX_KEY_COUNT);
+        statuses = memory.allocate((long) Long.BYTES * MAX_ROW_COUNT);
     }
 
     /** Reads the rows of at most {@code maxKeyCount} of the keys in {@code keyFrame}, and returns how many it read. */
