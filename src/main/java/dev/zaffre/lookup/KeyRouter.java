@@ -68,8 +68,8 @@ final class KeyRouter {
         for (StoreRequest.Part part : parts) {
             if (part.group().tryRetain()) {
                 try {
-                    packer.addKeys(part.group(), part.keyIndexes());
                     owners.countFallbackKeys(target.isRefill() ? 0 : part.keyIndexes().length);
+                    packer.addKeys(part.group(), part.keyIndexes());
                 } finally {
                     part.group().release();
                 }

@@ -109,7 +109,7 @@ public final class LookupService implements AutoCloseable {
                         new MemoryPool(LookupSettings.BUFFER_LIMIT.key(), bufferPool.getLimit()).createContext(),
                         configuration.get(LookupSettings.TIMEOUT),
                         FeedServices.Counters.register(metrics)));
-        server = new OwnerServer(registry, owners, client.bufferMemory(), configuration, metrics);
+        server = new OwnerServer(registry, owners, client, configuration, metrics);
         maxOwnerCount = configuration.get(LookupSettings.OWNER_COUNT);
         maxStalenessByTable = configuration.get(LookupSettings.MAX_STALENESS);
         taskWindowBytes = configuration.get(LookupSettings.TASK_WINDOW);

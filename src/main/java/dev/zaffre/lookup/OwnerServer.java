@@ -17,9 +17,7 @@ import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -40,21 +38,21 @@ final class OwnerServer implements AutoCloseable {
     private final ThreadLocal<CacheProber> probers =
             ThreadLocal.withInitial(() -> new CacheProber(LookupMetrics.register(new Metrics())));
 
-    /** A ping fails if the store has answered no request for this long while one of a peer has been waiting. */
+    /** A ping fails if the store has answered no request for this long. */
     private final long maxSilenceNanos;
 
-    private final Set<Call> calls = ConcurrentHashMap.newKeySet();
-    private volatile long lastResponseNanos = System.nanoTime();
+    private final List<ShardQueue> shardQueues;
 
     OwnerServer(
             CacheRegistry registry,
             OwnerLinks owners,
-            MemoryContext memory,
+            StoreClient client,
             Configuration configuration,
             Metrics metrics) {
         this.registry = registry;
         this.owners = owners;
-        this.memory = memory;
+        memory = client.bufferMemory();
+        shardQueues = client.shardQueues();
         servedKeyCount = metrics.registerCounter("zaffre_lookup_served_keys_total", "Keys served to other workers.");
         int threadCount = Math.ceilDiv(configuration.get(NodeSettings.CPU_COUNT), 2);
         ThreadFactory threads =
@@ -73,9 +71,7 @@ final class OwnerServer implements AutoCloseable {
 
     /** Throws if this worker may be cut off from the store, which the caller may still reach. */
     void checkProgress() {
-        long silenceStartNanos = System.nanoTime() - maxSilenceNanos;
-        if (lastResponseNanos - silenceStartNanos < 0
-                && calls.stream().anyMatch(call -> call.options.freshNanos() - silenceStartNanos < 0)) {
+        if (shardQueues.stream().anyMatch(queue -> queue.getSilenceNanos() > maxSilenceNanos)) {
             throw new ZaffreException(ErrorCode.BUSY, "The lookup store does not answer the owner");
         }
     }
@@ -101,13 +97,10 @@ final class OwnerServer implements AutoCloseable {
         CompletableFuture<OwnerProtocol.Rows> response;
         try {
             Call call = new Call(request, options, lease, callMemory);
-            calls.add(call);
+
             response = CompletableFuture.completedFuture(true)
                     .thenCompose(_ -> call.advance(executor))
-                    .whenComplete((_, _) -> {
-                        calls.remove(call);
-                        call.result.releaseDependencies();
-                    });
+                    .whenComplete((_, _) -> call.result.releaseDependencies());
         } catch (RuntimeException e) {
             response = CompletableFuture.failedFuture(e);
         }
@@ -189,9 +182,7 @@ final class OwnerServer implements AutoCloseable {
                     .mapToLong(group -> group.getExpiryNanos() - options.freshNanos())
                     .min()
                     .orElse(0);
-            if (hitCount < keys.rowCount()) {
-                lastResponseNanos = System.nanoTime();
-            }
+
             probers.get().installRows(result);
             result.resolveRows();
             RowCache cache = result.getCache();

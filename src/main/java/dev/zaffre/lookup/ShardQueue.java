@@ -68,6 +68,9 @@ final class ShardQueue {
     private long bulkByteCount;
 
     @GuardedBy("this")
+    private long busyStartNanos;
+
+    @GuardedBy("this")
     private final AdaptiveLimit bulkLimit;
 
     private final RetryingCall.Policy retryPolicy;
@@ -121,6 +124,12 @@ final class ShardQueue {
 
     synchronized int getInFlightRequestCount() {
         return requestCount;
+    }
+
+    /** Returns for how long requests have been in flight without any response. */
+    synchronized long getSilenceNanos() {
+        long nowNanos = System.nanoTime();
+        return requestCount == 0 ? 0 : Math.min(nowNanos - lastResponseNanos, nowNanos - busyStartNanos);
     }
 
     synchronized int getBulkLimit() {
@@ -241,7 +250,9 @@ final class ShardQueue {
 
     private synchronized Permit createPermit(Entry entry) {
         long requestBytes = entry.request().estimateResponseBytes();
-        requestCount++;
+        if (requestCount++ == 0) {
+            busyStartNanos = System.nanoTime();
+        }
         bulkRequestCount += entry.request().isInteractive() ? 0 : 1;
         byteCount += requestBytes;
         bulkByteCount += entry.request().isInteractive() ? 0 : requestBytes;

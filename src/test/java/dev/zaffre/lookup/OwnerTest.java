@@ -105,6 +105,23 @@ class OwnerTest {
     }
 
     @Test
+    void aWorkerReadsTheStoreItselfIfTheOwnerIsCutOffFromIt() {
+        // The owner's requests come first, and stay unanswered.
+        store.holdRequests();
+        Map<String, String> settings = Map.of("lookup.owner_count", "1", "lookup.timeout", "2s");
+        try (LookupWorkers workers = new LookupWorkers(store, 2, settings);
+                LookupFixture.Query query = workers.getWorker(1).startQuery(1)) {
+            query.addKeys(List.of(1L));
+            store.awaitOpenRequests(1);
+            store.requestAction = FakeStore.Request::answer;
+
+            assertThat(query.readRows()).isEqualTo(createExpectedRows("v1", List.of(1L)));
+            assertThat(workers.getWorker(1).readCounter("zaffre_lookup_fallback_keys_total"))
+                    .isEqualTo(1);
+        }
+    }
+
+    @Test
     void copiesOfARowThatExpiresSoonAreNotCached() {
         store.ttlFunction = key -> (Long) key < 20 ? Duration.ofMinutes(1) : null;
         try (LookupWorkers workers = new LookupWorkers(store, 3, Map.of())) {
