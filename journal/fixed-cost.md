@@ -21,6 +21,8 @@ A window of 10 s has 80 bursts, so its p99 is its worst burst.
 | The same cluster after the declared layout | 16 / 44 | 45, 49, 41, 38 | 8 to 9 | 14 / 34 |
 
 The two rows with the worst p99 were each the first run on a new virtual machine, and only they had coordinator pauses above 50 ms. The first use of its memory may explain that.
+**A regression of the plain tail since `8eb6d20b` is not excluded:** on four cores, with a fifth of the other clients, that build had 29 / 142 ms and `7f8847ac` 31 / 208, with
+equally many pauses. In both places, D3 and D4 have become 6 to 8 ms slower relative to D1 since lookups wait for a barrier and an owner.
 With the layout, the p50 / p99 of D1 to D4 are 10 / 27, 11 / 30, 21 / 51 and 18 / 46 ms, so the queries with lookups make the tail. Alone they take 4.1, 5.8, 11.5 and 10.8 ms.
 Without the other classes, bursts at 80/s have a p99 of 26 ms: 14, 18, 30 and 25 ms for D1 to D4.
 
@@ -66,7 +68,7 @@ A lone query needs 100 × 0.3 ms on four cores, so it cannot take less than 8 ms
 | Local frames bypass the transport | Two thread hops for each local stream. Not timed by itself |
 | Workers reuse decoded records | Decoding went from 5.0% to 2.4% of the workers' samples |
 | No stack trace for a deleted query | 1% of the coordinator's samples |
-| A waiting PostgreSQL statement holds no thread | A thread for each waiting or stalled client. Describing a statement, and waiting to send a row of over 1 MB, still hold one. Not timed |
+| A waiting PostgreSQL statement holds no thread | A thread for each waiting or stalled client. Describing a statement, and waiting to send a row of over 1 MB, still hold one. In four alternating pairs on a busy machine, a `COPY` of 2M rows took 0.85 to 1.0 s at best before and 0.83 to 1.1 s after, and `pgbench` gave 2,600 to 4,900 and 2,400 to 4,700 queries/s |
 
 The bitmap of finished attempts has 128 bytes whatever the number of workers. Reporting each attempt's usage in heartbeats would have cost the coordinator work for every
 pair of a query and a worker, so end markers carry the CPU time instead.
