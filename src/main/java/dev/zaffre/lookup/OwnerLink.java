@@ -1,5 +1,7 @@
 package dev.zaffre.lookup;
 
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Timers;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
@@ -9,9 +11,12 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -23,6 +28,11 @@ final class OwnerLink {
     private static final long MIN_PING_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long MAX_PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
     private static final int LATENCY_FACTOR = 4;
+
+    /** With this many other owners late too, the cause is overload, which fallbacks would increase. */
+    private static final int MIN_OVERLOADED_OWNER_COUNT = 2;
+
+    private static final long MAX_OVERLOAD_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long RECOVERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** Covers the queue of a store that throttles. */
@@ -32,13 +42,18 @@ final class OwnerLink {
 
     private final Supplier<Connection> connection;
     private final ScheduledExecutorService scheduler;
+
+    /** The unanswered pings of all links of the worker. */
+    private final AtomicInteger pingCount;
+
     private final Set<Call> calls = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean isChecking = new AtomicBoolean();
     private volatile boolean isAvailable = true;
     private volatile long pingTimeoutNanos = MIN_PING_TIMEOUT_NANOS;
     private volatile long lastPingNanos = System.nanoTime();
 
-    OwnerLink(Supplier<Connection> connection, ScheduledExecutorService scheduler) {
+    OwnerLink(Supplier<Connection> connection, ScheduledExecutorService scheduler, AtomicInteger pingCount) {
+        this.pingCount = pingCount;
         this.connection = connection;
         this.scheduler = scheduler;
     }
@@ -82,21 +97,34 @@ final class OwnerLink {
             return;
         }
         Connection current = connection.get();
-        long messageCount = current.getReceivedMessageCount();
-        var _ = current.call(OwnerProtocol.PING, Empty.INSTANCE, Duration.ofNanos(pingTimeoutNanos))
-                .whenComplete((_, failure) -> {
-                    isAvailable =
-                            failure == null || (isTimeout(failure) && current.getReceivedMessageCount() > messageCount);
-                    lastPingNanos = System.nanoTime();
-                    if (failure != null && !isAvailable) {
-                        calls.forEach(call -> call.response().completeExceptionally(failure));
-                    }
-                    finishCheck();
-                });
+        AtomicLong messageCount = new AtomicLong(current.getReceivedMessageCount());
+        long timeoutNanos = pingTimeoutNanos;
+        pingCount.incrementAndGet();
+        CompletableFuture<?> ping =
+                current.call(OwnerProtocol.PING, Empty.INSTANCE, Duration.ofNanos(timeoutNanos + MAX_OVERLOAD_NANOS));
+        Future<?> timer = Timers.scheduleRepeatedly(scheduler, Duration.ofNanos(timeoutNanos), () -> {
+            long receivedCount = current.getReceivedMessageCount();
+            if (messageCount.getAndSet(receivedCount) == receivedCount
+                    && pingCount.get() <= MIN_OVERLOADED_OWNER_COUNT) {
+                failCalls(new ZaffreException(ErrorCode.WORKER_LOST, current + " answers no ping"));
+            }
+        });
+        var _ = ping.whenComplete((_, failure) -> {
+            timer.cancel(false);
+            pingCount.decrementAndGet();
+            lastPingNanos = System.nanoTime();
+            if (failure == null) {
+                isAvailable = true;
+            } else {
+                failCalls(failure);
+            }
+            finishCheck();
+        });
     }
 
-    private static boolean isTimeout(Throwable failure) {
-        return ZaffreException.from(failure) instanceof TransportException cause && cause.isTimeout();
+    private void failCalls(Throwable failure) {
+        isAvailable = false;
+        calls.forEach(call -> call.response().completeExceptionally(failure));
     }
 
     private void finishCheck() {

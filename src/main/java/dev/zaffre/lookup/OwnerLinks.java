@@ -6,6 +6,7 @@ import dev.zaffre.transport.Connection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 
@@ -15,6 +16,7 @@ final class OwnerLinks {
     private final ScheduledExecutorService scheduler;
     private final LongAdder fallbackKeyCount;
     private final Map<NodeAddress, OwnerLink> linksByAddress = new ConcurrentHashMap<>();
+    private final AtomicInteger pingCount = new AtomicInteger();
     private volatile PeerTopology topology = PeerTopology.ALONE;
 
     OwnerLinks(Function<NodeAddress, Connection> connections, ScheduledExecutorService scheduler, Metrics metrics) {
@@ -33,7 +35,8 @@ final class OwnerLinks {
     }
 
     OwnerLink getLink(NodeAddress address) {
-        return linksByAddress.computeIfAbsent(address, _ -> new OwnerLink(() -> connections.apply(address), scheduler));
+        return linksByAddress.computeIfAbsent(
+                address, _ -> new OwnerLink(() -> connections.apply(address), scheduler, pingCount));
     }
 
     void countFallbackKeys(int keyCount) {
