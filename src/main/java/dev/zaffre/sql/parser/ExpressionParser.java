@@ -45,6 +45,7 @@ import dev.zaffre.sql.ast.Window;
 import dev.zaffre.sql.parser.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Parses expressions by precedence climbing, with PostgreSQL's precedence. */
@@ -87,6 +88,11 @@ final class ExpressionParser {
         return parseAbove(Precedence.NONE);
     }
 
+    /** Parses an expression that also ends before an outermost operator at which {@code isAtEnd} is true. */
+    SqlExpression parseExpressionBefore(BooleanSupplier isAtEnd) {
+        return parseAbove(Precedence.NONE, isAtEnd);
+    }
+
     /** Parses an expression that ends before IN, LIKE, a comparison or a logical operator. */
     SqlExpression parseOperand() {
         return parseAbove(Precedence.MEMBERSHIP);
@@ -125,10 +131,16 @@ final class ExpressionParser {
 
     /** Parses an expression whose operators all have a higher precedence than {@code bound}. */
     private SqlExpression parseAbove(Precedence bound) {
+        return parseAbove(bound, () -> false);
+    }
+
+    private SqlExpression parseAbove(Precedence bound, BooleanSupplier isAtEnd) {
         int siblingHeight = tokens.enterNesting();
         SqlExpression expression = parsePrefix();
         Precedence previous = Precedence.NONE;
-        for (Precedence next = peekPrecedence(); next.compareTo(bound) > 0; next = peekPrecedence()) {
+        for (Precedence next = peekPrecedence();
+                next.compareTo(bound) > 0 && !isAtEnd.getAsBoolean();
+                next = peekPrecedence()) {
             if (next == Precedence.COMPARISON && previous == next && expression instanceof BinaryOperation) {
                 throw tokens.createSyntaxError();
             }

@@ -33,6 +33,10 @@ final class SelectParser {
     private static final Set<String> ALIAS_SUCCESSORS =
             Set.of(", on using join inner left right full cross natural".split(" "));
 
+    /** The reserved words that name an output column only after AS, as in PostgreSQL. */
+    private static final Set<String> NON_BARE_LABELS = Set.of(
+            "from where group having order limit offset fetch union intersect except into on with array".split(" "));
+
     private final TokenStream tokens;
     private final ExpressionParser expressions;
     private final FromParser fromItems;
@@ -233,9 +237,25 @@ final class SelectParser {
 
     private SelectItem parseSelectItem() {
         Position position = tokens.getPosition();
-        SqlExpression expression = tokens.accept("*") ? new Star(position, null) : expressions.parseExpression();
-        boolean hasAlias = !(expression instanceof Star) && (tokens.accept("as") || isAtImplicitAlias());
+        SqlExpression expression =
+                tokens.accept("*") ? new Star(position, null) : expressions.parseExpressionBefore(this::isAtFinalLabel);
+        boolean hasAlias = !(expression instanceof Star) && (tokens.accept("as") || isAtBareLabel());
         return new SelectItem(expression, hasAlias ? tokens.readLabel() : null);
+    }
+
+    /** Returns whether the alias of an output column follows without AS. Unlike that of a table, it may be a reserved word. */
+    private boolean isAtBareLabel() {
+        return tokens.isIdentifier(0)
+                ? isAtImplicitAlias()
+                : tokens.peek().isLabel()
+                        && !NON_BARE_LABELS.contains(tokens.peek().getKeyword());
+    }
+
+    /** Returns whether a reserved word ends a select item, where an infix operator such as AND would lack its operand. */
+    private boolean isAtFinalLabel() {
+        return !tokens.isIdentifier(0)
+                && isAtBareLabel()
+                && (isClauseEnd(1) || tokens.peek(1).is(","));
     }
 
     private NamedWindow parseNamedWindow() {

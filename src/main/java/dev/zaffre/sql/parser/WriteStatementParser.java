@@ -187,12 +187,19 @@ final class WriteStatementParser {
             throw createUnsupportedVariantError("ALTER");
         }
         boolean ifExists = tokens.accept("if", "exists");
+        tokens.accept("only");
         QualifiedName name = tokens.readQualifiedName();
         if (tokens.accept("rename", "to")) {
             return new AlterTable(name, ifExists, new RenameTo(tokens.readIdentifier()));
         }
         if (tokens.peek(1).is("(") && tokens.accept("set")) {
             return new AlterTable(name, ifExists, new SetProperties(tokens.readParenthesizedList(this::parseOption)));
+        }
+        if (tokens.accept("reset")) {
+            List<Option> emptyValues = tokens.readParenthesizedList(tokens::readLabel).stream()
+                    .map(key -> new Option(key.position(), key.text(), ""))
+                    .toList();
+            return new AlterTable(name, ifExists, new SetProperties(emptyValues));
         }
         throw createUnsupportedVariantError("This form of ALTER TABLE");
     }

@@ -43,6 +43,9 @@ class ParserTest {
             a IN ((SELECT 1) UNION SELECT 2) => a = ANY (SELECT 1 UNION SELECT 2)
             ((SELECT 1) + 2) => (SELECT 1) + 2
             Date, user, value year => "date", "user", "value" AS "year"
+            1 desc, 2 end, 3 left, 4 null, 5 all => 1 AS "desc", 2 AS "end", 3 AS "left", 4 AS "null", 5 AS "all"
+            a and, b + 1 like, c not, d is FROM t => a AS "and", b + 1 AS "like", c AS "not", d AS "is" FROM t
+            (SELECT a in), b collate, c isnull, d or => (SELECT a AS "in"), b AS "collate", c IS NULL, d AS "or"
             1 UNION SELECT 2 INTERSECT SELECT 3 => 1 UNION (SELECT 2 INTERSECT SELECT 3)
             * FROM ((SELECT a FROM t) ORDER BY b) s => * FROM (SELECT a FROM t ORDER BY b ASC NULLS LAST) AS s
             * FROM a JOIN b JOIN c ON x ON y => * FROM a INNER JOIN (b JOIN c ON x) ON y
@@ -50,6 +53,12 @@ class ParserTest {
             """)
     void parsesEquivalentSpellingsToTheSameTree(String spelling, String expected) {
         assertThat(formatTree("SELECT " + spelling)).isEqualTo(formatTree("SELECT " + expected));
+    }
+
+    @Test
+    void parsesResetAsSettingEmptyValues() {
+        assertThat(formatTree("ALTER TABLE ONLY t RESET (partition_by, cluster_by)"))
+                .isEqualTo(formatTree("ALTER TABLE t SET (partition_by = '', cluster_by = '')"));
     }
 
     @ParameterizedTest
