@@ -107,11 +107,21 @@ public final class CatalogClient {
                 .map(address -> "the coordinator at " + address + " has the same id. Give each node its own --id");
     }
 
-    /** Names the nodes that do not join this coordinator's history, if there are any, and says what an operator can do. */
+    /**
+     * Names the nodes that do not join this coordinator's history, if there are any, and says what an operator can do. It also
+     * names the absent voters, which may show that this history is merely old.
+     */
     public Optional<String> describeDivergence() {
-        return Optional.of(List.copyOf(node.getBranches().listDivergedIds()))
-                .filter(ids -> !ids.isEmpty())
-                .map(ids -> describeDivergence(ids, node.getSelf().id()));
+        List<String> divergedIds = List.copyOf(node.getBranches().listDivergedIds());
+        if (divergedIds.isEmpty()) {
+            return Optional.empty();
+        }
+        List<String> absentIds = node.listVoterIds().stream()
+                .filter(id -> !node.isResponsive(id) && !divergedIds.contains(id))
+                .toList();
+        String divergence = describeDivergence(divergedIds, node.getSelf().id());
+        return Optional.of(
+                absentIds.isEmpty() ? divergence : "the voters " + absentIds + " do not respond, and " + divergence);
     }
 
     public static String describeDivergence(Collection<String> nodeIds, String otherNodeId) {
