@@ -3,6 +3,7 @@ package dev.zaffre.table.transaction;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.consensus.CatalogService;
+import dev.zaffre.consensus.GroupId;
 import dev.zaffre.consensus.LegacyVersion;
 import dev.zaffre.consensus.StoredGroup;
 import dev.zaffre.consensus.VoterLog;
@@ -31,6 +32,9 @@ public final class CatalogFile implements CatalogService.GroupFile {
     /** What this process has last written to the first file. */
     private @Nullable Snapshot lastSnapshot;
 
+    /** Whether every file of the directory was stored by this process, which has not joined a cluster with commits yet. */
+    private boolean isNewNode;
+
     /** {@code snapshotId} is random, so that a {@link Log} never applies to another file. */
     private record Snapshot(long snapshotId, StoredGroup stored) {}
 
@@ -38,6 +42,14 @@ public final class CatalogFile implements CatalogService.GroupFile {
 
     public CatalogFile(StorageDirectory directory) {
         this.directory = directory;
+    }
+
+    /** Call it before the node can store a data file or a manifest. */
+    public static CatalogFile openAtNodeStart(StorageDirectory directory) throws IOException {
+        CatalogFile file = new CatalogFile(directory);
+        file.isNewNode =
+                directory.listFileIds().isEmpty() && directory.listBlobIds().isEmpty();
+        return file;
     }
 
     /** Throws if two nodes have the tables of different clusters, because neither may replace the other. */
@@ -103,9 +115,11 @@ public final class CatalogFile implements CatalogService.GroupFile {
                     new Log(last.snapshotId(), stored.log().removeSnapshot()));
             return;
         }
+        GroupId id = stored.group().id();
         // The first epoch has every confirmed change of format 3, so it continues that history.
-        if (last == null && stored.group().id().epoch() == 1 && readLegacyCatalog() instanceof Format3Catalog) {
-            recordHistory(stored.group().id().historyId());
+        if (isNewNode || (last == null && id.epoch() == 1 && readLegacyCatalog() instanceof Format3Catalog)) {
+            recordHistory(id.historyId());
+            isNewNode &= id.isProvisional();
         }
         Snapshot snapshot = new Snapshot(ThreadLocalRandom.current().nextLong(), stored);
         // A write that fails may have replaced the file.

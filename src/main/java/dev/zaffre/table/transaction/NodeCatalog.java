@@ -19,7 +19,7 @@ public record NodeCatalog(CatalogService service, BlobStore blobs) {
             throws IOException {
         directory.deleteTemporaryFiles();
         BlobStore blobs = new BlobStore(directory, handlers);
-        CatalogFile file = new CatalogFile(directory);
+        CatalogFile file = CatalogFile.openAtNodeStart(directory);
         CatalogService service = new CatalogService(options, handlers.transport(), file, isCoordinator);
         handlers.register(
                 StorageMessages.DESCRIBE_NODE,

@@ -332,6 +332,10 @@ class ReplicationTest {
         cluster.startWorker("worker-0");
         cluster.startWorker("worker-1");
         assertFails(coordinator::pinTables, ErrorCode.BUSY, "worker-2] do not respond");
+        waitUntil(
+                "the coordinator has met the later catalog of worker-1",
+                () -> catchThrowable(coordinator::pinTables).getMessage().contains("has diverged"));
+        assertFails(coordinator::pinTables, ErrorCode.BUSY, "[worker-2] do not respond");
         cluster.startWorker("worker-2");
         StorageCluster.waitForLease(coordinator);
         assertThat(cluster.readTable("t")).isEqualTo(createRows(1_000));
