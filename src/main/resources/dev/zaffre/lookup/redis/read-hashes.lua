@@ -13,14 +13,16 @@ local keyspace = info:match('# Keyspace.*') or ''
 local has_key_ttl = keyspace:find('expires=[1-9]')
 local has_field_ttl = keyspace:find('subexpiry=[1-9]') or keyspace:find('volatile_items=[1-9]')
 
-local function get_ttl(key, has_value)
+local function get_ttl(key, values, has_value)
   local ttl = has_key_ttl and call('PTTL', key) or -1
   if type(ttl) ~= 'number' then return 0 end
   if has_field_ttl then
     -- A hash without a requested field disappears with its other fields.
     local field_ttls = has_value and call('HPTTL', key, 'FIELDS', field_count, unpack(fields))
     if not field_ttls or field_ttls.err then return 0 end
-    for _, field_ttl in ipairs(field_ttls) do
+    for index, field_ttl in ipairs(field_ttls) do
+      -- In the millisecond of its expiry, HMGET returns a field that HPTTL reports as missing.
+      if field_ttl == -2 and values[index] then return 0 end
       if field_ttl >= 0 and (ttl == -1 or field_ttl < ttl) then ttl = field_ttl end
     end
   end
@@ -50,7 +52,7 @@ for key_index = 1, #keys do
   elseif hash_length == 0 then
     reply[length] = ABSENT
   else
-    reply[length] = get_ttl(key, has_value)
+    reply[length] = get_ttl(key, values, has_value)
     for index = 1, field_count do reply[length + index] = values[index] end
     length = length + field_count
   end

@@ -1,8 +1,10 @@
 package dev.zaffre.lookup.redis;
 
 import static dev.zaffre.testing.Polling.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Resources;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.JavaValues;
@@ -17,6 +19,7 @@ import dev.zaffre.lookup.source.StreamPosition;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import io.lettuce.core.RedisClient;
+import io.lettuce.core.ScriptOutputType;
 import io.lettuce.core.api.sync.RedisCommands;
 import io.lettuce.core.cluster.SlotHash;
 import java.io.IOException;
@@ -114,6 +117,24 @@ class RedisChangeStreamTest extends RedisSourceFixture {
         waitUntil(
                 "the epoch continues",
                 () -> !fetchChanges("profiles", Type.BIGINT, position).isGap());
+    }
+
+    /** The stub gives the replies of Redis 8.8 in the millisecond in which the first field expires. */
+    @Test
+    void aFieldThatExpiresWhileItIsReadHasNoTimeToLiveLeft() throws IOException {
+        String stub = """
+                local replies = {INFO = '# Keyspace subexpiry=1', HMGET = {'a', false}, HPTTL = {tonumber(KEYS[1]), -2}}
+                local redis = {pcall = function(command) return replies[command] end}
+                --""";
+        String script = stub + Resources.toString(Resources.getResource(ScriptReply.class, "read-hashes.lua"), UTF_8);
+        try (RedisClient client = RedisClient.create(startTrackedServer().getUri())) {
+            RedisCommands<String, String> commands = client.connect().sync();
+            Map.of(-2L, 0L, -1L, -1L, 70L, 70L).forEach((fieldTtl, expectedRowTtl) -> {
+                List<Object> reply = commands.eval(
+                        script, ScriptOutputType.MULTI, new String[] {"" + fieldTtl}, "1000", "2", "name", "age");
+                assertThat(reply).containsExactly("", expectedRowTtl, "a", null);
+            });
+        }
     }
 
     @Test
