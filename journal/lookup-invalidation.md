@@ -35,6 +35,8 @@ dashboards refused. Each worker also read its own copy of every row.
 
 - **A reader could restore a replaced row.** Setting the REFERENCED bit rewrote the whole word, which was harmless while rows never changed.
   It is now a compare-and-set.
+- **A pushed row could be older than its cache.** A query that is older than a cache needs no barrier, but a row that was read before both could
+  replace a newer one. The stress test found it once. A cache now takes pushed rows only after its first barrier.
 - **Owners deadlocked.** A group of keys completes as a whole. Each of two owners served the other by joining its own group, which waited for the other.
   A fallback after 4.4 s hid it, and only the store's key count (6,600 for 2,300 keys) showed it. A probe now joins no group with an earlier route.
 - **Short timeouts turned overload into reads.** With 100 cold workers on three busy cores, barriers missed their 1 s and pings their 400 ms. The store served

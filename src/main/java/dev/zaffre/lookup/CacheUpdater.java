@@ -45,7 +45,9 @@ final class CacheUpdater implements ChangeListener {
             try (MemoryContext blockMemory = memory.createChild()) {
                 RowBlock block = new RowBlock(cache.getFormat(), blockMemory);
                 block.reset(cache.getFormat(), keys.rowCount());
-                if (rows != null && columns.containsAll(cache.getProjection().columns())) {
+                if (rows != null
+                        && cache.getFreshness().hasBarrier()
+                        && columns.containsAll(cache.getProjection().columns())) {
                     encodeRows(cache.getProjection(), columns, rows, block);
                 }
                 packedProber.replaceRows(cache, keys.getColumn(0), block);

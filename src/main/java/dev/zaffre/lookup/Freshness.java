@@ -46,9 +46,12 @@ final class Freshness {
         return expiryNanos;
     }
 
-    /** Returns whether changes are still applied to the cache. */
-    boolean isTracked() {
-        return isTracked;
+    /**
+     * Returns whether a barrier was sent after the creation. Until then, a pushed row may have been read before it, and so be too
+     * old for the queries that need no barrier.
+     */
+    boolean hasBarrier() {
+        return confirmedNanos != creationNanos;
     }
 
     synchronized void endTracking() {

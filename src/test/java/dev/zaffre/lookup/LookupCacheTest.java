@@ -4,16 +4,19 @@ import static dev.zaffre.lookup.LookupFixture.createExpectedRows;
 import static dev.zaffre.lookup.LookupFixture.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.lookup.LookupFixture.Query;
 import dev.zaffre.lookup.source.LookupResult;
 import dev.zaffre.lookup.source.Projection;
+import dev.zaffre.plan.JoinType;
 import dev.zaffre.testing.Polling;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -108,6 +111,46 @@ class LookupCacheTest {
 
                 assertThat(later.readRows()).isEqualTo(createExpectedRows("v2", KEYS));
                 assertThat(earlier.readRows()).isEqualTo(createExpectedRows("v1", KEYS));
+            }
+        }
+    }
+
+    /** A cache that is younger than a query serves it without a barrier. */
+    @Test
+    void aPushedRowThatWasReadBeforeACacheExistedDoesNotEnterIt() {
+        List<Long> keys = List.of(Long.MAX_VALUE);
+        List<Column> columns = List.of(new Column("name", Type.VARCHAR), new Column("other", Type.VARCHAR));
+        CompletableFuture<Boolean> responseGate = new CompletableFuture<>();
+        CountDownLatch rowRead = new CountDownLatch(1);
+        store.pushesRows = true;
+        try (LookupFixture fixture = new LookupFixture(store, Map.of())) {
+            fixture.runJoin(LookupFixture.createJoin(JoinType.LEFT, Type.BIGINT, columns), keys, 16);
+            store.valueFunction = (key, _) -> {
+                store.holdBarriers();
+                store.barrierResponseGate = () -> {
+                    rowRead.countDown();
+                    return responseGate;
+                };
+                return "v2:" + key;
+            };
+            Polling.waitUntil("a poll has read the row", () -> {
+                store.changeLog.appendKey(Long.MAX_VALUE);
+                return rowRead.getCount() == 0;
+            });
+            store.valueFunction = (key, _) -> "v3:" + key;
+            store.changeLog.appendKey(Long.MAX_VALUE);
+
+            try (Query query = fixture.startQuery(1)) {
+                query.addKeys(keys);
+                assertThat(query.readRows()).isEqualTo(createExpectedRows("v3", keys));
+                long changeCount = fixture.readCounter("zaffre_lookup_changed_keys_total");
+                responseGate.complete(true);
+                Polling.waitUntil(
+                        "the change is applied",
+                        () -> fixture.readCounter("zaffre_lookup_changed_keys_total") > changeCount);
+
+                query.addKeys(keys);
+                assertThat(query.readRows()).isEqualTo(createExpectedRows("v3", keys));
             }
         }
     }
