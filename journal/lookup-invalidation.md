@@ -48,3 +48,30 @@ dashboards refused. Each worker also read its own copy of every row.
 
 ## Measurements
 
+`benchmarks/live-lookups.py` runs `steady` on `host` from a new cluster: 32 cores, three workers on 16, three alternating runs, answers not checked.
+Warm figures are the dashboards' p99 in the windows from 50 to 70 s. These runs precede the fixes for saturation above.
+
+| simulator | warm p99 of two windows, ms | D1 and D2 p99 of the whole run, ms | refused dashboards |
+| --- | --- | --- | --- |
+| Unchanging, run 1 | 1,073, 116 | infinite | 1,148 |
+| Unchanging, runs 2 and 3 | 67, 61; 54, 42 | 202, 174; 116, 99 | 0 |
+| 1,000 changes a second, runs 1 and 3 | 53, 69; 58, 46 | 140, 124; 92, 98 | 0 |
+| The same, run 2 | 89, 58 | infinite | 67 |
+
+In the two runs with refusals, the hypervisor withheld 50 and up to 83 CPU seconds. That is the likely cause, and was not proved.
+
+Keys that the simulator served for a cold join of 2M sales with 202,769 distinct customers and two repetitions, while 1,000 rows changed a second.
+All nodes shared three busy cores.
+
+| workers | keys served |
+| --- | --- |
+| 3 | 232,000 |
+| 100, without owners | 1,551,000 |
+| 100, timeouts of 1 s and 400 ms | 3,902,000 |
+| 100, timeouts that follow the latency, five runs | 249,000 to 4,541,000 |
+| 100, also waiting while three owners are late, and judging the store by its own responses; three runs | 245,000 to 246,000 |
+
+With 4 s of store latency, D3's median fell from 11.9 s to 4.2 s once the simulator pushed rows also for barriers that overlap by over 1,000 changes.
+
+The barrier has a price. The former version check ran beside the whole query, whereas a join now emits nothing before its barrier. With unchanging
+profiles, D3's median exceeded D1's by 1 ms before and by 8 ms after. Bursts of 16 rounds without pacing were added afterwards.
