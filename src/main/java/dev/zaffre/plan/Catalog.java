@@ -15,7 +15,7 @@ public interface Catalog {
                 .toList();
     }
 
-    /** Returns the materialized views whose fact table is {@code table}, whether or not the user may read them. */
+    /** Returns the materialized views whose fact table is {@code table}, and whose other tables the user may read too. */
     default List<MaterializedView> listViews(TableSchema table) {
         return List.of();
     }

@@ -114,6 +114,8 @@ final class ClusterCatalog implements Catalog {
                 ? List.of()
                 : views.stream()
                         .map(view -> view.describeView(locations::findLostFiles))
+                        .filter(view -> selectVisibleTables(view.tables()).size()
+                                == view.tables().size())
                         .toList();
     }
 

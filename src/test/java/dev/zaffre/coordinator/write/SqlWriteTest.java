@@ -227,6 +227,24 @@ final class SqlWriteTest {
     }
 
     @Test
+    void aMaterializedViewWithAPrivateDimensionServesOnlyAdmins() throws IOException {
+        runWrite("CREATE TABLE closures AS SELECT DISTINCT store, store % 2 AS phase FROM sales");
+        runWrite("CREATE MATERIALIZED VIEW by_phase AS SELECT s.store, phase, count(*)"
+                + " FROM sales s LEFT JOIN closures c ON s.store = c.store GROUP BY 1, 2");
+        // Verifies that the key is unique, which lets a query omit the left join.
+        fetchRows("SELECT sum(phase) FROM sales s JOIN closures c ON s.store = c.store");
+        String explain = "EXPLAIN SELECT store, count(*) FROM sales GROUP BY 1";
+
+        assertThat(fetchRows(explain).toString()).contains("Scan by_phase[");
+        try (ZaffreClient reader = createClient(USER_TOKEN)) {
+            assertThat(QueryRows.fetchAll(reader, explain).toString())
+                    .contains("Scan sales[")
+                    .doesNotContain("by_phase");
+        }
+        runWrite("DROP TABLE closures CASCADE");
+    }
+
+    @Test
     void flightSqlReportsRowCounts() throws IOException, SQLException {
         String url = cluster.nodes.getFlightUrl().replace("grpc:", "jdbc:arrow-flight-sql:") + "?useEncryption=false";
         try (Connection connection = DriverManager.getConnection(url, "owner", ADMIN_TOKEN);
