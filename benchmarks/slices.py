@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures each query's warm worker CPU on slices of the 60 TB dataset, and multiplies it to the core ratio of `steady`.
 
-A slice has all sales of a few stores, of one hash bucket or of one category, for a few days, and the whole dimensions. One worker
+A slice has all sales of a few stores, of one hash bucket or of one category, for 2 to 30 days, and the whole dimensions. One worker
 loads one slice at a time, with the part of the layout that its queries use. Each query runs over one day and over all days of the
 slice; the line through those two figures gives its cost for its real days. The first page and the row count of each query are
 checked against DuckDB. Requires duckdb, 14 GB of disk and 14 GB of memory.
@@ -49,7 +49,7 @@ SLICES = {
     # The five stores are the 10th to the 90th percentile of the stores that dashboards draw.
     "store": Slice("--slice store:0,12,67,213,603", 2, "sales", ("D3", "D4", "A3")),
     "product": Slice(f"--slice product:150/{BUCKET_COUNT}", 10, "sales_by_product", ("A1", "A1 LIKE")),
-    "customer": Slice(f"--slice customer:150/{BUCKET_COUNT}", 10, "sales_by_customer", ("A2",)),
+    "customer": Slice(f"--slice customer:150/{BUCKET_COUNT}", 30, "sales_by_customer", ("A2",)),
     "category": Slice("--slice category:0", 2, "sales_by_category_product", ("D2",)),
     # 1/1,200 of the sales has nearly all of the 40,000 groups of a day.
     "sample": Slice("--sales-rows 1460000000", 4, "sales_by_store_category", ("D1",)),

@@ -35,7 +35,7 @@ the plan now tells it how many groups to expect. That estimate failed for a view
 bounded by the fact column's.
 
 The workers send 0.36 MB, the result's 33,000 rows. 19 ns for a row is about three times our estimate of the limit, 2 ns to decode three columns
-and 4 ns for one prefetched cache miss. A fifth of the samples are in probing the table, and a tenth in growing it. Allocating it at its expected size is untried.
+and 4 ns for one prefetched cache miss. A fifth of the samples are in probing the table, and a tenth in growing it.
 
 ## Lookup or aggregation first
 
@@ -78,3 +78,21 @@ remembers each row's result in two bits instead. That measured 714, no gain here
 verified blocks, against a fifth for reading the bits. With 1M products whose names were resident, and 10.9M rows of 30,000 of them, three alternating
 rounds took 115, 110 and 108 with the remembered results, 146, 152 and 158 with the broadcast on a table without buckets, and 66, 80 and 71 without the filter.
 A broadcast bitmap over image rows would cost the same for each row, plus a stage; it is not built.
+
+## The slices
+
+`benchmarks/slices.py` then measured real slices of the full dataset on one worker. Two queries were at or above their budgets.
+
+| query | change | CPU at full size |
+| --- | --- | --- |
+| A2 | The model took a table of over 100,000 groups to cost as much as a lookup, and chose to look up first. Extrapolated from 10 days, two runs | 40 s and 29 s |
+| | A middle cost for tables that fit the L3 cache, so it aggregates first; the table skips sizes below the expected one. 30 days, two runs | 28 s and 23 s |
+| D2 | `range(category, product_id)` | 169 ms |
+| | `hash(product_id)` in 16 buckets, ordered by date and category | 102 ms, plus about 5 ms for 16 workers |
+
+The runs of A2 differ by as much as the change does, so its two parts were not separated. A view's renamed key had also kept the filtering lookup
+behind the merge, which then took 10 ms of a bucket's 88 instead of about 1. On one idle worker, 1, 4 and 12 buckets took 58 to 67, 75 to 78 and
+61 to 69 ms of CPU, and 80 to 95, 55 to 60 and 45 to 53 ms of elapsed time: more buckets shorten the query, but save no CPU.
+
+`benchmarks/layout.sql` now has the hash view for D2. It puts that view on 16 workers and their replicas, and on a small cluster D2 reads from every
+worker, where the range layout reads from one.

@@ -51,6 +51,15 @@ class DistributionPlanTest {
         assertThat(PlanPrinter.print(plan)).contains("bucket_local=[customer_id]");
     }
 
+    @Test
+    void aFilteringLookupPrecedesTheMergeOfGroupsWhoseKeyIsRenamed() {
+        assertThat(describeShape(plan(
+                                "SELECT id, n, city FROM (SELECT count(*) AS n, customer_id AS id FROM sales GROUP BY 2) t"
+                                        + " JOIN customer_profile ON id = customer_id WHERE segment = 'x'"))
+                        .get(1))
+                .startsWith("PARTITIONED: RemoteSource, INNER lookup, Aggregate");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
         true  | SELECT product_id, count(*) FROM sales GROUP BY 1

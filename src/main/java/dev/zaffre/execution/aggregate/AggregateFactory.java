@@ -9,17 +9,16 @@ import java.util.List;
 
 /** Runs {@link PlanNode.Aggregate}. Groups are emitted in no particular order. */
 public final class AggregateFactory implements OperatorFactory {
-    private static final int ESTIMATE_ERROR_FACTOR = 2;
 
     private final Aggregation aggregation;
     private final boolean partial;
-    private final long minGroupCount;
+    private final long expectedGroupCount;
     private final boolean combinesStreams;
 
     public AggregateFactory(PlanNode.Aggregate node) {
         aggregation = new Aggregation(node.input().getOutputTypes(), node.keys(), node.calls(), node.getOutputTypes());
         partial = node.partial();
-        minGroupCount = ESTIMATE_ERROR_FACTOR * node.expectedGroupCount();
+        expectedGroupCount = node.expectedGroupCount();
         combinesStreams = node.input() instanceof PlanNode.RemoteSource;
     }
 
@@ -30,14 +29,14 @@ public final class AggregateFactory implements OperatorFactory {
     /** Returns a partial aggregation whose input and output both have the form of this aggregation's output. */
     public Operator createMergeOperator(OperatorContext context) {
         return new PartialAggregateOperator(
-                aggregation.createMerge(), new ReductionPolicy(true, minGroupCount), context);
+                aggregation.createMerge(), new ReductionPolicy(true, expectedGroupCount), context);
     }
 
     @Override
     public Operator createOperator(OperatorContext context) {
         return partial
                 ? new PartialAggregateOperator(
-                        aggregation, new ReductionPolicy(combinesStreams, minGroupCount), context)
+                        aggregation, new ReductionPolicy(combinesStreams, expectedGroupCount), context)
                 : new FinalAggregateOperator(aggregation, context);
     }
 }

@@ -29,6 +29,9 @@ final class PackedTable implements AggregateTable {
     /** Below this size the table quadruples, since rehashing costs more than the memory. */
     private static final int SMALL_SLOT_COUNT = 1 << 14;
 
+    /** Bounds the memory that an excessive {@link #expectedGroupCount} wastes. */
+    private static final int MAX_GROWTH_FACTOR = 16;
+
     private static final int MAX_GROUP_COUNT = 1 << 28;
     private static final long GROWTH_STEP_BYTE_COUNT = 1 << 20;
     /** The rows whose slots stay in the cache from one pass to the next. */
@@ -59,6 +62,7 @@ final class PackedTable implements AggregateTable {
 
     private long rowCount;
     private long carryCount;
+    private long expectedGroupCount;
 
     /** Creates an empty table. Its input must not be partitioned by the hash with {@code seed}. */
     PackedTable(PackedFormat format, long seed, OperatorContext context) {
@@ -77,6 +81,11 @@ final class PackedTable implements AggregateTable {
     /** Prepares {@link #tryAdd}, which must follow on the same thread, and returns whether {@code batch} fits the format. */
     boolean tryPack(Batch batch) {
         return !hasTooManyCarries() && format.tryPack(batch);
+    }
+
+    /** Lets a table that has outgrown the small sizes skip those below {@code count} groups. */
+    void setExpectedGroupCount(long count) {
+        expectedGroupCount = count;
     }
 
     boolean hasTooManyCarries() {
@@ -254,7 +263,10 @@ final class PackedTable implements AggregateTable {
         if (isDirect || slotCount >= minSlotCount || grownSlots.size() > 0) {
             return 0;
         }
-        long preferredCount = Math.max(MIN_SLOT_COUNT, slotCount < SMALL_SLOT_COUNT ? 4 * slotCount : 0);
+        long expectedCount = Long.highestOneBit(Math.min(MAX_GROWTH_FACTOR * slotCount, 16 * expectedGroupCount / 5));
+        boolean canSkipSizes = expectedCount > 2 * slotCount && memory.canGrow(slotSize * expectedCount);
+        long preferredCount = Math.max(
+                MIN_SLOT_COUNT, slotCount < SMALL_SLOT_COUNT ? 4 * slotCount : canSkipSizes ? expectedCount : 0);
         return slotSize * Math.max(preferredCount, Long.highestOneBit(2 * minSlotCount - 1));
     }
 

@@ -66,6 +66,9 @@ final class PartialAggregateOperator extends AggregateOperator {
             table = packedFormat == null
                     ? new GroupTable(format, SEED, context)
                     : new PackedTable(packedFormat, SEED, context);
+            if (table instanceof PackedTable packed) {
+                packed.setExpectedGroupCount(policy.getExpectedGroupCount());
+            }
             policy.startTable(packedFormat != null);
         }
         if ((table.needsGrowth(batch) && !policy.decideGrowth(table.getGroupCount(), format.selectKeys(batch)))

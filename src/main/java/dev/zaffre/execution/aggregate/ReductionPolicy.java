@@ -25,9 +25,11 @@ final class ReductionPolicy {
     /** The rows that pass through before grouping is tried again, for each group that was not worth it. */
     private static final int PASS_THROUGH_FACTOR = 16;
 
+    private static final int ESTIMATE_ERROR_FACTOR = 2;
     private static final int MIN_ASCENDING_ROW_COUNT = 64;
 
     private final boolean combinesStreams;
+    private final long expectedGroupCount;
     private final long minGroupCount;
     private boolean isTablePacked;
     private long totalRowCount;
@@ -38,11 +40,17 @@ final class ReductionPolicy {
 
     /**
      * An aggregation that {@code combinesStreams} sees each key once in each stream, perhaps in order, so its hit rate says
-     * nothing until several streams have arrived. A table always grows to {@code minGroupCount} groups.
+     * nothing until several streams have arrived. A table always grows to {@code expectedGroupCount} groups, and somewhat beyond.
      */
-    ReductionPolicy(boolean combinesStreams, long minGroupCount) {
-        this.minGroupCount = Math.max(minGroupCount, combinesStreams ? MEDIUM_GROUP_COUNT : CACHED_GROUP_COUNT);
+    ReductionPolicy(boolean combinesStreams, long expectedGroupCount) {
+        this.expectedGroupCount = expectedGroupCount;
+        minGroupCount = Math.max(
+                ESTIMATE_ERROR_FACTOR * expectedGroupCount, combinesStreams ? MEDIUM_GROUP_COUNT : CACHED_GROUP_COUNT);
         this.combinesStreams = combinesStreams;
+    }
+
+    long getExpectedGroupCount() {
+        return expectedGroupCount;
     }
 
     void addRows(int rowCount) {

@@ -18,8 +18,10 @@ public final class CostModel {
     private static final double STAGE_COST = 500_000;
 
     private static final double CACHED_GROUP_ROW_COST = 5;
+    private static final double L3_GROUP_ROW_COST = 15;
     private static final double UNCACHED_GROUP_ROW_COST = 25;
-    private static final double MAX_CACHED_GROUP_COUNT = 100_000;
+    private static final double MAX_CACHED_GROUP_COUNT = 50_000;
+    private static final double MAX_L3_GROUP_COUNT = 1_000_000;
     private static final double LOOKUP_HIT_COST = 25;
 
     /** The cost of a lookup that misses its worker's cache, times the share of a worker's distinct keys that do. */
@@ -33,6 +35,10 @@ public final class CostModel {
 
     private static final double GROUP_ESTIMATE_FACTOR = 0.7;
     private static final double ROWS_PER_TASK = 100_000;
+
+    /** Smaller tasks have buckets of their own, and so repeat no groups. */
+    private static final double ROWS_PER_BUCKET_TASK = 32 * ROWS_PER_TASK;
+
     private static final int TASKS_PER_WORKER = 4;
 
     /**
@@ -44,7 +50,7 @@ public final class CostModel {
     record KeyedRows(double rowCount, double keyCount, int workerCount, boolean isColocated) {
         double countTasks() {
             return Math.clamp(
-                    rowCount / ROWS_PER_TASK,
+                    rowCount / (isColocated ? ROWS_PER_BUCKET_TASK : ROWS_PER_TASK),
                     Math.clamp(rowCount, 1, workerCount),
                     (double) workerCount * TASKS_PER_WORKER);
         }
@@ -61,7 +67,9 @@ public final class CostModel {
     /** Returns the cost of the partial aggregation of {@code rows}, the exchange, and the merge. */
     static double estimateAggregationCost(KeyedRows rows) {
         double groupsPerWorker = rows.sumKeys(rows.workerCount()) / rows.workerCount();
-        double groupCost = groupsPerWorker <= MAX_CACHED_GROUP_COUNT ? CACHED_GROUP_ROW_COST : UNCACHED_GROUP_ROW_COST;
+        double groupCost = groupsPerWorker <= MAX_CACHED_GROUP_COUNT
+                ? CACHED_GROUP_ROW_COST
+                : groupsPerWorker <= MAX_L3_GROUP_COUNT ? L3_GROUP_ROW_COST : UNCACHED_GROUP_ROW_COST;
         double exchangeCost = rows.isColocated() ? LOCAL_EXCHANGE_ROW_COST : EXCHANGE_ROW_COST;
         return STAGE_COST + rows.rowCount() * groupCost + rows.sumKeys(rows.countTasks()) * (exchangeCost + groupCost);
     }

@@ -9,6 +9,7 @@ import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -19,7 +20,8 @@ import java.util.stream.Stream;
 final class LookupBeforeMerge {
     private LookupBeforeMerge() {}
 
-    static PlanNode rewrite(PlanNode.LookupJoin join) {
+    static PlanNode rewrite(PlanNode.LookupJoin original) {
+        PlanNode.LookupJoin join = absorbSelection(original);
         Expression residual = join.residual();
         if (join.joinType() != JoinType.INNER
                 || residual == null
@@ -55,6 +57,28 @@ final class LookupBeforeMerge {
                 .toList();
         return new PlanNode.Project(
                 new PlanNode.Aggregate(lookup, merge.keys(), calls, merge.partial()), null, outputs);
+    }
+
+    /** Returns an equivalent join that reads an aggregation directly, if only a selection of columns is between them. */
+    private static PlanNode.LookupJoin absorbSelection(PlanNode.LookupJoin join) {
+        if (!(join.input() instanceof PlanNode.Project project && project.input() instanceof PlanNode.Aggregate groups)
+                || project.filter() != null
+                || !project.projections().stream().allMatch(ColumnReference.class::isInstance)) {
+            return join;
+        }
+        int selectedCount = project.projections().size();
+        IntUnaryOperator toGroupColumn = index -> index < selectedCount
+                ? ((ColumnReference) project.projections().get(index)).index()
+                : index - selectedCount + groups.getOutputTypes().size();
+        return new PlanNode.LookupJoin(
+                groups,
+                join.joinType(),
+                join.tableName(),
+                toGroupColumn.applyAsInt(join.probeKey()),
+                join.lookupColumns(),
+                join.residual() == null ? null : Expressions.remapColumns(join.residual(), toGroupColumn),
+                join.probeOutputs().stream().map(toGroupColumn::applyAsInt).toList(),
+                join.lookupOutputs());
     }
 
     /** Returns whether each output column is computed from the input column at the same index, and has its type. */
