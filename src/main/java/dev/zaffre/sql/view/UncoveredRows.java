@@ -33,8 +33,8 @@ import java.util.Set;
 /**
  * Adds the base rows that a view does not cover to its states, each as a group of one row.
  *
- * <p>A later join may drop a row for which a key or a state fails, and the query would not have evaluated it. So such an error
- * travels in a column, and is raised where the aggregation reads the value.
+ * <p>A later join, CASE or FILTER may skip a row for which a key or a state fails, and the query would not have evaluated it. So
+ * such an error travels in a column, and is raised where the query reads the value.
  */
 final class UncoveredRows {
     private final SourceMapping mapping;

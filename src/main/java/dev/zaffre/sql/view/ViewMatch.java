@@ -279,19 +279,35 @@ final class ViewMatch {
                     || !uniqueKeys.catalog().hasCandidateRows(states.toPlanNode(List.of()))) {
                 return new Rejection("covers none of the rows that the query reads");
             }
-            BitSet conditionIds = Relations.findIds(conditions);
-            UncoveredRows rows = new UncoveredRows(
-                    mapping,
-                    stored.listValues(),
-                    Relations.unite(valueIds, conditionIds),
-                    joinCount == 0 ? new BitSet() : Relations.subtract(valueIds, conditionIds),
-                    columns);
+            BitSet readIds = Relations.unite(valueIds, Relations.findIds(conditions));
+            BitSet deferredIds = Relations.subtract(readIds, findEagerIds(conditions, joinCount));
+            UncoveredRows rows = new UncoveredRows(mapping, stored.listValues(), readIds, deferredIds, columns);
             groups = rows.unite(groups, joinBaseTables(uncovered.table()));
             groupValues.replaceAll((_, value) -> rows.raiseDeferredErrors(value));
             partials.replaceAll((_, value) -> rows.raiseDeferredErrors(value));
+            upperConjuncts.replaceAll(rows::raiseDeferredErrors);
+            operands.replaceAll(operand -> new QueryBlock.Operand(
+                    operand.kind(),
+                    operand.rows(),
+                    operand.conditions().stream().map(rows::raiseDeferredErrors).toList(),
+                    operand.mark()));
         }
         operands.addFirst(QueryBlock.Operand.createInner(groups));
         return new Rewrite(mergeGroups(QueryBlock.join(operands, upperConjuncts)), states, joinCount, uncovered);
+    }
+
+    /** Returns the columns that the query evaluates for every row: the operands of equalities, and without a join also whole values. */
+    private BitSet findEagerIds(List<Expression> conditions, int joinCount) {
+        List<Expression> expressions = conditions.stream()
+                .filter(condition -> Scalars.isCall(condition, ScalarFunction.EQUAL))
+                .flatMap(equality -> ((Expression.Call) equality).arguments().stream())
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (joinCount == 0) {
+            expressions.addAll(groupValues.values());
+            expressions.addAll(partials.values());
+        }
+        expressions.removeIf(expression -> !(expression instanceof ColumnReference));
+        return Relations.findIds(expressions);
     }
 
     /** Returns the scan of the uncovered rows with the filters of the query; absent if it certainly has no rows. */
