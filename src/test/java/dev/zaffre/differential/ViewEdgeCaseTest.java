@@ -63,13 +63,16 @@ class ViewEdgeCaseTest {
     @Test
     void uncoveredRowDoesNotFailAConditionalExpressionThatSkipsIt() throws IOException, SQLException {
         execute("CREATE TABLE shares AS SELECT * FROM (VALUES (1, 4), (2, 5), (2, NULL)) v(k, divisor)");
-        createView("share_groups", "SELECT k, 20 / divisor AS share, sum(100 / divisor) AS total FROM shares GROUP BY 1, 2");
+        createView(
+                "share_groups",
+                "SELECT k, 20 / divisor AS share, sum(100 / divisor) AS total FROM shares GROUP BY 1, 2");
         execute("INSERT INTO shares VALUES (3, 0), (1, 2)");
 
         assertAnswer("SELECT sum(CASE WHEN k < 3 THEN 100 / divisor END) FROM shares");
         assertAnswer("SELECT sum(100 / divisor) FILTER (WHERE k < 3), count(*) FROM shares");
         assertAnswer("SELECT CASE WHEN k < 3 THEN 20 / divisor END, count(*) FROM shares GROUP BY 1");
-        assertAnswer("SELECT name, count(*) FROM shares JOIN regions ON k = id AND 20 / divisor > length(name) GROUP BY 1");
+        assertAnswer(
+                "SELECT name, count(*) FROM shares JOIN regions ON k = id AND 20 / divisor > length(name) GROUP BY 1");
         for (String sql : List.of(
                 "SELECT sum(CASE WHEN k > 1 THEN 100 / divisor END) FROM shares",
                 "SELECT name, count(*) FROM shares JOIN regions ON k = id + 1 AND 20 / divisor > length(name) GROUP BY 1")) {

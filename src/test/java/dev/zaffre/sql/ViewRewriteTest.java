@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -243,6 +244,19 @@ class ViewRewriteTest {
         assertThat(listFactSources(BY_CHANNEL)).containsExactly("sales");
         catalog.addView("by_channel", 4, BY_CHANNEL);
         assertThat(listFactSources(BY_CHANNEL)).containsExactly("by_channel");
+    }
+
+    @Test
+    void comparesLongValueListsWithoutCopyingThemForEachValue() {
+        String query = "SELECT store_id, max(quantity) FROM sales WHERE store_id IN (%s) GROUP BY 1";
+        IntFunction<String> listStores = count ->
+                IntStream.range(0, count).mapToObj(index -> "" + 2 * index).collect(Collectors.joining(", "));
+        catalog.addView("even_stores", 6_000, query.formatted(listStores.apply(6_000)));
+        String subsetQuery = query.formatted(listStores.apply(5_000));
+
+        assertThat(measurePlanningBytes(new SqlStatement(subsetQuery))).isLessThan(32 << 20);
+        assertThat(listFactSources(subsetQuery)).containsExactly("even_stores");
+        assertThat(listFactSources(query.formatted(listStores.apply(6_001)))).containsExactly("sales");
     }
 
     private long measurePlanningBytes(SqlStatement statement) {

@@ -5,6 +5,7 @@ import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.columnar.VectorBuilder;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
@@ -13,6 +14,7 @@ import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanningBudget;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 
 /** Evaluates expressions without a table's rows, for the planner. */
 public final class ConstantFolder {
@@ -41,14 +43,29 @@ public final class ConstantFolder {
 
     /** Returns each index below {@code count} for which {@code predicate} is true if its one column stores {@code first + index * step}. */
     public static BitSet findMatches(Expression predicate, Type columnType, long first, long step, int count) {
-        MemoryPool pool = POOLS.get();
-        try (MemoryContext memory = pool.createContext()) {
+        return findMatches(predicate, count, memory -> {
             Buffer values = memory.allocate(8L * count);
             for (int index = 0; index < count; index++) {
                 values.setLong(index, first + index * step);
             }
-            Vector results = Evaluator.create(predicate, memory)
-                    .evaluate(new Batch(count, List.of(new Vector(columnType, values, null, null))));
+            return new Vector(columnType, values, null, null);
+        });
+    }
+
+    /** Returns the index of each of {@code values} for which {@code predicate} is true if its one column has that value. */
+    public static BitSet findMatches(Expression predicate, Type columnType, List<Literal> values) {
+        return findMatches(predicate, values.size(), memory -> {
+            VectorBuilder column = new VectorBuilder(columnType, memory);
+            values.forEach(value -> JavaValues.append(column, value.getValue()));
+            return column.build();
+        });
+    }
+
+    private static BitSet findMatches(Expression predicate, int count, Function<MemoryContext, Vector> createColumn) {
+        MemoryPool pool = POOLS.get();
+        try (MemoryContext memory = pool.createContext()) {
+            Vector results =
+                    Evaluator.create(predicate, memory).evaluate(new Batch(count, List.of(createColumn.apply(memory))));
             BitSet matches = new BitSet(count);
             for (int index = 0; index < count; index++) {
                 matches.set(index, !results.isNull(index) && results.getLong(index) != 0);

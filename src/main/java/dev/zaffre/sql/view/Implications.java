@@ -3,26 +3,31 @@ package dev.zaffre.sql.view;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Cancellation;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.execution.expression.ConstantFolder;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Expressions;
+import dev.zaffre.plan.PlanningBudget;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Comparisons;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import java.math.BigInteger;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Proves that a predicate is true wherever some conjuncts are. All expressions are in the form of {@link EqualColumns#normalize}. */
 final class Implications {
+    private static final int BATCH_SIZE = 4096;
+
     /** A comparison of {@code value} with a constant from one side. */
     private record Bound(Expression value, boolean isLower, boolean isInclusive, Literal limit) {}
 
@@ -54,10 +59,8 @@ final class Implications {
         ColumnReference column = Comparisons.findComparedColumn(premise);
         List<Literal> values = Comparisons.listEqualValues(premise);
         if (column != null && !values.isEmpty() && !Types.isApproximate(column.type())) {
-            return values.stream()
-                    .allMatch(value -> Scalars.isNull(value)
-                            || Scalars.substitute(conclusion, Map.of(column, value))
-                                    .equals(Scalars.TRUE));
+            return Expressions.findColumns(conclusion).equals(Expressions.findColumns(column))
+                    && isTrueForAll(conclusion, column.type(), values);
         }
         Bound known = findBound(premise);
         Bound required = findBound(conclusion);
@@ -66,6 +69,25 @@ final class Implications {
                 && known.value().equals(required.value())
                 && known.isLower() == required.isLower()
                 && isAtLeastAsTight(known, required);
+    }
+
+    /** Evaluates {@code predicate} of one column for {@code values} but NULL, in batches, because it may have a long list too. */
+    private static boolean isTrueForAll(Expression predicate, Type type, List<Literal> values) {
+        Expression test = Expressions.remapColumns(predicate, _ -> 0);
+        try {
+            return Lists.partition(
+                            values.stream()
+                                    .filter(value -> !Scalars.isNull(value))
+                                    .toList(),
+                            BATCH_SIZE)
+                    .stream()
+                    .allMatch(batch ->
+                            ConstantFolder.findMatches(test, type, batch).cardinality() == batch.size());
+        } catch (ZaffreException _) {
+            // An error for one value proves nothing. This throws if the cause was a cancellation or the budget.
+            PlanningBudget.chargeBytes(0);
+            return false;
+        }
     }
 
     private static @Nullable Bound findBound(Expression predicate) {
