@@ -51,3 +51,39 @@ Queries compare only the version, so a change that skips the fingerprint invalid
 | One unit, with deltas merged at a tenth | Chosen, because queries are the main job. A delete aggregates the whole table |
 
 Subtracting deleted rows would avoid that for `count` and exact sums, but not for `min` and `max`. It was not built.
+
+## Cost of the metadata
+
+`CoverageBenchmark 730 2400 300` (1.75M fact files, 219,000 view files, one view), medians of 41 on a busy host:
+
+| step | ms |
+| --- | --- |
+| Resolving the coverage without a previous version, as after a restart | 608 |
+| Resolving it after an append | 3.3 |
+| The same with the scopes for the first query | 8.0 |
+| The scopes for each later query | 0.03 |
+| A commit that changes one unit; it stores 46 KB | 17 |
+| Selecting merges | 6.1, so a version that needs none is remembered |
+
+## Sizes of units
+
+Units of 16 files' rows left a view with few groups one tiny file for each bucket and day once a day had 10M rows: 297 files of 800 rows in a
+scaled test. Neighbors are now merged up to four times that while their buckets are small. On the miniature that took the view by customer from 144
+files (12 units of 12 buckets) to 48 or 72, and makes a delete aggregate up to 24 days of it instead of 8. That cost is part of the 440,000 to
+540,000 rows for each CPU second in `docs/views.md`. Before the change, two workers on four cores reached 610,000 to 640,000; the two setups
+were not compared with each other.
+
+## Writing the states
+
+States are stored as they arrive, and then shuffled into the view's layout, like the rows of `CREATE TABLE AS`. Where a view keeps 77% of its
+rows that costs 1.3 microseconds for each fact row, and the profile is flat: 26% in the two writers, 21% aggregating, 16% sorting. Writing the
+layout directly would save perhaps a fifth there, and nothing measurable where a view shrinks its rows fortyfold. It was not built.
+
+## Wrong guesses about lost files
+
+- `PartPlacement` was taken to list live holders. It also lists absent workers, so only damaged files were noticed, and a query failed if the
+  view's workers were absent and the fact table's were not. A slow test, and not a failing one, showed it.
+- A running query was to fall back after its usual retries. Those wait 16 s for a file to return, and the second plan could meet another damaged
+  file. It now ends at the first failure after which its view has other usable states: 75 ms in the test.
+- Leaving out every unit without a live copy would send all queries to the fact table after an outage of all workers, or a coordinator's
+  restart. A unit now stays if all of its fact files are unavailable too, and workers have 10 s to join a new coordinator.
