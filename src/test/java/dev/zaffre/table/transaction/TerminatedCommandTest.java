@@ -1,9 +1,9 @@
 package dev.zaffre.table.transaction;
 
 import static dev.zaffre.table.StorageCluster.WRITER;
+import static dev.zaffre.table.transaction.TerminatedClients.terminateAfterFirstProbe;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.zaffre.storage.file.BlockingHandlers;
 import dev.zaffre.table.StorageCluster;
 import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.load.TableAdministration.Action;
@@ -13,7 +13,6 @@ import dev.zaffre.table.load.TableAdministration.Source;
 import dev.zaffre.table.load.TableAdministration.TableChange;
 import dev.zaffre.table.placement.WorkerAdministration;
 import dev.zaffre.testing.DuckDb;
-import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
 import java.nio.file.Path;
@@ -39,7 +38,7 @@ class TerminatedCommandTest {
                     ? () -> cluster.call(WRITER, TableAdministration.APPEND_ROWS, new Append("t", source, null, null))
                     : () -> cluster.changeTable(WRITER, new TableChange(Action.REPLACE, "t", source));
             runCommand.run();
-            AtomicInteger probeCount = terminateAfterFirstProbe(client, runCommand);
+            AtomicInteger probeCount = terminateAfterFirstProbe(client, runCommand::run);
 
             assertThat(client.connect(cluster.getWriterAddress())
                             .call(
@@ -93,19 +92,5 @@ class TerminatedCommandTest {
 
             assertThat(cluster.getWriter().isDrained("worker-1")).isFalse();
         }
-    }
-
-    /** Runs {@code runCommand} during the first probe, closes the connection at the second, and returns their counter. */
-    private static AtomicInteger terminateAfterFirstProbe(Transport client, Runnable runCommand) {
-        AtomicInteger probeCount = new AtomicInteger();
-        new BlockingHandlers(client, Thread::startVirtualThread).register(ClientProbe.PROBE_CLIENT, (connection, _) -> {
-            if (probeCount.incrementAndGet() == 1) {
-                runCommand.run();
-            } else {
-                connection.close("the client has ended");
-            }
-            return Empty.INSTANCE;
-        });
-        return probeCount;
     }
 }
