@@ -60,6 +60,9 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
             case WriteStatement.Insert insert -> new InsertPlanner(insert, catalog).planInsertion(planner, statement);
             case WriteStatement.AlterTable(QualifiedName name, boolean ifExists, WriteStatement.SetProperties change) ->
                 planLayoutChange(name, ifExists, change.properties());
+            case WriteStatement.AlterTable _ ->
+                throw new ZaffreException(
+                        ErrorCode.UNSUPPORTED, "ALTER TABLE supports only SET and RESET of a table's properties");
             case WriteStatement.Drop drop
             when drop.kind() == WriteStatement.ObjectKind.TABLE
                     || drop.kind() == WriteStatement.ObjectKind.MATERIALIZED_VIEW ->

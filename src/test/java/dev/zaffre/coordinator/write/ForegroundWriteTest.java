@@ -62,6 +62,9 @@ final class ForegroundWriteTest {
                     .isInstanceOf(SQLException.class)
                     .hasMessageContaining("absent");
 
+            assertThatThrownBy(() -> statement.executeUpdate("ALTER TABLE " + protocol + " RENAME TO renamed"))
+                    .hasMessageContaining("supports only SET and RESET");
+
             assertThat(prepared.executeUpdate()).isZero();
             assertThat(cluster.countFiles(protocol)).isEqualTo(2);
         }
