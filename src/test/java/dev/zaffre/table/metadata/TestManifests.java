@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Manifests of a table {@code t} whose file {@code n} has the id {@code n}, two splits, and only the value {@code n} in {@code x}. */
 public final class TestManifests {
@@ -35,6 +36,11 @@ public final class TestManifests {
                 .toList();
         TableColumn column = new TableColumn("x", Type.BIGINT, fileCount, 8, null, null);
         return Manifest.of(new TableSchema("t", "1", List.of(column), Manifest.countRows(entries), null), 2, entries);
+    }
+
+    public static TableProperties createLayout(
+            TableProperties.@Nullable Partitioning partitioning, TableProperties.@Nullable Distribution distribution, int fileRowCount) {
+        return new TableProperties(partitioning, distribution, List.of(), fileRowCount, List.of(), null, null, 0);
     }
 
     /** Returns a scan with the filter {@code x function values}. */

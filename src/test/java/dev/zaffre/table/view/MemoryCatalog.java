@@ -14,6 +14,7 @@ import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestRevision;
 import dev.zaffre.table.metadata.TablePins;
 import dev.zaffre.table.metadata.TableProperties;
+import dev.zaffre.table.metadata.TestManifests;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.transaction.CatalogUpdate;
 import java.io.IOException;
@@ -47,15 +48,10 @@ final class MemoryCatalog {
     private long lastCommitByteCount;
 
     MemoryCatalog() throws IOException {
-        TableProperties properties = new TableProperties(
+        TableProperties properties = TestManifests.createLayout(
                 new TableProperties.Partitioning(DAY.name(), null),
                 null,
-                List.of(),
-                FILE_ROW_COUNT,
-                List.of(),
-                null,
-                null,
-                0);
+                FILE_ROW_COUNT);
         CatalogUpdate update = new CatalogUpdate(tables.getState());
         update.createTable("t", createManifest("t", List.of()).withProperties(properties));
         update.createView(

@@ -9,6 +9,7 @@ import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.Lineage;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableProperties;
+import dev.zaffre.table.metadata.TestManifests;
 import dev.zaffre.table.placement.BucketPlacement;
 import dev.zaffre.table.placement.CopySets;
 import java.util.Collections;
@@ -72,16 +73,11 @@ final class FilePlacementTest {
         List<Manifest.Entry> bucketFiles = Lists.transform(
                 files, file -> file.withDistribution(new FileDistribution(false, null, (int) file.fileId() % 8)));
 
-        TableProperties hashed = new TableProperties(
+        TableProperties hashed = TestManifests.createLayout(
                 null,
                 new TableProperties.Distribution(
                         List.of("k"), 8, List.of(Type.BIGINT), BucketPlacement.assignBuckets("t", 8, 2, RING)),
-                List.of(),
-                1_000,
-                List.of(),
-                null,
-                null,
-                0);
+                1_000);
         assertThat(FilePlacement.placeFiles(NEW_TABLE, RING, files))
                 .extracting(List::getFirst)
                 .containsAll(WORKER_IDS);

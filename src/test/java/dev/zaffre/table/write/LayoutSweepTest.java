@@ -11,6 +11,7 @@ import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.table.metadata.LeadingKey;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableProperties;
+import dev.zaffre.table.metadata.TestManifests;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -31,15 +32,10 @@ final class LayoutSweepTest {
     private static final LayoutSweep.BatchLimits LIMITS =
             new LayoutSweep.BatchLimits(8 * FILE_ROW_COUNT, 48 * FILE_ROW_COUNT);
     private static final LeadingKey KEY = new LeadingKey(new Column("day", Type.BIGINT), null);
-    private static final TableProperties LAYOUT = new TableProperties(
+    private static final TableProperties LAYOUT = TestManifests.createLayout(
             new TableProperties.Partitioning("day", null),
             new TableProperties.Distribution(List.of("store"), 0, List.of(), List.of()),
-            List.of(),
-            FILE_ROW_COUNT,
-            List.of(),
-            null,
-            null,
-            0);
+            FILE_ROW_COUNT);
 
     private final Map<Long, List<Long>> rowsByFileId = new HashMap<>();
     private final SetMultimap<Long, Integer> batchesByPartition = HashMultimap.create();
