@@ -12,8 +12,8 @@ the decision; `docs/` describes the product. Most figures here come from a heavi
 | Data movement | [Large clusters](large-clusters.md), [1,000 machines](thousand-machines.md), [100 machines under faults](hundred-machines.md), [storage](storage.md), [the stored form](segments.md), [table metadata at scale](table-metadata.md), [appends and compaction](appends.md), [load history](load-history.md), [table writer](table-writer.md), [metadata at 60 TB](metadata-at-60-tb.md), [Parquet times](parquet-times.md), [racks](racks.md), [transport](transport.md), [rolling upgrades](rolling-upgrades.md), [frame encoding](frame-encoding.md), [tokens and TLS](security.md), [spool](spool.md), [Flight SQL](flight-sql.md), [PostgreSQL protocol](postgres-protocol.md) |
 | Failures | [Catalog on Raft](catalog.md), [its command log](catalog-command-log.md), [its one writer](catalog-one-writer.md), [delivery modes](delivery-modes.md), [Resuming and failure detection](resuming.md), [hedging](hedging.md), [draining](draining.md), [monitoring and shutdown](monitoring.md), [known faults](known-faults.md), [promise audit](promise-audit.md), [audit figures of the first release](first-release-audit.md), [soak](soak.md), [code review](code-review.md), [fuzzing](fuzzing.md), [library assumptions](library-assumptions.md) |
 | Layouts and views | [Layouts by partition](layouts-by-partition.md), [coverage of views](view-coverage.md), [rewriting](view-rewriting.md), [physical planner](physical-planner.md), [unique keys](unique-keys.md), [limit trials](limit-trials.md), [sorted results in ranges](sorted-results-in-ranges.md), [summaries of joined columns](joined-column-summaries.md) |
-| Live lookups | [Redis change tracking](redis-change-tracking.md), [slow and throttling stores](slow-and-throttling-stores.md) |
-| Speed of plain tables | [Cliffs of ad hoc queries](ad-hoc-cliffs.md), [kernels for NUMERIC](numeric-kernels.md) |
+| Live lookups | [Invalidation by key](lookup-invalidation.md), [a cheaper hit](cheaper-lookup-hit.md), [Redis change tracking](redis-change-tracking.md), [slow and throttling stores](slow-and-throttling-stores.md) |
+| Speed of plain tables | [Cliffs of ad hoc queries](ad-hoc-cliffs.md), [kernels for NUMERIC](numeric-kernels.md), [the fixed cost of a query](fixed-cost.md) |
 
 ## Bugs
 

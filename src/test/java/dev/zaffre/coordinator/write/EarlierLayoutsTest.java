@@ -44,6 +44,7 @@ final class EarlierLayoutsTest {
     private static final String LOCAL_GROUPS = """
             SELECT count(*), sum(total * total) FROM (
                 SELECT sum(id * factor) AS total FROM %s, generate_series(1, 10) f(factor) GROUP BY code, mod(id, 500), factor) l""";
+
     private static final String ONE_KEY = "SELECT count(*), max(id) FROM %s WHERE code = 3";
     private static final List<String> QUERIES = List.of(
             GROUPS + " ORDER BY 1, 2",
@@ -109,14 +110,19 @@ final class EarlierLayoutsTest {
     private static void waitUntilBucketsArePlaced(StorageCluster cluster, Predicate<List<String>> isExpected) {
         Polling.waitUntil("each file is on the expected workers of its bucket", () -> {
             try (TableSnapshot snapshot = cluster.getWriter().pinTables()) {
-                Manifest table = snapshot.getTables().findTable("hashed").orElseThrow().getManifest();
+                Manifest table =
+                        snapshot.getTables().findTable("hashed").orElseThrow().getManifest();
                 List<List<String>> buckets = table.properties().listBucketWorkers();
                 return buckets.size() == 6
                         && buckets.stream().allMatch(isExpected)
                         && table.entries().stream()
                                 .filter(file -> !file.distribution().isTail())
-                                .allMatch(file -> file.workerIds().equals(buckets.get(file.distribution().bucket()))
-                                        && cluster.getWriter().getHolders(file.fileId()).containsAll(file.workerIds()));
+                                .allMatch(file -> file.workerIds()
+                                                .equals(buckets.get(
+                                                        file.distribution().bucket()))
+                                        && cluster.getWriter()
+                                                .getHolders(file.fileId())
+                                                .containsAll(file.workerIds()));
             }
         });
     }

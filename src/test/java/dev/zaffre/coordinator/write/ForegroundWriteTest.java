@@ -31,8 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** SQL writes in a cluster without background compaction, so that only the statements change a table's files. */
 final class ForegroundWriteTest {
     private static final int BUCKET_COUNT = 4;
-    private static final String LAYOUT =
-            "distribute_by = 'hash(id)', file_rows = 1000, bucket_count = " + BUCKET_COUNT;
+    private static final String LAYOUT = "distribute_by = 'hash(id)', file_rows = 1000, bucket_count = " + BUCKET_COUNT;
 
     @AutoClose
     private static WriteCluster cluster;
@@ -58,7 +57,8 @@ final class ForegroundWriteTest {
                     .isZero();
             assertThat(cluster.countFiles(protocol)).isEqualTo(BUCKET_COUNT);
 
-            assertThatThrownBy(() -> statement.executeUpdate("ALTER TABLE " + protocol + " SET (cluster_by = 'absent')"))
+            assertThatThrownBy(
+                            () -> statement.executeUpdate("ALTER TABLE " + protocol + " SET (cluster_by = 'absent')"))
                     .isInstanceOf(SQLException.class)
                     .hasMessageContaining("absent");
 
@@ -102,8 +102,9 @@ final class ForegroundWriteTest {
             AtomicInteger probeCount = TerminatedClients.terminateAfterFirstProbe(
                     client, () -> cluster.fetchRows("INSERT INTO fenced SELECT 2 WHERE false"));
 
-            assertThat(client.connect(
-                                    cluster.nodes.getNode(TestCluster.COORDINATOR).getRpcAddress())
+            assertThat(client.connect(cluster.nodes
+                                    .getNode(TestCluster.COORDINATOR)
+                                    .getRpcAddress())
                             .call(
                                     TableAdministration.CHANGE_TABLE,
                                     new TableChange(Action.DROP, "fenced", null),

@@ -39,7 +39,9 @@ public final class TestManifests {
     }
 
     public static TableProperties createLayout(
-            TableProperties.@Nullable Partitioning partitioning, TableProperties.@Nullable Distribution distribution, int fileRowCount) {
+            TableProperties.@Nullable Partitioning partitioning,
+            TableProperties.@Nullable Distribution distribution,
+            int fileRowCount) {
         return new TableProperties(partitioning, distribution, List.of(), fileRowCount, List.of(), null, null, 0);
     }
 

@@ -14,8 +14,8 @@ import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestRevision;
 import dev.zaffre.table.metadata.TablePins;
 import dev.zaffre.table.metadata.TableProperties;
-import dev.zaffre.table.metadata.TestManifests;
 import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.table.metadata.TestManifests;
 import dev.zaffre.table.transaction.CatalogUpdate;
 import java.io.IOException;
 import java.util.BitSet;
@@ -48,10 +48,8 @@ final class MemoryCatalog {
     private long lastCommitByteCount;
 
     MemoryCatalog() throws IOException {
-        TableProperties properties = TestManifests.createLayout(
-                new TableProperties.Partitioning(DAY.name(), null),
-                null,
-                FILE_ROW_COUNT);
+        TableProperties properties =
+                TestManifests.createLayout(new TableProperties.Partitioning(DAY.name(), null), null, FILE_ROW_COUNT);
         CatalogUpdate update = new CatalogUpdate(tables.getState());
         update.createTable("t", createManifest("t", List.of()).withProperties(properties));
         update.createView(
