@@ -12,6 +12,11 @@ final class OutageTimer {
     private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** After this many failures without a response, all calls together make one retry in each interval. */
+    private static final int MAX_UNPACED_FAILURE_COUNT = 64;
+
+    private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final String NO_RESPONSE = "no response";
 
     /** Increases with each response. An attempt that began before the last response says nothing about the shard. */
@@ -20,6 +25,12 @@ final class OutageTimer {
 
     @GuardedBy("this")
     private int inFlightCount;
+
+    @GuardedBy("this")
+    private long failureCount;
+
+    @GuardedBy("this")
+    private long nextRetryNanos = System.nanoTime();
 
     @GuardedBy("this")
     private long startNanos;
@@ -60,6 +71,16 @@ final class OutageTimer {
         return true;
     }
 
+    /** Returns whether the caller may repeat a failed attempt now. */
+    synchronized boolean tryStartRetry() {
+        long nowNanos = System.nanoTime();
+        if (failureCount >= MAX_UNPACED_FAILURE_COUNT && nowNanos - nextRetryNanos < 0) {
+            return false;
+        }
+        nextRetryNanos = nowNanos + RETRY_INTERVAL_NANOS;
+        return true;
+    }
+
     @GuardedBy("this")
     private boolean isRunning() {
         return inFlightCount > 0 || System.nanoTime() - expiryNanos < 0;
@@ -78,10 +99,12 @@ final class OutageTimer {
             lastError = NO_RESPONSE;
             responseCount++;
             inFlightCount = 0;
+            failureCount = 0;
             expiryNanos = System.nanoTime();
         } else if (earlierResponseCount == responseCount) {
             lastError = failure.getMessage();
             inFlightCount--;
+            failureCount++;
             expiryNanos = System.nanoTime() + MAX_IDLE_NANOS;
         }
     }

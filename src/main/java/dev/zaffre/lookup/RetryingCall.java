@@ -117,7 +117,7 @@ final class RetryingCall<T> {
     private void startHedgedAttempt() {
         startAttempt(FIRST_BACKOFF_NANOS);
         if (!result.isDone()) {
-            scheduleAttempt(policy.hedgeDelay().toNanos(), FIRST_BACKOFF_NANOS);
+            scheduleAttempt(policy.hedgeDelay().toNanos(), outageTimer.getLastError(), FIRST_BACKOFF_NANOS);
         }
     }
 
@@ -160,22 +160,33 @@ final class RetryingCall<T> {
             storeError = String.valueOf(failure.getMessage());
         }
         ErrorCode code = failure.getCode();
-        long delayNanos = ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos);
         if (code == ErrorCode.MEMORY_LIMIT_EXCEEDED) {
             result.completeExceptionally(failure);
         } else if (isPermanent(code)) {
             result.completeExceptionally(new RefusedLookupException(failure));
-        } else if (getRemainingNanos() <= delayNanos) {
-            failWithTimeout(failure.getMessage());
-        } else if (!result.isDone()) {
-            scheduleAttempt(delayNanos, Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS));
+        } else {
+            scheduleRetry(String.valueOf(failure.getMessage()), backoffNanos);
         }
     }
 
-    private void scheduleAttempt(long delayNanos, long nextBackoffNanos) {
+    private void scheduleRetry(String lastError, long backoffNanos) {
+        long delayNanos = ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos);
+        if (getRemainingNanos() <= delayNanos) {
+            failWithTimeout(lastError);
+        } else if (!result.isDone()) {
+            scheduleAttempt(delayNanos, lastError, Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS));
+        }
+    }
+
+    /** While the store fails every attempt, a few retries detect its return as well as those of all calls. */
+    private void scheduleAttempt(long delayNanos, String lastError, long nextBackoffNanos) {
         scheduleAction(delayNanos, () -> {
-            policy.retries().increment();
-            startAttempt(nextBackoffNanos);
+            if (outageTimer.tryStartRetry()) {
+                policy.retries().increment();
+                startAttempt(nextBackoffNanos);
+            } else {
+                scheduleRetry(lastError, nextBackoffNanos);
+            }
         });
     }
 
