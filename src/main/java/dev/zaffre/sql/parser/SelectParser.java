@@ -251,9 +251,9 @@ final class SelectParser {
                         && !NON_BARE_LABELS.contains(tokens.peek().getKeyword());
     }
 
-    /** Returns whether a reserved word ends a select item, where an infix operator such as AND would lack its operand. */
+    /** Returns whether a label ends a select item, where an infix operator such as AND would lack its operand. */
     private boolean isAtFinalLabel() {
-        return !tokens.isIdentifier(0)
+        return !tokens.peek().isAnyOf("isnull", "notnull")
                 && isAtBareLabel()
                 && (isClauseEnd(1) || tokens.peek(1).is(","));
     }

@@ -26,11 +26,11 @@ final class TokenStream {
     /** Bounds the recursion of later phases: the parser reads a chain of operators in a loop, but its tree is left-deep. */
     private static final int MAX_TREE_HEIGHT = 10_000;
 
-    /** PostgreSQL's reserved words that give a query its structure. The others, such as {@code user}, are valid names. */
+    /** PostgreSQL's reserved words that give a query its structure. The others, such as {@code user} and {@code desc}, are valid names. */
     private static final Set<String> RESERVED_WORDS = Set.of(
             ("select from where group having order limit offset fetch as on using join inner left right full outer cross"
-                            + " natural union intersect except all distinct and or not in is null true false like ilike"
-                            + " between symmetric case when then else end asc desc with any some only lateral"
+                            + " natural union intersect except all distinct and or not in is null true false like"
+                            + " between symmetric case when then else end with any some only lateral"
                             + " tablesample collate array into")
                     .split(" "));
 

@@ -44,6 +44,8 @@ class ParserTest {
             ((SELECT 1) + 2) => (SELECT 1) + 2
             Date, user, value year => "date", "user", "value" AS "year"
             1 desc, 2 end, 3 left, 4 null, 5 all => 1 AS "desc", 2 AS "end", 3 AS "left", 4 AS "null", 5 AS "all"
+            desc, asc.ilike FROM t asc ORDER BY desc desc => "desc", "asc"."ilike" FROM t AS "asc" ORDER BY "desc" DESC
+            a ilike 'x', ilike ilike b, c ilike => a ~~* 'x', "ilike" ~~* b, c AS "ilike"
             a and, b + 1 like, c not, d is FROM t => a AS "and", b + 1 AS "like", c AS "not", d AS "is" FROM t
             (SELECT a in), b collate, c isnull, d or => (SELECT a AS "in"), b AS "collate", c IS NULL, d AS "or"
             1 UNION SELECT 2 INTERSECT SELECT 3 => 1 UNION (SELECT 2 INTERSECT SELECT 3)
