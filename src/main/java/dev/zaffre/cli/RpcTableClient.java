@@ -16,6 +16,7 @@ import dev.zaffre.table.load.TableAdministration.Deletion;
 import dev.zaffre.table.load.TableAdministration.RowCounts;
 import dev.zaffre.table.load.TableAdministration.Source;
 import dev.zaffre.table.load.TableAdministration.TableChange;
+import dev.zaffre.transport.RequestType;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -33,11 +34,10 @@ record RpcTableClient(URI coordinatorUrl, WriterOption writer) implements TableC
                 case REPLACE -> changeTable(new TableChange(Action.REPLACE, table, source));
                 case DROP -> changeTable(new TableChange(Action.DROP, table, null));
                 case APPEND ->
-                    toResult(writer.requestChange(
+                    toResult(requestChange(
                             APPEND_ROWS, new Append(table, source, request.predicate(), request.requestId())));
                 case DELETE ->
-                    toResult(writer.requestChange(
-                            DELETE_ROWS, new Deletion(table, requireNonNull(request.predicate()))));
+                    toResult(requestChange(DELETE_ROWS, new Deletion(table, requireNonNull(request.predicate()))));
             };
         } catch (CompletionException e) {
             ZaffreException failure = ZaffreException.from(e);
@@ -53,8 +53,13 @@ record RpcTableClient(URI coordinatorUrl, WriterOption writer) implements TableC
     }
 
     private ChangeResult changeTable(TableChange change) throws IOException {
-        writer.requestChange(CHANGE_TABLE, change);
+        var _ = requestChange(CHANGE_TABLE, change);
         return ChangeResult.NO_ROWS;
+    }
+
+    /** Discards the progress, which would fill the benchmark's report. */
+    private <H, R> R requestChange(RequestType<H, R> type, H request) throws IOException {
+        return writer.createClient().requestChange(type, request, _ -> {});
     }
 
     private static ChangeResult toResult(RowCounts counts) {

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -61,14 +62,19 @@ public record CoordinatorClient(
     }
 
     public <H, R> R call(RequestType<H, R> type, H request, Duration timeout) {
-        return useConnection(connection -> connection.call(type, request, timeout));
+        return useConnection(_ -> {}, connection -> connection.call(type, request, timeout));
+    }
+
+    /** Prints the progress of the change to standard error. */
+    public <H, R> R requestChange(RequestType<H, R> type, H request) {
+        return requestChange(type, request, progress -> System.err.println(progress.formatText()));
     }
 
     /** The error says so if the coordinator was lost after it may have received {@code request}. */
-    public <H, R> R requestChange(RequestType<H, R> type, H request) {
-        return useConnection(connection -> connection
-                .call(type, request, CHANGE_TIMEOUT)
-                .exceptionally(cause -> {
+    public <H, R> R requestChange(RequestType<H, R> type, H request, Consumer<WriteProgress> progressListener) {
+        return useConnection(
+                progressListener,
+                connection -> connection.call(type, request, CHANGE_TIMEOUT).exceptionally(cause -> {
                     ZaffreException failure = ZaffreException.from(cause);
                     throw failure instanceof TransportException && connection.wasEstablished()
                             ? TableAdministration.createInDoubtException(failure)
@@ -86,10 +92,11 @@ public record CoordinatorClient(
         return new Transport(options, new Metrics());
     }
 
-    private <R> R useConnection(Function<Connection, CompletableFuture<R>> startCall) {
+    private <R> R useConnection(
+            Consumer<WriteProgress> progressListener, Function<Connection, CompletableFuture<R>> startCall) {
         try (Transport transport = createTransport(secret, caFile)) {
             transport.registerSyncHandler(WriteProgress.REPORT_PROGRESS, (_, progress) -> {
-                System.err.println(progress.formatText());
+                progressListener.accept(progress);
                 return Empty.INSTANCE;
             });
             Connection connection = transport.connect(address);
