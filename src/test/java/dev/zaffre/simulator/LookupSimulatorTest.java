@@ -326,6 +326,32 @@ class LookupSimulatorTest {
         }
     }
 
+    @Test
+    void aRetryThatTimesOutNearItsDeadlineFailsNoOtherCall() {
+        startShards("profiles:name", 1, Map.of("lookup_simulator.latency", "500ms"));
+        SimulatorSource source = createSource();
+        ChangeRequest request = new ChangeRequest("profiles", Type.VARCHAR, 0, null);
+
+        var otherCall = source.fetchChanges(request, memory, Duration.ofSeconds(30));
+        assertThatThrownBy(source.fetchChanges(request, memory, Duration.ofMillis(1))::join)
+                .hasMessageContaining("No response");
+
+        assertThat(otherCall.join().barrier()).isNotNull();
+    }
+
+    @Test
+    void aConnectionThatIsSilentForAFullTimeoutIsClosed() {
+        startShards("profiles:name", 1, Map.of("lookup_simulator.latency", "60s"));
+        var connection = transport.connect(shards.getFirst().getRpcAddress());
+        waitUntil("the connection is established", connection::wasEstablished);
+        ChangeRequest request = new ChangeRequest("profiles", Type.VARCHAR, 0, null);
+
+        assertThatThrownBy(createSource().fetchChanges(request, memory, Duration.ofMillis(50))::join)
+                .hasMessageContaining("No response");
+
+        assertThat(connection.isOpen()).isFalse();
+    }
+
     private SimulatorSource createSource() {
         return new SimulatorSource(
                 transport, shards.stream().map(LookupSimulator::getRpcAddress).toList());

@@ -27,10 +27,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
 
 /** The client of the lookup simulator, which has one endpoint for each shard. */
 public final class SimulatorSource implements LookupSource {
+    /** The share of the longest timeout for which a connection must be silent before it is replaced. */
+    private static final double MIN_SILENCE_SHARE = 0.75;
+
+    private final LongAccumulator maxTimeoutNanos = new LongAccumulator(Math::max, 0);
     private final Transport transport;
     private final List<NodeAddress> endpoints;
 
@@ -52,7 +57,7 @@ public final class SimulatorSource implements LookupSource {
     @Override
     public CompletableFuture<List<TableSchema>> describeTables(int shardIndex, Duration timeout) {
         Shard shard = new Shard(shardIndex, endpoints.size());
-        return callShard(shardIndex, connection -> connection.call(SimulatorProtocol.DESCRIBE, shard, timeout))
+        return callShard(shardIndex, timeout, connection -> connection.call(SimulatorProtocol.DESCRIBE, shard, timeout))
                 .thenApply(Tables::tables);
     }
 
@@ -64,6 +69,7 @@ public final class SimulatorSource implements LookupSource {
         Priority priority = request.interactive() ? Priority.INTERACTIVE : Priority.BULK;
         return callShard(
                         request.shardIndex(),
+                        timeout,
                         connection -> connection.call(SimulatorProtocol.GET_ROWS, header, payload, priority, timeout))
                 .thenApply(response -> decodeResult(response, request.projection(), memory));
     }
@@ -73,6 +79,7 @@ public final class SimulatorSource implements LookupSource {
         GetChanges header = new GetChanges(new Shard(request.shardIndex(), endpoints.size()), request);
         return callShard(
                         request.shardIndex(),
+                        timeout,
                         connection -> connection.call(
                                 SimulatorProtocol.GET_CHANGES,
                                 header,
@@ -82,11 +89,21 @@ public final class SimulatorSource implements LookupSource {
                 .thenApply(response -> decodeChanges(response, request.getProjection(), memory));
     }
 
-    /** Replaces the connection after a timeout, because a connection to a host that lost power never closes. */
-    private <T> CompletableFuture<T> callShard(int shardIndex, Function<Connection, CompletableFuture<T>> call) {
+    /**
+     * Replaces a silent connection after a timeout, because a connection to a host that lost power never closes. A retry near
+     * its deadline times out on a store that is merely slow, and must not fail the other calls, whose retries would do the same.
+     */
+    private <T> CompletableFuture<T> callShard(
+            int shardIndex, Duration timeout, Function<Connection, CompletableFuture<T>> call) {
         Connection connection = transport.connect(endpoints.get(shardIndex));
+        long messageCount = connection.getReceivedMessageCount();
+        maxTimeoutNanos.accumulate(timeout.toNanos());
         return call.apply(connection).whenComplete((_, failure) -> {
-            if (failure != null && ZaffreException.from(failure) instanceof TransportException e && e.isTimeout()) {
+            if (failure != null
+                    && ZaffreException.from(failure) instanceof TransportException e
+                    && e.isTimeout()
+                    && timeout.toNanos() >= MIN_SILENCE_SHARE * maxTimeoutNanos.get()
+                    && connection.getReceivedMessageCount() == messageCount) {
                 connection.close("a request timed out");
             }
         });
