@@ -58,12 +58,17 @@ class Cluster:
         self.create_credentials()
         self.create_machines()
         self.start_nodes(self.nodes)
+        self.wait_until_healthy("/health/live")
+        self.run_admin_command("cluster", "init")
         self.wait_until_healthy()
         for table in ("store", "product", "sales"):
-            run_command(
-                self.zaffre, "table", "add", table, f"--data={self.data_directory / table}", self.secret_option,
-                f"--coordinator={self.coordinators[0].rpc_address}", f"--ca-file={self.ca_file}",
-            )
+            self.run_admin_command("table", "add", table, f"--data={self.data_directory / table}")
+
+    def run_admin_command(self, *arguments):
+        run_command(
+            self.zaffre, *arguments, self.secret_option,
+            f"--coordinator={self.coordinators[0].rpc_address}", f"--ca-file={self.ca_file}",
+        )
 
     def create_credentials(self):
         token = secrets.token_hex()
@@ -154,10 +159,10 @@ class Cluster:
         if node.process.poll() is not None:
             raise RuntimeError(f"{node.id} has exited with code {node.process.returncode}")
 
-    def wait_until_healthy(self):
+    def wait_until_healthy(self, path="/health"):
         deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
         for node in self.nodes:
-            while self.fetch_text(node, "/health") is None:
+            while self.fetch_text(node, path) is None:
                 self.require_running(node)
                 if time.monotonic() > deadline:
                     raise RuntimeError(f"{node.id} does not serve after {HEALTH_TIMEOUT_SECONDS} s")
