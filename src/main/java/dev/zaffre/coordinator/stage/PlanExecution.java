@@ -271,6 +271,7 @@ final class PlanExecution {
     }
 
     private State awaitNextRange(RangeSchedule ranges) {
+        monitor.completePortion();
         ranges.beginNextRange();
         waitWithoutWorkers(ranges::tryStartRange);
         return State.AWAITING_IMAGES;

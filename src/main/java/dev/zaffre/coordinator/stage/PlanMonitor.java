@@ -1,5 +1,7 @@
 package dev.zaffre.coordinator.stage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.common.Futures;
 import dev.zaffre.coordinator.query.QueryProgress;
 import dev.zaffre.dispatch.ControlMessages.Usage;
@@ -48,6 +50,12 @@ public final class PlanMonitor {
     void beginPortion(double startFraction, double endFraction, int splitCount) {
         source = () -> CompletableFuture.completedFuture(Usage.NONE);
         portion = new Portion(startFraction, endFraction, splitCount);
+    }
+
+    /** Counts the current portion as complete, because an attempt that needed no release reports no splits. */
+    void completePortion() {
+        Portion current = requireNonNull(portion);
+        portion = new Portion(current.endFraction(), current.endFraction(), current.splitCount());
     }
 
     PlanMonitor getSubqueryMonitor(int imageId) {
