@@ -53,7 +53,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -368,13 +367,9 @@ public final class StorageCluster implements AutoCloseable {
         }
     }
 
+    /** Renames the directory, because a traversal would race with the temporary files of a stopped node's interrupted threads. */
     public void eraseDisk(String nodeId) throws IOException {
-        try (Stream<Path> paths = Files.walk(root.resolve(nodeId))) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                // A stopped node's interrupted thread may still delete its garbage.
-                Files.deleteIfExists(path);
-            }
-        }
+        Files.move(root.resolve(nodeId), Files.createTempDirectory(root, "erased").resolve("disk"));
     }
 
     public void copyDisk(String sourceId, String targetId) throws IOException {
