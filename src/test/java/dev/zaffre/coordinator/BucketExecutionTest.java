@@ -13,12 +13,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs exchanges by the hash key of a table, whose tail and whose other inputs have no buckets, against DuckDB. */
+@Tag("slow")
 final class BucketExecutionTest {
     private static final int WORKER_COUNT = 5;
     private static final String ITEMS = "SELECT range AS code, md5(range::text) AS name FROM range(150000)";

@@ -22,6 +22,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Runs queries on several workers while rows change, messages are delayed and reordered, barriers fail, the stream has gaps
  * and workers restart. A row's value is the number of its changes, and it is absent while that is a multiple of 5.
  */
+@Tag("slow")
 class FreshnessStressTest {
     private static final int KEY_COUNT = 400;
     private static final int WORKER_COUNT = 5;

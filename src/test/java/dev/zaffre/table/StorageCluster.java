@@ -369,7 +369,8 @@ public final class StorageCluster implements AutoCloseable {
 
     /** Renames the directory, because a traversal would race with the temporary files of a stopped node's interrupted threads. */
     public void eraseDisk(String nodeId) throws IOException {
-        Files.move(root.resolve(nodeId), Files.createTempDirectory(root, "erased").resolve("disk"));
+        Files.move(
+                root.resolve(nodeId), Files.createTempDirectory(root, "erased").resolve("disk"));
     }
 
     public void copyDisk(String sourceId, String targetId) throws IOException {

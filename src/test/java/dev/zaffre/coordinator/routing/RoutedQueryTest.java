@@ -19,6 +19,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
  * for any that the client does not need. Backup attempts are off, because they would scan rows again.
  */
 @Timeout(180)
+@Tag("slow")
 final class RoutedQueryTest {
     private static final int ROW_COUNT = 60_000;
     private static final int FILE_ROW_COUNT = 1_000;

@@ -30,10 +30,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 
 @EnabledIf(RedisServer.IS_INSTALLED)
+@Tag("slow")
 class RedisChangeStreamTest extends RedisSourceFixture {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
 

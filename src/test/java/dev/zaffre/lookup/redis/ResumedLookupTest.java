@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Resumes exports that exceed the spool after a change of every lookup row. */
 @EnabledIf(value = RedisServer.IS_INSTALLED, disabledReason = "redis-server must be on PATH")
+@Tag("slow")
 class ResumedLookupTest {
     @AutoClose
     private static RedisServer server;
