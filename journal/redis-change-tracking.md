@@ -51,3 +51,13 @@ In the join above from empty caches, the server ran 3.02 commands for each `HMGE
 A script first read the row that overflowed its limit in vain, 103 `HMGET` for 100 wide rows. It now stops when a row of the last one's size would not fit.
 
 **Tests.** `RedisChangeStreamTest`, and the eviction tests of `RedisSourceTest` with and without the script.
+
+## Faults of Redis itself
+
+A writer recorded each confirmed version of 3,000 integer and string keys, and three readers checked every row of their queries against it, on three worker processes.
+The servers were Redis 7.0, Redis 8.8 and Valkey 9.1, and clusters of the last two. The faults were expiry, eviction, flushes, `SWAPDB`, reloads, `REPLICAOF`, closed
+connections, pauses, restarts, failovers, both kinds of slot migration and ACL changes, and pauses, kills and drains of workers.
+
+One of them gave superseded rows. In the millisecond in which a field expires, `HMGET` still returns it, but `HPTTL` reports it as missing. The script took that as no
+time to live, so the row stayed cached until the server deleted the field, which it may delay without a bound. Such a row is now not cached. It showed in two of three runs of
+11 to 18 s with `DEBUG SET-ACTIVE-EXPIRE 0`. Without that setting, the server's own deletion would usually hide it.

@@ -39,8 +39,31 @@ No D1 or D2 was refused or failed. Their p99 misses the target of 1.25 times: it
 With 500 ms and 10 dashboards a second, the store served 54,977 keys with 9 backups, against 63,233 with 12 before (one run each). That load did not reproduce the repeated
 lookups in the earlier build, so only `AttemptRaceTest` shows the new rule.
 
-**Open.** Neither cause below has been confirmed.
+## The CPU time of an outage
 
-- With 4 s of latency under that load, nearly every D3 and D4 exceeded the client's 15 s. The first guess was the limit of 256 requests, but at half the
-  load D3 still timed out with at most 165 in flight in six samples. Sequential round trips are more likely: a lone D3 takes two where it took one.
-- Without a store the workers use twice the CPU, probably because the coordinator repeats each failed query until it is `lookup.timeout` old.
+The guess was that the coordinator's repeated attempts double the workers' CPU time. That is true only once the outage is long. Before that, the cause was in the
+workers: each request in flight retried on its own, and each retry opened a connection. After 64 failures without a response, all requests to a shard now share one
+retry every 50 ms, so its return is still noticed within the longest backoff.
+
+20 queries like D3 a second, three workers on three shared cores. CPU seconds of all workers in 12 s, without compiler threads, one run each, side by side:
+
+| store | before | now | one worker's retries, before and now |
+| --- | --- | --- | --- |
+| 5 ms | 3.2 | 3.2 | 0 |
+| Killed, the first 12 s | 10.5 | 5.8 | 10,343 and 299 |
+| Killed, from 28 s on | 6.4 | 6.4 | 94 and 49 |
+
+**Open.** In the last row, execution threads take 4.2 s instead of 1.5 s: each query runs up to five times, and scans before its first lookup fails. Failing a join before its
+scan would also fail queries that have no key to look up, and would stop the probes that end the outage. A repeated attempt could fail before its scan, if it were marked as one.
+
+## A store that becomes slow
+
+When the simulator restarted with 4 s of latency under the full dashboard load, 485 lookup queries failed although it answered every request. A retry with less than 4 s left
+timed out and closed the shared connection. That failed all other requests, whose retries had less time still. The connection now closes only if it has been silent for most of a
+full timeout. Two runs then had no `LOOKUP_FAILED`. They had more free CPU than the first, so `LookupSimulatorTest` is the evidence for the cause.
+
+With warm caches, a lone D3 takes one round trip (4.1 s), and at 20 a second p50 is 7.2 s and p99 8.2 s.
+
+**Open.** After that restart, with 2M profiles, D3 and D4 take 15 to 24 s at p50 for 30 s, and about 230 of them are refused. The restart is a gap, and until the next barrier,
+about 8 s later, queries share no rows. One worker sent 1.85M keys where its first warm-up needed 0.44M, and 256 requests in flight carry only 64,000 keys a second at that
+latency. The requests of those queries could be merged while they are queued.
