@@ -42,7 +42,7 @@ dashboards refused. Each worker also read its own copy of every row.
 - **Short timeouts turned overload into reads.** With 100 cold workers on three busy cores, barriers missed their 1 s and pings their 400 ms. The store served
   3.9M keys for 203,000 distinct ones, against 1.6M without owners. A barrier now gets half of `lookup.timeout`, and a ping four times the barriers' latency.
 - **One Redis, from empty caches, timed out most of D3 and D4** (1,831 to 2,788 of 5,600 dashboards in three runs). It serves about 230,000 keys a second,
-  so it is saturated for 90 s. Three causes were found by reading the code, and fixed together: owners triple the number of partial requests, which then queued for
+  so it is saturated for 90 s. **This is still open** (see below). Three defects were found by reading the code, and fixed together: owners triple the number of partial requests, which then queued for
   permits without filling; an interactive request took up to 999 bulk keys past the queue; and a packed entry could name only the last 4,096 groups, so
   workers claimed 100M keys for 20M.
 
@@ -75,3 +75,20 @@ With 4 s of store latency, D3's median fell from 11.9 s to 4.2 s once the simula
 
 The barrier has a price. The former version check ran beside the whole query, whereas a join now emits nothing before its barrier. With unchanging
 profiles, D3's median exceeded D1's by 1 ms before and by 8 ms after. Bursts of 16 rounds without pacing were added afterwards.
+
+A query of 50,000 keys with 90% misses still takes one round trip through owners: its median is 256 ms against 243 without them at 200 ms of latency,
+and 47 against 38 at 5 ms, on three busy cores.
+
+### One Redis from empty caches: still a miss
+
+Three runs of 110 s after those fixes. No key fell back to the store any more, and workers claimed 46 to 68M keys instead of over 100M.
+But 2,750, 3,201 and 3,158 of 8,800 dashboards passed their 30 s timeout, and the p99 of the last 10 s was still 10 to 13 s. D1 and D2 had a p99 of
+88 to 160 ms in two runs; the other refused 298 dashboards. Redis served 21 to 27M keys, so no run reached warm caches, and **warm `steady` on Redis is not measured**.
+
+The cause is not established. The next guess is that too many keys count as interactive: a query is classed by its CPU time, and one that waits
+for the store uses none, so its keys share one queue with the dashboards'. Ordering that queue by the keys that a query has requested is untried.
+
+### 200M customers
+
+One run of 60 s from empty caches on the live simulator: 554 dashboards were refused in the first 50 s, and the last 10 s had a p50 of 27 ms and a p99 of 192 ms.
+The store served 44M keys, and only 4% of the rows missed, so this does not show a cache that mostly misses.
