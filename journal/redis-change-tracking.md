@@ -61,3 +61,6 @@ connections, pauses, restarts, failovers, both kinds of slot migration and ACL c
 One of them gave superseded rows. In the millisecond in which a field expires, `HMGET` still returns it, but `HPTTL` reports it as missing. The script took that as no
 time to live, so the row stayed cached until the server deleted the field, which it may delay without a bound. Such a row is now not cached. It showed in two of three runs of
 11 to 18 s with `DEBUG SET-ACTIVE-EXPIRE 0`. Without that setting, the server's own deletion would usually hide it.
+
+With the same setting, a hash whose fields had all expired was a row of NULLs instead of absent, because `HLEN` counts such fields on both servers. The script now asks `HKEYS`,
+which does not. The pipelines without the script still use `HLEN`.

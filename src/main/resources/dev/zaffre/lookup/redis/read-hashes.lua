@@ -29,6 +29,12 @@ local function get_ttl(key, values, has_value)
   return ttl < -1 and 0 or ttl
 end
 
+-- HLEN also counts the expired fields that the server has not deleted yet.
+local function count_fields(key)
+  local names = has_field_ttl and call('HKEYS', key)
+  return names and not names.err and #names or call('HLEN', key)
+end
+
 local reply, length, reply_bytes = {info:match('run_id:(%x+)') or ''}, 1, 0
 for key_index = 1, #keys do
   local key = keys[key_index]
@@ -45,7 +51,7 @@ for key_index = 1, #keys do
   elseif reply_bytes + row_bytes > byte_limit then
     break
   end
-  local hash_length = has_value and 1 or call('HLEN', key)
+  local hash_length = has_value and 1 or count_fields(key)
   length = length + 1
   if values.err or type(hash_length) ~= 'number' then
     reply[length] = SKIPPED

@@ -121,22 +121,24 @@ class RedisChangeStreamTest extends RedisSourceFixture {
                 () -> !fetchChanges("profiles", Type.BIGINT, position).isGap());
     }
 
-    /** The stub gives the replies of Redis 8.8 in the millisecond in which the first field expires. */
+    /** Redis 8.8 reports -2 for a field that it returns in the millisecond of its expiry. */
     @Test
     void aFieldThatExpiresWhileItIsReadHasNoTimeToLiveLeft() throws IOException {
-        String stub = """
-                local replies = {INFO = '# Keyspace subexpiry=1', HMGET = {'a', false}, HPTTL = {tonumber(KEYS[1]), -2}}
-                local redis = {pcall = function(command) return replies[command] end}
-                --""";
-        String script = stub + Resources.toString(Resources.getResource(ScriptReply.class, "read-hashes.lua"), UTF_8);
-        try (RedisClient client = RedisClient.create(startTrackedServer().getUri())) {
-            RedisCommands<String, String> commands = client.connect().sync();
-            Map.of(-2L, 0L, -1L, -1L, 70L, 70L).forEach((fieldTtl, expectedRowTtl) -> {
-                List<Object> reply = commands.eval(
-                        script, ScriptOutputType.MULTI, new String[] {"" + fieldTtl}, "1000", "2", "name", "age");
-                assertThat(reply).containsExactly("", expectedRowTtl, "a", null);
-            });
+        RedisServer server = startTrackedServer();
+        for (long[] fieldAndRowTtl : new long[][] {{-2, 0}, {-1, -1}, {70, 70}}) {
+            assertThat(runStubbedScript(server, "HMGET = {'a', false}, HPTTL = {%d, -2}".formatted(fieldAndRowTtl[0])))
+                    .containsExactly("", fieldAndRowTtl[1], "a", null);
         }
+    }
+
+    /** Redis 8.8 and Valkey 9.1 count expired fields until they delete them. */
+    @Test
+    void aHashWhoseFieldsHaveAllExpiredIsAbsent() throws IOException {
+        RedisServer server = startTrackedServer();
+        assertThat(runStubbedScript(server, "HMGET = {false, false}, HLEN = 2, HKEYS = {}"))
+                .containsExactly("", -2L);
+        assertThat(runStubbedScript(server, "HMGET = {false, false}, HLEN = 2, HKEYS = {'other'}"))
+                .containsExactly("", 0L, null, null);
     }
 
     @Test
@@ -248,6 +250,20 @@ class RedisChangeStreamTest extends RedisSourceFixture {
                 "the new primary accepts writes",
                 () -> replica.runCommands("HSET p:1 name a").strip().equals("1"));
         assertThat(listChangedKeys()).containsExactly(1L);
+    }
+
+    /** Reads two fields of one key with the given replies, because the installed server may have no field expiry. */
+    private static List<Object> runStubbedScript(RedisServer server, String repliesByCommand) throws IOException {
+        String script = """
+                local replies = {INFO = '# Keyspace subexpiry=1', %s}
+                local redis = {pcall = function(command) return replies[command] end}
+                --""".formatted(repliesByCommand)
+                + Resources.toString(Resources.getResource(ScriptReply.class, "read-hashes.lua"), UTF_8);
+        try (RedisClient client = RedisClient.create(server.getUri())) {
+            return client.connect()
+                    .sync()
+                    .eval(script, ScriptOutputType.MULTI, new String[] {"p:1"}, "1000", "2", "name", "age");
+        }
     }
 
     private RedisServer startTrackedServer(String... options) throws IOException {
