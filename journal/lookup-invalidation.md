@@ -85,8 +85,18 @@ Three runs of 110 s after those fixes. No key fell back to the store any more, a
 But 2,750, 3,201 and 3,158 of 8,800 dashboards passed their 30 s timeout, and the p99 of the last 10 s was still 10 to 13 s. D1 and D2 had a p99 of
 88 to 160 ms in two runs; the other refused 298 dashboards. Redis served 21 to 27M keys, so no run reached warm caches, and **warm `steady` on Redis is not measured**.
 
-The cause is not established. The next guess is that too many keys count as interactive: a query is classed by its CPU time, and one that waits
-for the store uses none, so its keys share one queue with the dashboards'. Ordering that queue by the keys that a query has requested is untried.
+Too many keys counted as interactive: a query is classed by its CPU time, and one that waits for the store uses none, so its keys shared one queue with
+the dashboards'. A join's keys are now bulk once it has requested 4,096 on a worker. The same benchmark with 30M sales, 2M profiles and half the clients,
+30 s on 16 shared cores, alternating runs:
+
+| limit | D3 p99, s | dashboards' p50 in the first 10 s, ms | keys that Redis served |
+| --- | --- | --- | --- |
+| None | 13.8, 15.1, 13.3 | 762, 1,053, 191 | 2.8M, 2.9M, 3.2M |
+| 16,384, one run | 12.5 | 97 | 3.7M |
+| 4,096 | 2.3, 3.6, 2.8 | 102, 66, 59 | 3.4M, 3.1M, 3.2M |
+
+Redis serves about 9% more keys, probably because a dashboard does not wait for a key that a bulk request has claimed. **`host` was not measured again.** A dashboard that
+misses more keys than the limit waits with the analysts; ordering the queue by each query's keys would avoid that, and is untried.
 
 ### 200M customers
 

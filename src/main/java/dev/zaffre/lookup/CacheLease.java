@@ -6,6 +6,7 @@ import dev.zaffre.lookup.source.Projection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The cache that the tasks of one join use on one worker. They probe it while their barrier is in flight, and emit nothing
@@ -16,6 +17,10 @@ final class CacheLease implements AutoCloseable {
     /** A cache, and the barrier after which it is fresh or must be replaced. */
     record Binding(RowCache cache, CompletableFuture<Boolean> barrier) {}
 
+    /** One Redis serves this many keys in about 20 ms. */
+    static final int MAX_INTERACTIVE_KEY_COUNT = 4_096;
+
+    private final AtomicLong requestedKeyCount = new AtomicLong();
     private final CacheRegistry registry;
     private final Projection projection;
     private final long freshNanos;
@@ -36,6 +41,15 @@ final class CacheLease implements AutoCloseable {
 
     long getFreshNanos() {
         return freshNanos;
+    }
+
+    void countRequestedKeys(int keyCount) {
+        requestedKeyCount.addAndGet(keyCount);
+    }
+
+    /** A query that waits for the store uses no CPU time, so its work class alone does not tell that it is large. */
+    boolean hasRequestedFewKeys() {
+        return requestedKeyCount.get() < MAX_INTERACTIVE_KEY_COUNT;
     }
 
     Binding getBinding() {

@@ -92,7 +92,7 @@ final class LookupJoinOperator implements Operator {
         return !last.isBorrowed()
                 && queuedInputBytes + lookupBytes < maxQueuedBytes
                 && memory.canGrow(0)
-                && cache.canBufferMoreKeys(cpuAccount.isInteractive());
+                && cache.canBufferMoreKeys(isInteractive());
     }
 
     @Override
@@ -276,7 +276,7 @@ final class LookupJoinOperator implements Operator {
                 held.cancelProbe();
             } else if (!held.isProbed()
                     && 2 * byteCount < maxQueuedBytes
-                    && getCache().canBufferMoreKeys(cpuAccount.isInteractive())) {
+                    && getCache().canBufferMoreKeys(isInteractive())) {
                 probeBatch(held);
             }
             byteCount += held.getProbedRowCount() * rowBytes;
@@ -312,9 +312,12 @@ final class LookupJoinOperator implements Operator {
         held.selectRange(Math.clamp(RANGE_BYTE_COUNT / cache.estimateRowBytes(), 1, maxRangeRowCount));
         Batch input = held.getProbedInput();
         try {
-            ProbeOptions options =
-                    new ProbeOptions(lease.getFreshNanos(), cpuAccount.isInteractive(), ProbeOptions.Route.OWNERS);
+            ProbeOptions options = new ProbeOptions(lease.getFreshNanos(), isInteractive(), ProbeOptions.Route.OWNERS);
             prober.probeKeys(cache, input.getColumn(keyColumnIndex), input.rowCount(), options, held.getProbeResult());
+            KeyGroup requestedKeys = held.getProbeResult().getOwnGroup();
+            if (requestedKeys != null) {
+                lease.countRequestedKeys(requestedKeys.getRows().getRowCount());
+            }
         } catch (ZaffreException e) {
             held.shrinkRange(e);
         }
@@ -345,6 +348,10 @@ final class LookupJoinOperator implements Operator {
 
     private HeldBatch acquireBatch() {
         return spareBatches.isEmpty() ? new HeldBatch(inputTypes, getCache(), memory) : spareBatches.pop();
+    }
+
+    private boolean isInteractive() {
+        return cpuAccount.isInteractive() && lease.hasRequestedFewKeys();
     }
 
     private void flushRequests() {

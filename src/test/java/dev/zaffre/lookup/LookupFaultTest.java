@@ -145,6 +145,25 @@ class LookupFaultTest {
     }
 
     @Test
+    void aQueryThatHasRequestedManyKeysLeavesTheReservedPermitsToOthers() {
+        try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.max_in_flight_requests", "4"));
+                Query large = fixture.startQuery(256);
+                Query dashboard = fixture.startQuery(16)) {
+            for (long key = 1000; key < 1000 + CacheLease.MAX_INTERACTIVE_KEY_COUNT; key += 256) {
+                large.addKeys(createKeys(key, key + 256));
+                assertThat(large.readRows()).hasSize(256);
+            }
+            store.holdRequests();
+            large.addKeys(KEYS);
+            assertThat(store.listOpenRequests()).hasSize(3);
+
+            store.requestAction = Request::answer;
+            dashboard.addKeys(createKeys(190, 200));
+            assertThat(dashboard.readRows()).isEqualTo(createExpectedRows("v1", createKeys(190, 200)));
+        }
+    }
+
+    @Test
     void unprocessedKeysAreRequestedAgain() {
         store.requestAction = request -> request.result.complete(request.readRows(store.requests.size() % 4));
         try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.max_in_flight_requests", "1"))) {
