@@ -96,11 +96,19 @@ record ChangeCheck(History history) {
                 .map(attempt -> Violation.of(Guarantee.CHANGE_PROGRESS, change, "No fault permits " + attempt));
     }
 
+    /** The message of COMMIT_UNKNOWN has the code of its cause, before a colon. */
+    private static boolean isInDoubtAfterRetryableError(Failure failure) {
+        return failure.code().equals(ErrorCode.COMMIT_UNKNOWN.name())
+                && Stream.of(ErrorCode.values())
+                        .filter(cause -> !cause.isRetryable() && cause != ErrorCode.COMMIT_UNKNOWN)
+                        .noneMatch(cause -> failure.message().contains(cause + ":"));
+    }
+
     /** An error must be retryable or leave the change in doubt, and occur during a fault or while changes resume after it. */
     private boolean isPermitted(Attempt attempt) {
         Failure failure = attempt.failure();
         return failure == null
-                || ((failure.isRetryable() || failure.code().equals(ErrorCode.COMMIT_UNKNOWN.name()))
+                || ((failure.isRetryable() || isInDoubtAfterRetryableError(failure))
                         && history.faults().stream()
                                 .anyMatch(fault ->
                                         fault.time().extendBy(RESUMPTION_LIMIT).overlaps(attempt.time())));

@@ -143,7 +143,7 @@ public final class TableAdministration {
     public static ZaffreException createInDoubtException(ZaffreException failure) {
         return new ZaffreException(
                 ErrorCode.COMMIT_UNKNOWN,
-                "The change is not confirmed, but may take effect. " + failure.getMessage(),
+                "The change is not confirmed, but may take effect. " + failure.getCode() + ": " + failure.getMessage(),
                 failure);
     }
 }

@@ -19,6 +19,9 @@ import dev.zaffre.bench.history.Interval;
 import dev.zaffre.bench.history.ProfileRead;
 import dev.zaffre.bench.history.Request.Failure;
 import dev.zaffre.bench.history.TableRead;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.table.load.TableAdministration;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,6 +122,18 @@ class TableHistoryTest {
     void anErrorMustBeRetryableAndNeedsAFault(long startMs, String code, @Nullable Guarantee expected) {
         addFault(Target.WORKER, 500, 2000);
         addAppend(createFailure(startMs, startMs + 10, code, ""), createSuccess(startMs + 20, startMs + 30, FIVE_ROWS));
+
+        assertViolation(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BUSY, ", "INTERNAL_ERROR, CHANGE_PROGRESS"})
+    void aChangeInDoubtNeedsARetryableCause(ErrorCode cause, @Nullable Guarantee expected) {
+        ZaffreException error = TableAdministration.createInDoubtException(new ZaffreException(cause, "failed"));
+        addFault(Target.WORKER, 500, 2000);
+        addAppend(
+                createFailure(1000, 1010, error.getCode().name(), error.getMessage()),
+                createSuccess(1020, 1030, FIVE_ROWS));
 
         assertViolation(expected);
     }
