@@ -58,4 +58,4 @@ that no read on that coordinator had been refused.
   help, but the guard knows no racks.
 - A write should avoid a suspected worker as the target of a copy.
 - A node whose record of its history is damaged retains all files that were unreferenced at that time.
-- The checker accepts `COMMIT_UNKNOWN` near a fault whatever its cause, and any retryable error, so it would miss defect 1 under frequent faults.
+- The checker accepts any retryable error near a fault, so it would miss defect 1 under frequent faults.
