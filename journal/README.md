@@ -14,6 +14,7 @@ the decision; `docs/` describes the product. Most figures here come from a heavi
 | Layouts and views | [Layouts by partition](layouts-by-partition.md), [coverage of views](view-coverage.md), [rewriting](view-rewriting.md), [physical planner](physical-planner.md), [unique keys](unique-keys.md), [limit trials](limit-trials.md), [sorted results in ranges](sorted-results-in-ranges.md), [summaries of joined columns](joined-column-summaries.md) |
 | Live lookups | [Invalidation by key](lookup-invalidation.md), [a cheaper hit](cheaper-lookup-hit.md), [Redis change tracking](redis-change-tracking.md), [slow and throttling stores](slow-and-throttling-stores.md) |
 | Speed of plain tables | [Cliffs of ad hoc queries](ad-hoc-cliffs.md), [kernels for NUMERIC](numeric-kernels.md), [the fixed cost of a query](fixed-cost.md) |
+| Audit | [Faults under views and live lookups](fault-audit-of-views-and-lookups.md) |
 
 ## Bugs
 

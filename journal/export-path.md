@@ -78,6 +78,9 @@ E1 had 29.7M rows, on a shared host (load average 4 to 15). Each figure is the m
 | Validation once for each frame | 17.9 | 57.0 | 17.5 |
 | Also prefetching Arrow | 35.1 | 55.0 | 17.1 |
 
+On another machine, with 50M rows and after `steady`, the gains were smaller: 11.1M to 24.5M and 27.6M rows/s for one page at a time, 31.4M to 34.8M for four, and
+9.4M to 10.2M for Flight SQL. The cause of that difference was not examined.
+
 The socket takes 10 ns a row on the server and 9 in the client, so one connection's roofline is about 100M rows/s.
 
 Flight SQL misses its target of 25M. No server thread is saturated: the encoder takes 20 ns a row and the event loop 17, of the 60 that elapse. Arrow's Java
