@@ -63,4 +63,4 @@ time to live, so the row stayed cached until the server deleted the field, which
 11 to 18 s with `DEBUG SET-ACTIVE-EXPIRE 0`. Without that setting, the server's own deletion would usually hide it.
 
 With the same setting, a hash whose fields had all expired was a row of NULLs instead of absent, because `HLEN` counts such fields on both servers. The script now asks `HKEYS`,
-which does not. The pipelines without the script still use `HLEN`.
+which does not. The pipelines without the script did so already, except for a query that reads only the key. That now asks `HKEYS` too, a second command for each existing key.

@@ -108,7 +108,8 @@ final class HashReader implements AutoCloseable {
     /** Returns the replies for a prefix of {@code keys}. It requests the values of at most {@code maxRowCount} of them. */
     CompletableFuture<List<HashReply>> readHashes(List<byte[]> keys, int maxRowCount) {
         if (fieldNames.isEmpty()) {
-            return sendPipeline(CommandType.HLEN, keys, _ -> List.of());
+            // HLEN alone would count the expired fields that the server has not deleted yet.
+            return checkExistence(keys, keys.size());
         }
         int rowCount = Math.clamp(MAX_MEASURED_FIELD_COUNT / Math.max(1, stringFieldNames.size()), 1, maxRowCount);
         List<byte[]> readKeys = keys.subList(0, Math.min(keys.size(), rowCount));
@@ -197,7 +198,7 @@ final class HashReader implements AutoCloseable {
     }
 
     /**
-     * HMGET has found no value for the first {@code readKeyCount} of {@code keys}. If none of those exists, the other hashes probably
+     * No value was found for the first {@code readKeyCount} of {@code keys}. If none of those exists, the other hashes probably
      * have the requested fields, so their names are not listed.
      */
     private CompletableFuture<List<HashReply>> checkExistence(List<byte[]> keys, int readKeyCount) {

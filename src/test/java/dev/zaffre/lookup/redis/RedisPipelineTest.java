@@ -3,6 +3,7 @@ package dev.zaffre.lookup.redis;
 import static dev.zaffre.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.BlockingTasks;
@@ -145,6 +146,26 @@ class RedisPipelineTest extends RedisSourceFixture {
         startRestrictedService(permissions).runCommands("HSET p:1 name a\nHSET p:2 undeclared x");
 
         assertLookupFails(List.of(1L, 2L, 3L), "name", "need the commands HMGET, HSTRLEN, HLEN and HKEYS");
+    }
+
+    /** Field expiry needs Redis 7.4 or Valkey 9. Their HLEN counts expired fields until they are deleted. */
+    @ParameterizedTest
+    @ValueSource(strings = {"id", "name"})
+    void aHashWhoseFieldsHaveAllExpiredIsAbsent(String columnName) throws IOException {
+        RedisServer server = startServer("--enable-debug-command", "local");
+        server.runCommands("""
+                ACL SETUSER reader on >reader ~* +hmget +hstrlen +hlen +hkeys
+                DEBUG SET-ACTIVE-EXPIRE 0
+                HSET p:1 name a
+                HSET p:2 age 2
+                """);
+        startService("\"endpoints\": [\"redis://reader:reader@127.0.0.1:" + server.port + "\"]", Map.of());
+        assertThat(joinProfiles(List.of(1L, 2L, 3L), columnName)).hasSize(2);
+
+        assumeThat(server.runCommands("HPEXPIRE p:2 50 FIELDS 1 age")).doesNotContain("unknown command");
+        waitUntil("the field has expired", () -> server.runCommands("HKEYS p:2").isBlank());
+
+        assertThat(joinProfiles(List.of(1L, 2L, 3L), columnName)).hasSize(1);
     }
 
     private RedisServer startRestrictedService(String permissions) throws IOException {
