@@ -16,7 +16,9 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -66,11 +68,18 @@ final class BenchCommand {
         @Option(names = "--check-interval", paramLabel = "N", description = "Check one answer in N; 0 checks none.")
         int checkInterval = 100;
 
+        @Option(
+                names = "--setting",
+                paramLabel = "KEY=VALUE",
+                description = "A session parameter of the HTTP queries. Repeatable.")
+        Map<String, String> settings = new HashMap<>();
+
         int runMix(MixOptions options) throws IOException, InterruptedException {
             return target.runBenchmark(benchmark -> benchmark.runMix(options));
         }
 
-        MixOptions parseOptions(Mix mix, double dashboardRate, Duration analystPeriod, Duration analystRampUp) {
+        MixOptions parseOptions(
+                Mix mix, double dashboardRate, Duration analystPeriod, Duration analystRampUp, int a1Multiplier) {
             Arguments.requirePositive("--duration", duration.toMillis());
             Arguments.requireRange("--client-scale", clientScale, 0, 50);
             Arguments.requireRange("--check-interval", checkInterval, 0, Integer.MAX_VALUE);
@@ -83,6 +92,8 @@ final class BenchCommand {
                     clientScale,
                     analystPeriod,
                     analystRampUp,
+                    a1Multiplier,
+                    settings,
                     target.timeout,
                     checkInterval);
         }
@@ -106,14 +117,25 @@ final class BenchCommand {
         @Nullable
         Duration analystRampUp;
 
+        @Option(
+                names = "--a1-multiplier",
+                paramLabel = "N",
+                description = "Submit N times as many A1 queries, for a dataset with 1/N of their 90 days.")
+        int a1Multiplier = 1;
+
         @Mixin
         ChangeTarget changeTarget;
 
         MixOptions parseSteadyOptions() {
             Arguments.requireRange("--dashboard-rate", dashboardRate, 0, 20_000);
+            Arguments.requireRange("--a1-multiplier", a1Multiplier, 1, 90);
             Arguments.requirePositive("--analyst-period", analystPeriod.toMillis());
             return parseOptions(
-                    Mix.STEADY, dashboardRate, analystPeriod, requireNonNullElse(analystRampUp, analystPeriod));
+                    Mix.STEADY,
+                    dashboardRate,
+                    analystPeriod,
+                    requireNonNullElse(analystRampUp, analystPeriod),
+                    a1Multiplier);
         }
     }
 
@@ -121,7 +143,7 @@ final class BenchCommand {
     static final class Saturation extends MixCommand {
         @Override
         public Integer call() throws IOException, InterruptedException {
-            return runMix(parseOptions(Mix.SATURATION, 0, Duration.ZERO, Duration.ZERO));
+            return runMix(parseOptions(Mix.SATURATION, 0, Duration.ZERO, Duration.ZERO, 1));
         }
     }
 

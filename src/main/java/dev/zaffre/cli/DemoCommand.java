@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -87,7 +88,18 @@ final class DemoCommand implements Callable<Integer> {
                 "%nRunning dashboards, analysts and exports together at %.0f%% of the full load, for %d s%n%n",
                 100 * scale, warmUp.plus(duration).toSeconds());
         return benchmark.runMix(new MixOptions(
-                Mix.STEADY, warmUp, duration, SEED, 80 * scale, scale, duration, duration, Duration.ofMinutes(2), 100));
+                Mix.STEADY,
+                warmUp,
+                duration,
+                SEED,
+                80 * scale,
+                scale,
+                duration,
+                duration,
+                1,
+                Map.of(),
+                Duration.ofMinutes(2),
+                100));
     }
 
     /** Runs at exit, also after Ctrl-C. The nodes are this process's children, and their data is not needed again. */

@@ -203,7 +203,18 @@ class BenchmarkTest {
     void mixRunsEveryClassAndClosesEveryQuery(Mix mix) throws InterruptedException {
         Duration duration = Duration.ofSeconds(5);
         Report report = benchmark.runMix(new MixOptions(
-                mix, Duration.ZERO, duration, 1, 4, 0.01, Duration.ofSeconds(1), Duration.ofSeconds(1), TIMEOUT, 0));
+                mix,
+                Duration.ZERO,
+                duration,
+                1,
+                4,
+                0.01,
+                Duration.ofSeconds(1),
+                Duration.ofSeconds(1),
+                1,
+                Map.of(),
+                TIMEOUT,
+                0));
 
         assertThat(report.isSuccessful()).isTrue();
         assertThat(report.classes())
@@ -221,7 +232,7 @@ class BenchmarkTest {
         Duration period = Duration.ofMillis(500);
 
         Report report = benchmark.runMix(
-                new MixOptions(Mix.SATURATION, period, period, 1, 4, 0.001, period, period, period, 0));
+                new MixOptions(Mix.SATURATION, period, period, 1, 4, 0.001, period, period, 1, Map.of(), period, 0));
 
         ClassReport analysts = report.classes().getFirst();
         assertThat(analysts.name()).isEqualTo("analyst");

@@ -77,6 +77,26 @@ class RetailClusterIT {
     }
 
     @Test
+    void appendsEachRangeOfDatesOnceAndKeepsOnlyItsSourceFiles() throws Exception {
+        settings.addAll(List.of("--last-days", "4", "--set", "node.warm_up=0"));
+        try {
+            runStep("--dates", "2026-12-28..2026-12-29", "start").assertSuccess();
+            runStep("--dates", "2026-12-28..2026-12-29", "load").assertSuccess();
+            runStep("--dates", "2026-12-30..2026-12-31", "generate").assertSuccess();
+            runStep("--dates", "2026-12-30..2026-12-31", "load").assertSuccess();
+            runStep("--dates", "2026-12-30..2026-12-31", "load").assertSuccess();
+
+            String sql = "SELECT count(DISTINCT sale_date), count(*) - count(DISTINCT sale_id) FROM sales";
+            assertThat(runStep("sql", "--format", "csv", "--execute", sql).assertSuccess())
+                    .contains("\n4,0\n");
+            assertThat(directory.resolve("worker-0/data-2026-12-28..2026-12-29"))
+                    .doesNotExist();
+        } finally {
+            runStep("stop").assertSuccess();
+        }
+    }
+
+    @Test
     void namesTheLineWithAnUnknownRoleInAFileFromWindows() throws Exception {
         Files.writeString(directory.resolve("hosts"), "\uFEFF127.0.0.1 lookup # comment\r\n\r\n127.0.0.1 wroker");
 

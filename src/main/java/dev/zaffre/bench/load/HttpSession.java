@@ -41,7 +41,7 @@ final class HttpSession implements QuerySession {
 
     @Override
     public Admission submitQuery(ReadPlan plan) throws IOException {
-        query = client.submit(plan.createRequest(submission.sql()));
+        query = client.submit(plan.createRequest(submission));
         return new Admission(query.getCoordinatorUrl(), query.getId());
     }
 

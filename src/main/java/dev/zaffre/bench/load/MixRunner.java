@@ -192,6 +192,14 @@ public final class MixRunner<R> {
                 drawAnalystPlan(Duration.ofSeconds(1), cancelsAtOnce ? Ending.SUBMISSION : Ending.DEADLINE, random);
         Deadline closeTime =
                 (firstClose.hasPassed() ? Deadline.after(options.analystPeriod()) : firstClose).limitTo(end);
+        for (int copy = 1; query.kind() == QueryKind.A1 && copy < options.a1Multiplier(); copy++) {
+            WorkloadQuery extraQuery = generator.drawQuery(QueryKind.A1, random);
+            startThread(() -> runAnalystQuery(extraQuery, plan, closeTime));
+        }
+        runAnalystQuery(query, plan, closeTime);
+    }
+
+    private void runAnalystQuery(WorkloadQuery query, ReadPlan plan, Deadline closeTime) throws InterruptedException {
         ClientRun<R> run = runFactory.createRun(createSubmission(ANALYST, query), plan, Deadline.now(), closeTime);
         Outcome outcome = run.read(client);
         if (outcome == Outcome.COMPLETED) {
@@ -226,8 +234,8 @@ public final class MixRunner<R> {
     private Submission createSubmission(String className, WorkloadQuery query) {
         long ordinal = submissionCounts.merge(className + query.kind(), 1L, Long::sum);
         int interval = options.checkInterval();
-        return Submission.of(
-                className, query, interval > 0 && (ordinal % interval == 0 || Long.bitCount(ordinal) == 1));
+        return Submission.of(className, query, interval > 0 && (ordinal % interval == 0 || Long.bitCount(ordinal) == 1))
+                .withSettings(options.settings());
     }
 
     private WorkloadQuery drawQuery(List<QueryKind> kinds, RandomGenerator random) {

@@ -51,7 +51,7 @@ final class QueryRun implements ClientRun<QueryRecord> {
     Outcome read(ZaffreClient client, FetchPrecondition precondition) throws InterruptedException {
         submissionMillis = arrival.getElapsedMillis();
         try {
-            query = client.submit(plan.createRequest(submission.sql()));
+            query = client.submit(plan.createRequest(submission));
             if (plan.ending() != Ending.SUBMISSION) {
                 precondition.waitUntilSatisfied(query);
                 readPages(query);

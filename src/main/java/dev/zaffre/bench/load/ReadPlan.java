@@ -31,9 +31,10 @@ public record ReadPlan(PageFormat format, long pageSize, Duration pagePause, int
         return new ReadPlan(PageFormat.JSON, pageSize, pagePause, 1, ending);
     }
 
-    QueryRequest createRequest(String sql) {
+    QueryRequest createRequest(Submission submission) {
         boolean hasInlinePage = format == PageFormat.JSON && ending == Ending.LAST_ROW;
-        return new QueryRequest(sql, parallelism > 1, hasInlinePage ? pageSize : null);
+        return new QueryRequest(submission.sql(), parallelism > 1, hasInlinePage ? pageSize : null)
+                .withSettings(submission.settings());
     }
 
     ReadPlan withEnding(Ending newEnding) {

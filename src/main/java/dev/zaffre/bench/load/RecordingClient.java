@@ -48,7 +48,7 @@ public record RecordingClient(
     public QueryTrace runStatement(
             String className, String sql, Protocol protocol, Consumer<List<List<String>>> rowConsumer)
             throws InterruptedException {
-        Submission submission = new Submission(className, className, sql, null);
+        Submission submission = Submission.ofStatement(className, sql);
         QuerySession session = createSession(submission, protocol == Protocol.CSV ? Protocol.HTTP : protocol);
         RecordedRun run = new RecordedRun(
                 session, submission, ReadPlan.DASHBOARD, Deadline.now(), Deadline.after(timeout), timeout);

@@ -39,8 +39,8 @@ public record SerialRunner(ZaffreClient client, Duration timeout) {
 
     /** Reads {@code copyCount} concurrent copies of any statement as Arrow, without pauses. */
     public List<QueryRecord> runSql(String className, String sql, int copyCount) throws InterruptedException {
-        Callable<QueryRecord> copy = () ->
-                run(new Submission(className, className, sql, null), ReadPlan.FAST_EXPORT.withEnding(Ending.LAST_ROW));
+        Callable<QueryRecord> copy =
+                () -> run(Submission.ofStatement(className, sql), ReadPlan.FAST_EXPORT.withEnding(Ending.LAST_ROW));
         try (ExecutorService executor = BlockingTasks.createExecutor("query")) {
             return executor.invokeAll(Collections.nCopies(copyCount, copy)).stream()
                     .map(Future::resultNow)

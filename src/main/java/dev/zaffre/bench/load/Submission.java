@@ -2,6 +2,7 @@ package dev.zaffre.bench.load;
 
 import dev.zaffre.bench.check.DigestMode;
 import dev.zaffre.bench.workload.WorkloadQuery;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +15,18 @@ record Submission(
         String className,
         String queryName,
         String sql,
+        Map<String, String> settings,
         @Nullable WorkloadQuery checkedQuery) {
+    static Submission ofStatement(String className, String sql) {
+        return new Submission(className, className, sql, Map.of(), null);
+    }
+
     static Submission of(String className, WorkloadQuery query, boolean isChecked) {
-        return new Submission(className, query.kind().name(), query.toSql(), isChecked ? query : null);
+        return new Submission(className, query.kind().name(), query.toSql(), Map.of(), isChecked ? query : null);
+    }
+
+    Submission withSettings(Map<String, String> newSettings) {
+        return new Submission(className, queryName, sql, newSettings, checkedQuery);
     }
 
     DigestMode getDigestMode() {
