@@ -3,6 +3,7 @@
 
 Usage: dashboard-latency.py STATE_DIRECTORY WARM_UP_SECONDS DURATION_SECONDS [bench steady options...]
 The pauses are reported if the cluster was started with ZAFFRE_JAVA_OPTIONS=-Xlog:safepoint:file=safepoints-%p.log.
+With TIMELINE=N, it records the measured period with Flight Recorder, and prints the critical paths and those of the N slowest bursts.
 ZAFFRE names another build's launcher.
 """
 
@@ -12,6 +13,7 @@ import os
 import re
 import subprocess
 import sys
+import tempfile
 import time
 from pathlib import Path
 
@@ -61,13 +63,32 @@ def print_log_statistics(first_logs, last_logs):
             print("p50/p90/p99/max, ms:", *(f"{name} {format_quantiles(map(float, values))}" for name, values in columns))
 
 
+def start_recordings(pids_by_name, directory, delay, duration):
+    events = ("jdk.SafepointBegin", "jdk.ExecuteVMOperation", "zaffre.Span", "zaffre.Slice")
+    for name, pid in pids_by_name.items():
+        options = ["settings=none", f"delay={delay}s", f"duration={duration}s", f"filename={directory}/{name}.jfr"]
+        subprocess.run([find_java_tool("jcmd", pid), str(pid), "JFR.start", *options, *(f"+{event}#enabled=true" for event in events)],
+                       stdout=subprocess.DEVNULL, check=True)
+
+
+def find_java_tool(name, pid):
+    """Returns the tool `name` of the JDK that runs the process `pid`."""
+    return Path(f"/proc/{pid}/exe").resolve().with_name(name)
+
+
 def main():
     state_directory, warm_up, duration = Path(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3])
     nodes = json.loads((state_directory / "cluster.json").read_text())["nodes"]
     launcher = os.environ.get("ZAFFRE", Path(__file__).parent.parent / "bin/zaffre")
     command = [launcher, "bench", "steady", "--state-dir", state_directory, f"--warm-up={warm_up}s", f"--duration={duration}s"]
     bench = subprocess.Popen([*command, *sys.argv[4:]], stdout=subprocess.PIPE, text=True)
-    time.sleep(warm_up + 2)
+    measurement_start = time.monotonic() + warm_up + 2
+    recordings = tempfile.TemporaryDirectory()
+    if "TIMELINE" in os.environ:
+        time.sleep(2)
+        pids_by_name = {node["id"]: node["pid"] for node in nodes if node["id"][0] in "cw"} | {"client": bench.pid}
+        start_recordings(pids_by_name, recordings.name, max(1, warm_up - 4), duration - 2)
+    time.sleep(max(0, measurement_start - time.monotonic()))
     first_times, first_logs = read_thread_times(nodes), read_logs(state_directory)
     time.sleep(duration)
     print_thread_times(first_times, read_thread_times(nodes), duration)
@@ -75,6 +96,10 @@ def main():
     for line in bench.communicate()[0].splitlines():
         if re.match(r"dashboard.* / |D\d |Dashboard p99|Answers", line):
             print(" ".join(line.split()))
+    if "TIMELINE" in os.environ:
+        sys.stdout.flush()
+        program = Path(__file__).parent / "QueryTimeline.java"
+        subprocess.run([find_java_tool("java", nodes[0]["pid"]), program, os.environ["TIMELINE"], *Path(recordings.name).glob("*.jfr")], check=True)
     sys.exit(bench.returncode)
 
 

@@ -4,6 +4,7 @@ import dev.zaffre.common.Futures;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.ScratchDirectories;
+import dev.zaffre.common.SpanEvent;
 import dev.zaffre.common.Timers;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
@@ -132,7 +133,8 @@ public final class TaskHost implements AutoCloseable {
             WorkClass workClass,
             boolean isTimed,
             MemoryArbiter memorySource) {
-        lastStartNanos = System.nanoTime();
+        long startNanos = System.nanoTime();
+        lastStartNanos = startNanos;
         int taskCount = groups.stream().mapToInt(TaskGroup::taskCount).sum();
         QueryMemory memory = memorySource.openQuery(workload, taskCount);
         FragmentContext fragment = new FragmentContext(
@@ -144,6 +146,7 @@ public final class TaskHost implements AutoCloseable {
                 spillSpace.createAccount(memory));
         LocalAttempt attempt =
                 new LocalAttempt(fragment, exchanges.openAttempt(attemptId), groups, bindings, scheduler, isTimed);
+        SpanEvent.recordSpan("creation", attemptId, startNanos);
         attempts.add(attempt);
         var _ = attempt.getEnd().whenComplete((_, _) -> {
             attempts.remove(attempt);

@@ -67,4 +67,9 @@ public interface Operator {
 
     /** Releases everything but the memory of its {@link OperatorContext}, which is freed afterwards. */
     default void close() {}
+
+    /** Returns the name of the operator in profiles. */
+    default String getName() {
+        return getClass().getSimpleName().replace("Operator", "");
+    }
 }

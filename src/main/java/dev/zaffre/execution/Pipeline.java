@@ -4,6 +4,7 @@ import dev.zaffre.columnar.Batch;
 import dev.zaffre.common.Futures;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +104,17 @@ public final class Pipeline {
     public CompletableFuture<?> close() {
         closeOperatorsBefore(stages.size());
         return Futures.whenAllEnd(closings);
+    }
+
+    /** Returns the classes of the operators. Any thread may call it. */
+    String getOperatorNames() {
+        StringJoiner names = new StringJoiner(" ");
+        for (PipelineStage stage : stages.toArray(new PipelineStage[0])) {
+            if (stage != null) {
+                names.add(stage.operator.getName());
+            }
+        }
+        return names.toString();
     }
 
     private @Nullable CompletableFuture<?> findBlocker() {

@@ -54,6 +54,11 @@ public final class StepMeter {
         }
 
         @Override
+        public String getName() {
+            return operator.getName();
+        }
+
+        @Override
         public boolean needsInput() {
             return operator.needsInput();
         }

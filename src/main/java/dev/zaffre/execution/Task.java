@@ -119,6 +119,14 @@ public final class Task {
         return false;
     }
 
+    String getAttemptId() {
+        return fragment.queryId();
+    }
+
+    String getOperatorNames() {
+        return pipeline.getOperatorNames();
+    }
+
     private @Nullable CompletableFuture<?> advanceWhile(BooleanSupplier mayContinue) {
         if (!operatorsCreated) {
             operatorsCreated = true;

@@ -31,7 +31,13 @@ public final class TaskScheduler implements AutoCloseable {
     private static final double STREAMING_WEIGHT = 0.25;
 
     private record Entry(
-            Task task, CpuAccount account, FairQueue<Entry> leaf, long rank, long sequence, boolean interactive) {}
+            Task task,
+            CpuAccount account,
+            FairQueue<Entry> leaf,
+            long rank,
+            long sequence,
+            boolean interactive,
+            long queuedNanos) {}
 
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition workAvailable = lock.newCondition();
@@ -126,7 +132,7 @@ public final class TaskScheduler implements AutoCloseable {
                 .getChild(workload.application(), !interactive && account.isStreaming() ? STREAMING_WEIGHT : 1)
                 .getChild(new FairQueue.Priority(urgent ? 0 : computeLevel(account.getUsedNanos())));
         long rank = urgent ? Long.MIN_VALUE : account.getTurnStartNanos();
-        leaf.add(new Entry(task, account, leaf, rank, nextSequence++, interactive));
+        leaf.add(new Entry(task, account, leaf, rank, nextSequence++, interactive, System.nanoTime()));
     }
 
     @GuardedBy("lock")
@@ -152,11 +158,14 @@ public final class TaskScheduler implements AutoCloseable {
     private void runTasks() {
         Entry entry = takeEntry(null, 0, false);
         while (entry != null) {
+            SliceEvent event = new SliceEvent();
+            event.beginSlice();
             long startNanos = System.nanoTime();
             entry.account().beginSlice(startNanos);
             boolean isRunnable = entry.task().runSlice(() -> System.nanoTime() - startNanos < getSliceNanos());
             long elapsedNanos = System.nanoTime() - startNanos;
             entry.account().endSlice(startNanos, elapsedNanos);
+            event.endSlice(entry.task(), entry.interactive(), entry.queuedNanos());
             if (entry.interactive() && !isRunnable && queuedInteractiveCount.get() == 0) {
                 burstEndListener.run();
             }

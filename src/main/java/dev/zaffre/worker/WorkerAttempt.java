@@ -3,6 +3,7 @@ package dev.zaffre.worker;
 import dev.zaffre.broadcast.cache.UnreachableSourceException;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SpanEvent;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.AttemptId;
@@ -245,6 +246,7 @@ final class WorkerAttempt {
                         spec.getWorkClass(),
                         spec.timed(),
                         memory);
+        SpanEvent.recordSpan("preparation", start.attemptId(), arrivalNanos);
         if (start.batched() && groups.stream().allMatch(group -> group.input().streamCount() == 0)) {
             var _ = attempt.getEnd().thenRun(() -> services.scanTimer().recordScan(arrivalNanos));
         }

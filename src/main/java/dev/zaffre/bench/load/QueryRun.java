@@ -9,6 +9,7 @@ import dev.zaffre.client.Query;
 import dev.zaffre.client.QueryStatus;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SpanEvent;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
 import java.time.Duration;
@@ -60,6 +61,11 @@ final class QueryRun implements ClientRun<QueryRecord> {
             recordFailure(e);
         }
         endNanos = System.nanoTime();
+        if (query != null) {
+            SpanEvent.recordSpan(
+                    "client delay", query.getId(), arrival.nanos(), arrival.nanos() + (long) (submissionMillis * 1e6));
+            SpanEvent.recordSpan(submission.queryName(), query.getId(), arrival.nanos(), endNanos);
+        }
         return outcome;
     }
 

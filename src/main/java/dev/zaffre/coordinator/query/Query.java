@@ -5,6 +5,7 @@ import static dev.zaffre.common.UserText.truncateText;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SpanEvent;
 import dev.zaffre.common.Timeouts;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
@@ -93,6 +94,7 @@ public final class Query {
         this.columns = columns;
         this.result = result;
         this.progress = execution.getProgress();
+        SpanEvent.recordSpan("planning", id, submission.planningNanos());
         result.whenSpooled().thenRun(() -> recordEnd(null));
         result.whenFailed().thenAccept(this::releaseResources);
     }
@@ -367,6 +369,7 @@ public final class Query {
         wasSpooled |= failure == null;
         boolean isFirstEnd = executionNanos.compareAndSet(NOT_ENDED, System.nanoTime() - submitNanos);
         if (isFirstEnd || (failure != null && failure.getCode() == ErrorCode.DATA_CORRUPT)) {
+            SpanEvent.recordSpan("query", id, submitNanos);
             QueryState state = failure == null ? QueryState.SPOOLED : getState();
             QueryLog.logQuery(state, getStatus(), owner, sql, failure);
         }
