@@ -4,6 +4,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.consensus.CatalogCommand;
+import dev.zaffre.plan.PlainView;
 import dev.zaffre.transport.Empty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,12 @@ public record EntryKind<T extends Record>(String name, Class<T> valueClass) {
     /** By id, the coordinators that are about to leave the cluster, and so must not vote. */
     public static final EntryKind<Empty> NON_VOTER = new EntryKind<>("non_voter", Empty.class);
 
-    static final List<EntryKind<?>> ALL = List.of(TABLE, WORKER, IMPORT, NON_VOTER);
+    public static final EntryKind<SchemaEntry> SCHEMA = new EntryKind<>("schema", SchemaEntry.class);
+
+    /** By relation key, the views that are not materialized. They share their names with the tables. */
+    public static final EntryKind<PlainView> VIEW = new EntryKind<>("view", PlainView.class);
+
+    static final List<EntryKind<?>> ALL = List.of(TABLE, WORKER, IMPORT, NON_VOTER, SCHEMA, VIEW);
 
     private static final char SEPARATOR = '/';
 

@@ -1,0 +1,36 @@
+package dev.zaffre.plan;
+
+import com.google.common.collect.Maps;
+import dev.zaffre.columnar.Type;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A view that is not materialized, as the catalog stores it. Each use binds {@code queryText} again.
+ *
+ * @param owner the user with whose privileges the query reads its relations
+ * @param keysByName the key of the relation that each name in the query denoted at the creation. It follows a rename
+ */
+public record PlainView(String owner, String queryText, List<ViewColumn> columns, Map<String, String> keysByName) {
+    /** {@code sourceName} is the name that the query gives the column. */
+    public record ViewColumn(String name, String sourceName, Type type) {}
+
+    public TableSchema createSchema(String key) {
+        List<TableSchema.TableColumn> tableColumns = columns.stream()
+                .map(column -> new TableSchema.TableColumn(column.name(), column.type(), 0, 0, null, null))
+                .toList();
+        return new TableSchema(key, "view", tableColumns, 0, null);
+    }
+
+    public boolean readsRelation(String key) {
+        return keysByName.containsValue(key);
+    }
+
+    public PlainView renameRelation(String oldKey, String newKey) {
+        return new PlainView(
+                owner,
+                queryText,
+                columns,
+                Map.copyOf(Maps.transformValues(keysByName, key -> key.equals(oldKey) ? newKey : key)));
+    }
+}
