@@ -13,6 +13,7 @@ import dev.zaffre.simulator.SimulatorSettings;
 import dev.zaffre.spool.SpoolSettings;
 import dev.zaffre.sql.SqlSettings;
 import dev.zaffre.storage.StorageSettings;
+import dev.zaffre.storage.object.ObjectSettings;
 import dev.zaffre.transport.TransportSettings;
 import dev.zaffre.transport.tls.TlsSettings;
 import dev.zaffre.worker.WorkerSettings;
@@ -34,6 +35,7 @@ final class SettingCatalog {
                     SpoolSettings.ALL,
                     SqlSettings.ALL,
                     StorageSettings.ALL,
+                    ObjectSettings.ALL,
                     TlsSettings.ALL,
                     TransportSettings.ALL,
                     WorkerSettings.ALL)

@@ -1,0 +1,197 @@
+package dev.zaffre.storage.object;
+
+import com.google.common.base.Strings;
+import com.google.common.io.Closeables;
+import dev.zaffre.common.StoredObject;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** The objects of an S3 server. The version of one is its ETag. */
+final class S3Store implements ObjectStore, AutoCloseable {
+    private static final int PAGE_KEY_COUNT = 1_000;
+
+    private final S3Requests requests;
+
+    S3Store(S3Requests requests) {
+        this.requests = requests;
+    }
+
+    @Override
+    public List<StoredObject> listObjects(String directory, String startAfter) {
+        String prefix = Locations.getKey(Locations.resolvePath(directory, ""));
+        List<StoredObject> objects = new ArrayList<>();
+        String token = null;
+        do {
+            ListObjectsV2Response page = listPage(directory, startAfter, token, PAGE_KEY_COUNT);
+            // A key that ends with a slash stands for an empty directory.
+            page.contents().stream()
+                    .filter(object -> !object.key().endsWith("/"))
+                    .forEach(object -> objects.add(new StoredObject(
+                            Locations.resolvePath(directory, object.key().substring(prefix.length())),
+                            object.size(),
+                            parseVersion(object.eTag()))));
+            token = Boolean.TRUE.equals(page.isTruncated()) ? page.nextContinuationToken() : null;
+        } while (token != null);
+        // Some servers list by directory, and not in the order of the keys.
+        objects.sort(Comparator.comparing(StoredObject::location));
+        return objects;
+    }
+
+    @Override
+    public boolean hasObjects(String directory) {
+        // The first key may be the directory's own.
+        return listPage(directory, "", null, 2).contents().stream()
+                .anyMatch(object -> !object.key().equals(Locations.getKey(Locations.resolvePath(directory, ""))));
+    }
+
+    @Override
+    public Optional<StoredObject> findObject(String location) {
+        if (location.endsWith("/")) {
+            return Optional.empty();
+        }
+        return requests.repeatRequest("read", location, client -> {
+            try {
+                HeadObjectResponse object = client.headObject(
+                        request -> request.bucket(Locations.getBucket(location)).key(Locations.getKey(location)));
+                return Optional.of(new StoredObject(location, object.contentLength(), parseVersion(object.eTag())));
+            } catch (NoSuchKeyException _) {
+                return Optional.empty();
+            }
+        });
+    }
+
+    @Override
+    public InputStream openRange(StoredObject object, long offset, long length) {
+        return new ResumingStream(object, offset, offset + length);
+    }
+
+    @Override
+    public ObjectUpload createUpload(String location) {
+        return new S3Upload(requests, location);
+    }
+
+    @Override
+    public void deleteObject(String location) {
+        requests.repeatRequest(
+                "delete",
+                location,
+                client -> client.deleteObject(
+                        request -> request.bucket(Locations.getBucket(location)).key(Locations.getKey(location))));
+    }
+
+    @Override
+    public void close() {
+        requests.close();
+    }
+
+    static String parseVersion(@Nullable String entityTag) {
+        return Strings.nullToEmpty(entityTag).replace("\"", "");
+    }
+
+    private ListObjectsV2Response listPage(String directory, String startAfter, @Nullable String token, int keyCount) {
+        String prefix = Locations.getKey(Locations.resolvePath(directory, ""));
+        return requests.repeatRequest(
+                "list",
+                directory,
+                client -> client.listObjectsV2(request -> request.bucket(Locations.getBucket(directory))
+                        .prefix(prefix)
+                        .startAfter(startAfter.isEmpty() ? null : prefix + startAfter)
+                        .maxKeys(keyCount)
+                        .continuationToken(token)));
+    }
+
+    /** After a broken response, requests the rest of its range. */
+    private final class ResumingStream extends InputStream {
+        private final StoredObject object;
+        private final long end;
+        private long position;
+        private @Nullable ResponseInputStream<GetObjectResponse> response;
+
+        ResumingStream(StoredObject object, long start, long end) {
+            this.object = object;
+            this.end = end;
+            position = start;
+        }
+
+        @Override
+        public int read() {
+            byte[] bytes = new byte[1];
+            return read(bytes, 0, 1) < 0 ? -1 : bytes[0] & 0xff;
+        }
+
+        @Override
+        public int read(byte[] bytes, int offset, int length) {
+            if (length == 0 || position == end) {
+                return length == 0 ? 0 : -1;
+            }
+            return requests.repeatRequest("read", object.location(), client -> {
+                try {
+                    if (response == null) {
+                        response = requestRange(client);
+                    }
+                    int count = response.read(bytes, offset, (int) Math.min(length, end - position));
+                    if (count < 0) {
+                        throw new EOFException("the response ended " + (end - position) + " bytes early");
+                    }
+                    position += count;
+                    return count;
+                } catch (IOException | RuntimeException e) {
+                    close();
+                    throw e;
+                }
+            });
+        }
+
+        @Override
+        public void close() {
+            if (response == null) {
+                return;
+            }
+            if (position < end) {
+                // Closing would read the rest of the response.
+                response.abort();
+            } else {
+                Closeables.closeQuietly(response);
+            }
+            response = null;
+        }
+
+        private ResponseInputStream<GetObjectResponse> requestRange(S3Client client) {
+            String location = object.location();
+            ResponseInputStream<GetObjectResponse> body;
+            try {
+                body = client.getObject(request -> request.bucket(Locations.getBucket(location))
+                        .key(Locations.getKey(location))
+                        .ifMatch(object.version().isEmpty() ? null : '"' + object.version() + '"')
+                        .range("bytes=" + position + "-" + (end - 1)));
+            } catch (S3Exception e) {
+                if (List.of(404, 412, 416).contains(e.statusCode())) {
+                    throw Locations.createChangeError(location);
+                }
+                throw e;
+            }
+            // A server or a proxy may ignore either header.
+            if (!Long.valueOf(end - position).equals(body.response().contentLength())
+                    || !(object.version().isEmpty()
+                            || object.version()
+                                    .equals(parseVersion(body.response().eTag())))) {
+                body.abort();
+                throw Locations.createChangeError(location);
+            }
+            return body;
+        }
+    }
+}

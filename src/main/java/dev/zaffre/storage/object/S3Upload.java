@@ -1,0 +1,155 @@
+package dev.zaffre.storage.object;
+
+import com.google.common.hash.Hashing;
+import dev.zaffre.common.StoredObject;
+import dev.zaffre.common.ZaffreException;
+import java.io.ByteArrayInputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
+
+/** Uploads a small object in one request, and a larger one in parts, of which it keeps one on the heap. */
+final class S3Upload extends ObjectUpload {
+    private static final Logger LOGGER = LoggerFactory.getLogger(S3Upload.class);
+    private static final int FIRST_PART_SIZE = 8 << 20;
+
+    /** The parts grow after this many, so that the 10,000 parts of an object hold 880 GB. */
+    private static final int EQUAL_PART_COUNT = 500;
+
+    private final S3Requests requests;
+    private final String location;
+    private final String bucket;
+    private final String key;
+    private final List<CompletedPart> parts = new ArrayList<>();
+    private byte[] buffer = new byte[0];
+    private int bufferedSize;
+    private long size;
+    private @Nullable String uploadId;
+
+    S3Upload(S3Requests requests, String location) {
+        this.requests = requests;
+        this.location = location;
+        bucket = Locations.getBucket(location);
+        key = Locations.getKey(location);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+        for (int position = offset; position < offset + length; ) {
+            if (bufferedSize == getPartSize()) {
+                uploadPart();
+            }
+            int count = Math.min(offset + length - position, getPartSize() - bufferedSize);
+            if (buffer.length < bufferedSize + count) {
+                buffer = Arrays.copyOf(buffer, Math.min(getPartSize(), 2 * (bufferedSize + count)));
+            }
+            System.arraycopy(bytes, position, buffer, bufferedSize, count);
+            bufferedSize += count;
+            position += count;
+        }
+        size += length;
+    }
+
+    @Override
+    public StoredObject commit() {
+        String entityTag;
+        if (uploadId == null) {
+            String digest = computeDigest();
+            entityTag = requests.repeatRequest(
+                    "write",
+                    location,
+                    client -> client.putObject(
+                                    request -> request.bucket(bucket).key(key).contentMD5(digest), createBody())
+                            .eTag());
+        } else {
+            uploadPart();
+            entityTag = completeUpload();
+            uploadId = null;
+        }
+        return new StoredObject(location, size, S3Store.parseVersion(entityTag));
+    }
+
+    @Override
+    public void close() {
+        if (uploadId != null) {
+            try {
+                requests.repeatRequest(
+                        "abort the upload of",
+                        location,
+                        client -> client.abortMultipartUpload(
+                                request -> request.bucket(bucket).key(key).uploadId(uploadId)));
+            } catch (ZaffreException e) {
+                LOGGER.warn("{}; its parts stay until a lifecycle rule of the bucket removes them", e.getMessage());
+            }
+            uploadId = null;
+        }
+    }
+
+    private String completeUpload() {
+        return requests.repeatRequest("write", location, client -> {
+            try {
+                return client.completeMultipartUpload(request -> request.bucket(bucket)
+                                .key(key)
+                                .uploadId(uploadId)
+                                .multipartUpload(upload -> upload.parts(parts)))
+                        .eTag();
+            } catch (NoSuchUploadException e) {
+                // An earlier attempt may have lost only its response.
+                var object = client.headObject(request -> request.bucket(bucket).key(key));
+                if (object.contentLength() != size) {
+                    throw e;
+                }
+                return object.eTag();
+            }
+        });
+    }
+
+    private void uploadPart() {
+        if (uploadId == null) {
+            uploadId = requests.repeatRequest(
+                    "write",
+                    location,
+                    client -> client.createMultipartUpload(
+                                    request -> request.bucket(bucket).key(key))
+                            .uploadId());
+        }
+        int partNumber = parts.size() + 1;
+        String digest = computeDigest();
+        String entityTag = requests.repeatRequest(
+                "write",
+                location,
+                client -> client.uploadPart(
+                                request -> request.bucket(bucket)
+                                        .key(key)
+                                        .uploadId(uploadId)
+                                        .partNumber(partNumber)
+                                        .contentMD5(digest),
+                                createBody())
+                        .eTag());
+        parts.add(CompletedPart.builder().partNumber(partNumber).eTag(entityTag).build());
+        bufferedSize = 0;
+    }
+
+    private int getPartSize() {
+        return FIRST_PART_SIZE * (1 + parts.size() / EQUAL_PART_COUNT);
+    }
+
+    private RequestBody createBody() {
+        return RequestBody.fromContentProvider(
+                () -> new ByteArrayInputStream(buffer, 0, bufferedSize), bufferedSize, "application/octet-stream");
+    }
+
+    /** MD5 is the one checksum of an upload that every server verifies. */
+    @SuppressWarnings("deprecation")
+    private String computeDigest() {
+        return Base64.getEncoder()
+                .encodeToString(Hashing.md5().hashBytes(buffer, 0, bufferedSize).asBytes());
+    }
+}
