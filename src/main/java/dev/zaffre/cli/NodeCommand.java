@@ -135,10 +135,10 @@ abstract class NodeCommand implements Callable<Integer> {
 
     private void stopNode(Node node, Duration timeout) {
         try (node) {
+            CompletableFuture<?> workEnd = node.beginShutdown();
             if (!Files.exists(NodeProcess.getImmediateStopFile(directory))) {
                 System.out.println(id + " takes no new work, and exits within " + timeout.toSeconds() + " s");
-                node.beginShutdown()
-                        .completeOnTimeout(null, timeout.toNanos(), TimeUnit.NANOSECONDS)
+                workEnd.completeOnTimeout(null, timeout.toNanos(), TimeUnit.NANOSECONDS)
                         .join();
             }
         }

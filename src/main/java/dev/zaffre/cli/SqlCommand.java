@@ -19,6 +19,7 @@ import java.io.StringReader;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
@@ -73,6 +74,16 @@ final class SqlCommand implements Callable<Integer> {
     @Nullable
     Long pageSize;
 
+    @Option(names = "--durable", description = "Let each result survive a crash or power loss of its coordinator.")
+    boolean isDurable;
+
+    @Option(
+            names = "--reconnect-timeout",
+            defaultValue = "1m",
+            paramLabel = "DURATION",
+            description = "How long a partly read result waits for its coordinator to restart.")
+    Duration reconnectTimeout;
+
     @Mixin
     ClientOptions clientOptions;
 
@@ -89,10 +100,12 @@ final class SqlCommand implements Callable<Integer> {
         }
         OptionalLong pageRowCount = pageSize == null ? OptionalLong.empty() : OptionalLong.of(pageSize);
         pageRowCount.ifPresent(count -> Arguments.requirePositive("--page-size", count));
-        try (ZaffreClient client = new ZaffreClient(coordinatorUrls, clientOptions.readSecurity());
+        try (ZaffreClient client = new ZaffreClient(coordinatorUrls, clientOptions.readSecurity(), reconnectTimeout);
                 BufferedReader input = openInput();
                 Destination destination = openDestination()) {
-            Shell shell = new Shell(createRunner(client, pageRowCount), destination);
+            StatementRunner runner = createRunner(client, pageRowCount);
+            runner.setDurable(isDurable);
+            Shell shell = new Shell(runner, destination);
             Runtime.getRuntime().addShutdownHook(new Thread(shell::cancelScript));
             if (isInteractive()) {
                 shell.enableCommitAfterEachResult();

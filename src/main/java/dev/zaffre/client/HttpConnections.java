@@ -9,9 +9,13 @@ import dev.zaffre.common.Json;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.net.ConnectException;
+import java.net.NoRouteToHostException;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.hc.client5.http.ConnectTimeoutException;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.TlsConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
@@ -78,7 +82,7 @@ final class HttpConnections implements AutoCloseable {
             try {
                 return send(request, handler);
             } catch (IOException _) {
-                waitBeforeRetry();
+                waitBeforeRetry(RETRY_DELAY);
             }
         }
         return send(request, handler);
@@ -93,9 +97,17 @@ final class HttpConnections implements AutoCloseable {
         client.close(CloseMode.IMMEDIATE);
     }
 
-    private static void waitBeforeRetry() throws InterruptedIOException {
+    /** Returns whether {@code failure} means that no connection was made, so that nothing was sent. */
+    static boolean isUnreachable(IOException failure) {
+        return failure instanceof ConnectException
+                || failure instanceof ConnectTimeoutException
+                || failure instanceof NoRouteToHostException
+                || failure instanceof UnknownHostException;
+    }
+
+    static void waitBeforeRetry(Duration delay) throws InterruptedIOException {
         try {
-            Thread.sleep(RETRY_DELAY);
+            Thread.sleep(delay);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("Interrupted before retrying a request");

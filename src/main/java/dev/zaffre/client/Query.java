@@ -1,12 +1,14 @@
 package dev.zaffre.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
 import dev.zaffre.common.ZaffreException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A submitted query. It is thread-safe; {@link #close} cancels it and frees its spool. */
 public final class Query implements AutoCloseable {
+    private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(200);
+
     private final HttpConnections connections;
     private final URI coordinatorUrl;
     private final String id;
@@ -29,11 +33,18 @@ public final class Query implements AutoCloseable {
     /** The page that came with the submission, until the first fetch. */
     private final AtomicReference<@Nullable JsonNode> firstPage;
 
-    Query(HttpConnections connections, URI endpoint, QueryRequest request, JsonNode response) throws IOException {
+    private final boolean isDurable;
+    private final Duration reconnectTimeout;
+    private volatile boolean isClosed;
+
+    Query(HttpConnections connections, URI endpoint, QueryRequest request, JsonNode response, Duration reconnectTimeout)
+            throws IOException {
         if (!response.hasNonNull("query_id")) {
             throw new IOException("The response has no query_id");
         }
         this.connections = connections;
+        this.reconnectTimeout = reconnectTimeout;
+        isDurable = request.durable();
         coordinatorUrl = endpoint.resolve("/");
         id = response.path("query_id").asText();
         url = endpoint + "/" + id;
@@ -58,13 +69,26 @@ public final class Query implements AutoCloseable {
         return columns;
     }
 
-    /** Returns the page, asking again for as long as the server reports that it is not complete. */
+    /**
+     * Returns the page, asking again for as long as the server reports that it is not complete. It waits for an unreachable
+     * coordinator to restart, unless the caller can simply submit again: at offset 0 of a result that is not durable.
+     */
     public <T> Page<T> fetchPage(FetchRequest request, PageDecoder<T> decoder) throws IOException {
-        Optional<Page<T>> page;
-        do {
-            page = tryFetchPage(request, decoder);
-        } while (page.isEmpty());
-        return page.get();
+        Stopwatch outage = Stopwatch.createUnstarted();
+        while (true) {
+            try {
+                Optional<Page<T>> page = tryFetchPage(request, decoder);
+                if (page.isPresent()) {
+                    return page.get();
+                }
+                outage.reset();
+            } catch (IOException e) {
+                if (!HttpConnections.isUnreachable(e) || (request.offset() == 0 && !isDurable)) {
+                    throw e;
+                }
+                waitBeforeReconnect(outage.isRunning() ? outage : outage.start(), e);
+            }
+        }
     }
 
     /** Returns the page, or nothing if it is not complete within the request's wait. */
@@ -90,11 +114,13 @@ public final class Query implements AutoCloseable {
                 QueryStatus.State.valueOf(status.path("state").asText()),
                 status.path("row_count").asLong(),
                 status.path("error"),
-                status.path("stats"));
+                status.path("stats"),
+                status.path("durable").asBoolean());
     }
 
     @Override
     public void close() throws IOException {
+        isClosed = true;
         try {
             connections.sendWithRetries(new HttpDelete(url), ClassicHttpResponse::getCode);
         } catch (ZaffreException e) {
@@ -103,6 +129,19 @@ public final class Query implements AutoCloseable {
                 throw e;
             }
         }
+    }
+
+    private void waitBeforeReconnect(Stopwatch outage, IOException failure) throws IOException {
+        if (isClosed) {
+            throw new ZaffreException(ErrorCode.CANCELLED, "The query was cancelled by its client");
+        }
+        if (outage.elapsed().compareTo(reconnectTimeout) >= 0) {
+            throw new IOException(
+                    "The coordinator %s of query %s did not return within the reconnect timeout of %d s: %s"
+                            .formatted(coordinatorUrl, id, reconnectTimeout.toSeconds(), failure.getMessage()),
+                    failure);
+        }
+        HttpConnections.waitBeforeRetry(RECONNECT_INTERVAL);
     }
 
     private boolean isFirstPage(FetchRequest request) {

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param retain keeps fetched rows until a fetch acknowledges them, for random access and parallel fetches
  * @param limit asks for a first JSON page of this size in the response, which saves a round trip
  * @param settings the session parameters, such as {@code timezone}
+ * @param durable makes the spooled result survive a crash or power loss of its coordinator
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record QueryRequest(
@@ -34,7 +35,8 @@ public record QueryRequest(
         List<@Nullable Object> parameters,
         boolean retain,
         @Nullable Long limit,
-        @Nullable Map<String, String> settings) {
+        @Nullable Map<String, String> settings,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean durable) {
     /** A query's first keyword, after any EXPLAIN, parentheses and comments that are not nested. */
     private static final Pattern QUERY_START =
             Pattern.compile("(?is)(?:[\\s()]++|--[^\\r\\n]*+|/\\*(?:(?!/\\*|\\*/).)*+\\*/|explain\\b|analyze\\b)*+"
@@ -50,6 +52,15 @@ public record QueryRequest(
         }
         parameters = Collections.unmodifiableList(values);
         settings = settings == null ? null : Map.copyOf(settings);
+    }
+
+    public QueryRequest(
+            String sql,
+            List<@Nullable Object> parameters,
+            boolean retain,
+            @Nullable Long limit,
+            @Nullable Map<String, String> settings) {
+        this(sql, parameters, retain, limit, settings, false);
     }
 
     public QueryRequest(String sql, List<@Nullable Object> parameters, boolean retain, @Nullable Long limit) {
@@ -73,7 +84,11 @@ public record QueryRequest(
     }
 
     public QueryRequest withSettings(Map<String, String> newSettings) {
-        return new QueryRequest(sql, parameters, retain, limit, newSettings);
+        return new QueryRequest(sql, parameters, retain, limit, newSettings, durable);
+    }
+
+    public QueryRequest withDurable(boolean isDurable) {
+        return new QueryRequest(sql, parameters, retain, limit, settings, isDurable);
     }
 
     /** Returns true only if the statement certainly writes nothing, so that running it twice is harmless. */

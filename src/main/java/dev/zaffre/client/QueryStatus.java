@@ -2,8 +2,8 @@ package dev.zaffre.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 
-/** The state of a query, the rows that it has spooled so far, and the server's statistics. */
-public record QueryStatus(State state, long rowCount, JsonNode error, JsonNode statistics) {
+/** The state of a query, the rows that it has spooled so far, the server's statistics, and whether its result survives a crash. */
+public record QueryStatus(State state, long rowCount, JsonNode error, JsonNode statistics, boolean isDurable) {
     public enum State {
         QUEUED,
         RUNNING,

@@ -45,12 +45,13 @@ public final class ResultReader<T> implements AutoCloseable {
     private long pageRowCount;
     private boolean adaptsPageSize;
     private int parallelism = PARALLELISM;
-    private boolean isAtEnd;
+    private volatile boolean isAtEnd;
 
     ResultReader(ZaffreClient client, QueryRequest request, PageDecoder<T> decoder, OptionalLong pageRowCount)
             throws IOException {
         this.client = client;
-        this.request = new QueryRequest(request.sql(), request.parameters(), true, null, request.settings());
+        this.request = new QueryRequest(
+                request.sql(), request.parameters(), true, null, request.settings(), request.durable());
         this.decoder = new MeasuringDecoder<>(decoder);
         this.pageRowCount = pageRowCount.orElse(FIRST_PAGE_ROW_COUNT);
         adaptsPageSize = pageRowCount.isEmpty();
@@ -98,7 +99,14 @@ public final class ResultReader<T> implements AutoCloseable {
     @Override
     public void close() throws IOException {
         isClosed = true;
-        query.close();
+        try {
+            query.close();
+        } catch (IOException e) {
+            // The caller has every row, and the idle timeout frees the query.
+            if (!isAtEnd) {
+                throw e;
+            }
+        }
     }
 
     private void startFetches() {

@@ -3,6 +3,8 @@ package dev.zaffre.client;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
 import dev.zaffre.common.ZaffreException;
@@ -11,7 +13,10 @@ import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.net.NoRouteToHostException;
 import java.net.URI;
-import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -19,7 +24,6 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLPeerUnverifiedException;
-import org.apache.hc.client5.http.ConnectTimeoutException;
 import org.apache.hc.client5.http.classic.methods.HttpPost;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
@@ -30,7 +34,16 @@ import org.apache.hc.core5.http.io.support.ClassicRequestBuilder;
  * {@link ZaffreException}; an unreachable server is an IOException.
  */
 public final class ZaffreClient implements AutoCloseable {
+    /** Covers the restart of a coordinator's process. That of its machine may need more. */
+    public static final Duration DEFAULT_RECONNECT_TIMEOUT = Duration.ofMinutes(1);
+
+    /** Each attempt on a machine that is down costs the connect timeout, so it is tried last for this long. */
+    private static final Duration AVOIDANCE_DURATION = Duration.ofSeconds(10);
+
     private final List<URI> queryEndpoints;
+    private final Duration reconnectTimeout;
+    private final Cache<URI, Boolean> timedOutEndpoints =
+            CacheBuilder.newBuilder().expireAfterWrite(AVOIDANCE_DURATION).build();
     private final AtomicInteger submissionCount = new AtomicInteger();
     private final HttpConnections connections;
 
@@ -40,6 +53,12 @@ public final class ZaffreClient implements AutoCloseable {
     }
 
     public ZaffreClient(List<URI> coordinatorUrls, ClientSecurity security) {
+        this(coordinatorUrls, security, DEFAULT_RECONNECT_TIMEOUT);
+    }
+
+    /** A fetch waits up to {@code reconnectTimeout} for the unreachable coordinator of its query to return. */
+    public ZaffreClient(List<URI> coordinatorUrls, ClientSecurity security, Duration reconnectTimeout) {
+        this.reconnectTimeout = reconnectTimeout;
         if (coordinatorUrls.isEmpty()) {
             throw new ZaffreException(ErrorCode.INVALID_CONFIGURATION, "At least one coordinator URL is required");
         }
@@ -56,23 +75,28 @@ public final class ZaffreClient implements AutoCloseable {
     public Query submit(QueryRequest request) throws IOException {
         byte[] body = Json.TEXT.writeValueAsBytes(request);
         String idempotencyKey = UUID.randomUUID().toString();
-        int firstIndex = submissionCount.getAndIncrement();
         ZaffreException refusal = null;
         IOException connectionFailure = null;
-        for (int attempt = 0; attempt < queryEndpoints.size(); attempt++) {
-            URI endpoint = queryEndpoints.get(Math.floorMod(firstIndex + attempt, queryEndpoints.size()));
+        for (URI endpoint : orderEndpoints()) {
             HttpPost post = new HttpPost(endpoint);
             post.setEntity(new ByteArrayEntity(body, ContentType.APPLICATION_JSON));
             post.setHeader("Idempotency-Key", idempotencyKey);
             try {
                 return new Query(
-                        connections, endpoint, request, request.canRepeat() ? sendSubmission(post) : sendWrite(post));
+                        connections,
+                        endpoint,
+                        request,
+                        request.canRepeat() ? sendSubmission(post) : sendWrite(post),
+                        reconnectTimeout);
             } catch (ZaffreException e) {
                 if (e.getCode() != ErrorCode.BUSY) {
                     throw e;
                 }
                 refusal = e;
             } catch (IOException e) {
+                if (e instanceof InterruptedIOException || e instanceof NoRouteToHostException) {
+                    timedOutEndpoints.put(endpoint, true);
+                }
                 connectionFailure = new IOException("Cannot reach " + endpoint + ": " + e.getMessage(), e);
             }
         }
@@ -103,6 +127,14 @@ public final class ZaffreClient implements AutoCloseable {
         connections.close();
     }
 
+    private List<URI> orderEndpoints() {
+        List<URI> endpoints = new ArrayList<>(queryEndpoints);
+        Collections.rotate(endpoints, -Math.floorMod(submissionCount.getAndIncrement(), endpoints.size()));
+        Set<URI> avoidedEndpoints = Set.copyOf(timedOutEndpoints.asMap().keySet());
+        endpoints.sort(Comparator.comparing(avoidedEndpoints::contains));
+        return endpoints;
+    }
+
     /** Only a broken connection is tried again: after a refused one or a timeout, another coordinator is quicker. */
     private JsonNode sendSubmission(HttpPost post) throws IOException {
         try {
@@ -119,14 +151,12 @@ public final class ZaffreClient implements AutoCloseable {
     private JsonNode sendWrite(HttpPost post) throws IOException {
         try {
             return connections.send(post, HttpConnections::readJson);
-        } catch (ConnectException
-                | ConnectTimeoutException
-                | NoRouteToHostException
-                | UnknownHostException
-                | SSLHandshakeException
-                | SSLPeerUnverifiedException e) {
+        } catch (SSLHandshakeException | SSLPeerUnverifiedException e) {
             throw e;
         } catch (IOException e) {
+            if (HttpConnections.isUnreachable(e)) {
+                throw e;
+            }
             throw createUnknownCommitError(e);
         }
     }

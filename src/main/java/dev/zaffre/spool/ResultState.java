@@ -1,5 +1,6 @@
 package dev.zaffre.spool;
 
+import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ final class ResultState {
     private long firstWithheldRow = Long.MAX_VALUE;
     private boolean isOverflowing;
     private boolean isFinished;
+    private boolean isDetached;
     private @Nullable ZaffreException failure;
     private @Nullable CompletableFuture<Boolean> blocker;
 
@@ -113,6 +115,36 @@ final class ResultState {
             account.close();
             lock.deferAction(() -> failureFuture.complete(cause));
         }
+    }
+
+    /** Throws the failure of a result that has been aborted. */
+    ResultIndex createIndex(List<Type> types, String description) {
+        if (failure != null) {
+            throw failure;
+        }
+        return new ResultIndex(
+                types,
+                acknowledgedRowCount,
+                log.getRowCount(),
+                log.getAppendedBytes(),
+                log.listSegments().stream().map(Segment::createEntry).toList(),
+                description);
+    }
+
+    void restoreRows(ResultIndex index) {
+        log.restoreSegments(index);
+        acknowledgedRowCount = index.acknowledgedRowCount();
+        finishRows();
+    }
+
+    /** Makes the abort that follows leave the files of this persisted result to the next process. */
+    void detachFiles() {
+        isDetached |= failure == null;
+        log.detachFiles();
+    }
+
+    boolean isDetached() {
+        return isDetached;
     }
 
     void addFetch(Fetch fetch) {

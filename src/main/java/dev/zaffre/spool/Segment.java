@@ -6,9 +6,11 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.spool.ResultIndex.SegmentEntry;
 import dev.zaffre.spool.SegmentAllocator.Allocation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Consecutive frames of a result, in one buffer or one file. Guarded by the spool's lock; a thread that has pinned the
@@ -78,6 +80,9 @@ final class Segment {
 
     int diskBytes;
 
+    /** Completes when the latest write has ended, with or without success. */
+    CompletableFuture<?> spillEnd = CompletableFuture.completedFuture(null);
+
     private final List<Block> blocks = new ArrayList<>(1);
 
     Segment(long id, long firstRow, int capacity, Allocation allocation) {
@@ -87,6 +92,21 @@ final class Segment {
         this.capacity = capacity;
         this.memory = allocation.memory();
         this.buffer = allocation.buffer();
+    }
+
+    /** Creates the segment of a file that an earlier process wrote. */
+    Segment(SegmentEntry entry, Allocation emptyAllocation) {
+        this(entry.id(), entry.firstRow(), entry.size(), emptyAllocation);
+        state = State.ON_DISK;
+        endRow = entry.endRow();
+        truncationRow = entry.endRow();
+        size = entry.size();
+        diskBytes = entry.size();
+        blocks.addAll(entry.blocks());
+    }
+
+    SegmentEntry createEntry() {
+        return new SegmentEntry(id, firstRow, endRow, size, List.copyOf(blocks));
     }
 
     boolean acceptsFrame(int frameSize) {

@@ -42,7 +42,11 @@ final class SegmentAllocator {
                 lock.deferAction(() -> ioExecutor.execute(this::prepareSpare));
             }
         }
-        return spare != null ? spare : new Allocation(pool.createContext(), Buffer.EMPTY);
+        return spare != null ? spare : createEmptyAllocation();
+    }
+
+    Allocation createEmptyAllocation() {
+        return new Allocation(pool.createContext(), Buffer.EMPTY);
     }
 
     /** Frees the spare buffers if none was requested since the last call. */

@@ -6,8 +6,10 @@ import dev.zaffre.spool.Segment.State;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The append-only log of one result: its segments, their row index and its reservation. Guarded by the spool's lock. */
@@ -157,6 +159,33 @@ final class SegmentLog {
                 addSpillable(segment);
             }
         });
+    }
+
+    /** Spills a segment that is in memory, whatever the disk budget says. Returns a future for the end of its write. */
+    CompletableFuture<?> requestSpill(Segment segment) {
+        if (segment.state == State.IN_MEMORY) {
+            spillSegment(segment);
+        }
+        return segment.spillEnd;
+    }
+
+    List<Segment> listSegments() {
+        return List.copyOf(segmentsByFirstRow.values());
+    }
+
+    /** Fills an empty log with the segments of an earlier process. */
+    void restoreSegments(ResultIndex index) {
+        for (ResultIndex.SegmentEntry entry : index.segments()) {
+            segmentsByFirstRow.put(entry.firstRow(), manager.restoreSegment(entry));
+            addUsedBytes(entry.size());
+        }
+        rowCount = index.rowCount();
+        appendedRowCount = index.rowCount();
+        appendedBytes = index.byteCount();
+    }
+
+    void detachFiles() {
+        segmentsByFirstRow.values().forEach(manager::detachFile);
     }
 
     /** Discards the segments whose rows all come before {@code row}. */

@@ -1,8 +1,10 @@
 package dev.zaffre.spool;
 
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.spool.ResultIndex.SegmentEntry;
 import dev.zaffre.spool.Segment.State;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -29,7 +31,13 @@ final class SegmentManager {
     private long lastWriteNanos;
 
     SegmentManager(
-            SpoolLock lock, SpoolBudget budget, SegmentAllocator allocator, SegmentStore store, Executor ioExecutor) {
+            SpoolLock lock,
+            SpoolBudget budget,
+            SegmentAllocator allocator,
+            SegmentStore store,
+            Executor ioExecutor,
+            long nextSegmentId) {
+        this.nextSegmentId = nextSegmentId;
         this.lock = lock;
         this.budget = budget;
         this.allocator = allocator;
@@ -39,6 +47,19 @@ final class SegmentManager {
 
     Segment createSegment(long firstRow, int capacity) {
         return new Segment(nextSegmentId++, firstRow, capacity, allocator.takeAllocation(capacity));
+    }
+
+    Segment restoreSegment(SegmentEntry entry) {
+        Segment segment = new Segment(entry, allocator.createEmptyAllocation());
+        lock.deferAction(segment.memory::close);
+        budget.addDiskBytes(segment.diskBytes);
+        return segment;
+    }
+
+    /** Leaves the segment's file to the next process, whatever happens to the segment. */
+    void detachFile(Segment segment) {
+        budget.addDiskBytes(-segment.diskBytes);
+        segment.diskBytes = 0;
     }
 
     void admitSegment(Segment segment) {
@@ -88,6 +109,7 @@ final class SegmentManager {
         spillingBytes += segment.capacity;
         writeCount++;
         Buffer bytes = segment.buffer.slice(0, segment.size);
+        segment.spillEnd = new CompletableFuture<>();
         lock.deferAction(() -> ioExecutor.execute(() -> writeFile(segment, bytes, stateSetter)));
     }
 
@@ -115,6 +137,8 @@ final class SegmentManager {
         if (segment.state != State.DISCARDED) {
             stateSetter.accept(nextState);
         }
+        CompletableFuture<?> spillEnd = segment.spillEnd;
+        lock.deferAction(() -> spillEnd.complete(null));
         unpinSegment(segment);
     }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** A coordinator's store of query results, in memory and then on disk, with admission by reservation. Thread-safe. */
 public final class Spool implements AutoCloseable {
@@ -26,6 +27,7 @@ public final class Spool implements AutoCloseable {
     final SegmentStore store;
     final SegmentManager manager;
     final SpaceScheduler scheduler;
+    final ResultPersister persister;
     final Duration pageTimeout;
 
     private final long memoryLimit;
@@ -33,19 +35,24 @@ public final class Spool implements AutoCloseable {
     private final SpoolBudget budget;
     private final SegmentAllocator allocator;
     private final ScheduledThreadPoolExecutor ioExecutor;
+    private final AtomicReference<List<StoredResult>> storedResults;
 
     /** A stalled disk can block every thread of {@link #ioExecutor}. */
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("spool-timer").daemon().factory());
 
-    /** Creates a spool that owns {@code directory}, and removes the files of an earlier process from it. */
+    /** Creates a spool that owns {@code directory}, and removes all from it but the results that were persisted. */
     public Spool(Path directory, Configuration configuration, Metrics metrics) {
         this(new FileSegmentStore(directory), configuration, metrics);
     }
 
     Spool(SegmentStore store, Configuration configuration, Metrics metrics) {
         memoryLimit = configuration.get(SpoolSettings.MEMORY_LIMIT);
-        diskLimit = configuration.get(SpoolSettings.DISK_LIMIT).orElseGet(() -> store.getFreeBytes() / 2);
+        SpoolRecovery recovery = SpoolRecovery.recoverResults(store);
+        storedResults = new AtomicReference<>(recovery.results());
+        diskLimit = configuration
+                .get(SpoolSettings.DISK_LIMIT)
+                .orElseGet(() -> (store.getFreeBytes() + recovery.computeDiskBytes()) / 2);
         this.store = store;
         pool = new MemoryPool(SpoolSettings.MEMORY_LIMIT.key() + " with its headroom", memoryLimit + POOL_HEADROOM);
         budget = new SpoolBudget(memoryLimit, diskLimit);
@@ -55,7 +62,8 @@ public final class Spool implements AutoCloseable {
                 // A write that ends during close still deletes its file.
                 (task, _) -> task.run());
         allocator = new SegmentAllocator(lock, pool, ioExecutor);
-        manager = new SegmentManager(lock, budget, allocator, store, ioExecutor);
+        manager = new SegmentManager(lock, budget, allocator, store, ioExecutor, recovery.nextSegmentId());
+        persister = new ResultPersister(lock, manager, store);
         pageTimeout = configuration.get(SpoolSettings.PAGE_TIMEOUT);
         scheduler = new SpaceScheduler(budget, manager, pageTimeout);
         Timers.scheduleRepeatedly(timer, TICK, () -> lock.update(allocator::freeIdleSpares));
@@ -89,6 +97,23 @@ public final class Spool implements AutoCloseable {
         return new SpooledResult(this, state, types);
     }
 
+    /** Returns, once, the results that an earlier process has persisted. The caller restores each. */
+    public List<StoredResult> takeStoredResults() {
+        return storedResults.getAndSet(List.of());
+    }
+
+    /** Opens a result of {@link #takeStoredResults}, which is spooled and persisted. It is never refused for space. */
+    public SpooledResult restoreResult(StoredResult stored, Workload workload, long userLimit) {
+        ResultState state = lock.updateAndGet(() -> {
+            SpoolAccount account = budget.openEmptyAccount(workload, userLimit, stored.index.byteCount());
+            ResultState restored = new ResultState(lock, new SegmentLog(budget, manager, account), account);
+            restored.restoreRows(stored.index);
+            return restored;
+        });
+        persister.deleteIndexOnAbort(stored.name, state);
+        return new SpooledResult(this, state, stored.index.types());
+    }
+
     public long getMemoryLimit() {
         return memoryLimit;
     }
@@ -105,6 +130,7 @@ public final class Spool implements AutoCloseable {
     @Override
     public void close() {
         timer.close();
+        persister.close();
         ioExecutor.close();
         lock.update(allocator::freeSpares);
         pool.trim();

@@ -79,14 +79,7 @@ final class SpoolBudget {
      * overestimates cannot cause refusals by themselves.
      */
     SpoolAccount openAccount(Workload workload, long userLimit, long expectedBytes, boolean isDiskFull) {
-        long maxSmallBytes = Math.min(MAX_SMALL_RESULT_SIZE, Math.min(getCapacity(), userLimit) / 64);
-        SpoolAccount account = new SpoolAccount(
-                workload,
-                userLimit,
-                expectedBytes <= maxSmallBytes ? maxSmallBytes : -1,
-                usage.openAccount(workload.user(), workload.weight(), workload.application()),
-                smallUsage.openAccount(workload.user(), workload.weight(), workload.application()),
-                pageUsage.openAccount(workload.user(), workload.weight(), workload.application()));
+        SpoolAccount account = openEmptyAccount(workload, userLimit, expectedBytes);
         try {
             account.setCommittedBytes(computeReservation(account, expectedBytes, isDiskFull));
             return account;
@@ -94,6 +87,18 @@ final class SpoolBudget {
             account.close();
             throw e;
         }
+    }
+
+    /** Opens an account without a reservation, which is never refused. */
+    SpoolAccount openEmptyAccount(Workload workload, long userLimit, long expectedBytes) {
+        long maxSmallBytes = Math.min(MAX_SMALL_RESULT_SIZE, Math.min(getCapacity(), userLimit) / 64);
+        return new SpoolAccount(
+                workload,
+                userLimit,
+                expectedBytes <= maxSmallBytes ? maxSmallBytes : -1,
+                usage.openAccount(workload.user(), workload.weight(), workload.application()),
+                smallUsage.openAccount(workload.user(), workload.weight(), workload.application()),
+                pageUsage.openAccount(workload.user(), workload.weight(), workload.application()));
     }
 
     private long computeReservation(SpoolAccount account, long expectedBytes, boolean isDiskFull) {

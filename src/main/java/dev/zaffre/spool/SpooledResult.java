@@ -117,6 +117,22 @@ public final class SpooledResult implements ResultWriter {
         lock.update(() -> abortState(cause));
     }
 
+    /**
+     * Makes this spooled result survive the process and a loss of power, under {@code name}, which is a valid file name. Calls
+     * must not overlap. The future fails with DISK_FULL if another call may succeed.
+     */
+    public CompletableFuture<?> persistResult(String name, String description) {
+        return spool.persister.persistResult(name, state, types, description);
+    }
+
+    /** Like {@link #abortResult}, for a persisted result whose files the next process is to find. */
+    public void detachResult(ZaffreException cause) {
+        lock.update(() -> {
+            state.detachFiles();
+            abortState(cause);
+        });
+    }
+
     /** Aborts the result unless it is spooled. */
     public void abortUnlessSpooled(ZaffreException cause) {
         lock.update(() -> {

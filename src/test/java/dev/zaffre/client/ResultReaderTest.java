@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
@@ -152,13 +153,16 @@ class ResultReaderTest {
     @Test
     void failsRatherThanRestartsOnceRowsHaveBeenRead() throws IOException {
         ResponseDroppingProxy proxy = new ResponseDroppingProxy(url);
-        try (ZaffreClient failoverClient = new ZaffreClient(List.of(proxy.getUrl(), url))) {
+        try (ZaffreClient failoverClient =
+                new ZaffreClient(List.of(proxy.getUrl(), url), ClientSecurity.NONE, Duration.ofSeconds(1))) {
             ResultReader<JsonNode> reader =
                     failoverClient.readResult(QueryRequest.of("SELECT * FROM store"), DECODER, OptionalLong.of(10));
             reader.readPage();
             proxy.close();
 
-            assertThatThrownBy(reader::readPage).isInstanceOf(IOException.class);
+            assertThatThrownBy(reader::readPage)
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining("reconnect timeout of 1 s");
         }
     }
 }

@@ -25,6 +25,7 @@ public final class StatementRunner {
     private final boolean showsProgress;
     private volatile @Nullable ResultReader<?> runningReader;
     private volatile boolean isCancelled;
+    private boolean isDurable;
 
     /** Without a {@code pageSize}, the client chooses it. Progress goes to {@code errorOutput}. */
     public StatementRunner(ZaffreClient client, OptionalLong pageSize, PrintWriter errorOutput, boolean showsProgress) {
@@ -32,6 +33,11 @@ public final class StatementRunner {
         this.pageSize = pageSize;
         this.errorOutput = errorOutput;
         this.showsProgress = showsProgress;
+    }
+
+    /** Makes the results of later statements survive a crash of their coordinator. */
+    public void setDurable(boolean durable) {
+        isDurable = durable;
     }
 
     /** Returns the number of rows. */
@@ -67,7 +73,8 @@ public final class StatementRunner {
     }
 
     private <T> long printResult(String sql, ResultPrinter<T> printer, Destination destination) throws IOException {
-        try (ResultReader<T> reader = client.readResult(QueryRequest.of(sql), printer.getDecoder(), pageSize);
+        try (ResultReader<T> reader =
+                        client.readResult(QueryRequest.of(sql).withDurable(isDurable), printer.getDecoder(), pageSize);
                 ProgressLine progress = new ProgressLine(reader, errorOutput)) {
             runningReader = reader;
             if (isCancelled) {

@@ -9,6 +9,7 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.ResultWriter;
 import dev.zaffre.sql.QueryPlanner;
 import dev.zaffre.sql.SqlStatement;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A query's execution, and the heap that it is charged. Once the workers have released it, only a summary stays. Thread-safe. */
@@ -29,6 +30,12 @@ final class ExecutionHandle {
     ExecutionHandle(PreparedQuery execution, Reservation heap) {
         this.heap = heap;
         state = new Active(execution);
+    }
+
+    /** Creates the handle of an execution that ended in an earlier process, whose plan is unknown. */
+    ExecutionHandle(Statistics statistics, Reservation heap) {
+        this.heap = heap;
+        state = new Released(statistics, new PlanOutline(List.of(), List.of()));
     }
 
     /** Returns the heap to reserve for an execution of {@code plan}. */

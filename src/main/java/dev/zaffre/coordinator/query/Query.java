@@ -5,6 +5,7 @@ import static dev.zaffre.common.UserText.truncateText;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Json;
 import dev.zaffre.common.SpanEvent;
 import dev.zaffre.common.Timeouts;
 import dev.zaffre.common.ZaffreException;
@@ -74,6 +75,7 @@ public final class Query {
     private boolean isPlanDiscarded;
 
     private volatile boolean wasSpooled;
+    private volatile Durability durability = Durability.NONE;
 
     Query(
             String id,
@@ -95,8 +97,42 @@ public final class Query {
         this.result = result;
         this.progress = execution.getProgress();
         SpanEvent.recordSpan("planning", id, submission.planningNanos());
+    }
+
+    /** Makes the query follow the end of its result. */
+    Query observeResult() {
         result.whenSpooled().thenRun(() -> recordEnd(null));
         result.whenFailed().thenAccept(this::releaseResources);
+        return this;
+    }
+
+    /** Returns the query of a result that an earlier process has persisted. */
+    static Query restoreQuery(
+            String id, StoredQuery stored, QueryOwner owner, QueryQuotas quotas, SpooledResult result) {
+        long ageNanos = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis() - stored.submissionMicros() / 1000);
+        long submitNanos = System.nanoTime() - Math.max(ageNanos, stored.executionNanos());
+        Submission submission = new Submission(
+                new User(stored.userName(), /* isAdministrator= */ false),
+                owner,
+                new SqlStatement(stored.sql()),
+                stored.retainsRows(),
+                submitNanos,
+                submitNanos + stored.queuedNanos());
+        PreparedQuery.Statistics statistics = new PreparedQuery.Statistics(
+                stored.planningMs(),
+                stored.retryCount(),
+                stored.workerCpuMs(),
+                toMillis(stored.executionNanos() - stored.queuedNanos()));
+        Query query = new Query(
+                id,
+                submission,
+                new ExecutionHandle(statistics, quotas.reserveHeap(owner, /* isInteractive= */ false, 0)),
+                quotas.restoreOpenQuery(owner),
+                stored.columns(),
+                result);
+        query.executionNanos.set(stored.executionNanos());
+        query.durability = Durability.PERSISTED;
+        return query.observeResult();
     }
 
     public String getId() {
@@ -182,6 +218,32 @@ public final class Query {
         }
     }
 
+    Durability getDurability() {
+        return durability;
+    }
+
+    void setDurability(Durability newDurability) {
+        durability = newDurability;
+    }
+
+    /** See {@link SpooledResult#persistResult}. */
+    CompletableFuture<?> persistResult() {
+        recordEnd(null);
+        PreparedQuery.Statistics statistics = execution.getStatistics();
+        StoredQuery stored = new StoredQuery(
+                owner.name(),
+                sql,
+                columns,
+                retainsRows,
+                System.currentTimeMillis() * 1000 - (System.nanoTime() - submitNanos) / 1000,
+                queuedNanos,
+                executionNanos.get(),
+                statistics.planningMs(),
+                statistics.retryCount(),
+                statistics.workerCpuMs());
+        return result.persistResult(id, Json.formatText(stored)).thenRun(() -> durability = Durability.PERSISTED);
+    }
+
     /** Restarts the idle timeout. */
     public void recordActivity() {
         lastActivityNanos = System.nanoTime();
@@ -249,7 +311,13 @@ public final class Query {
                 computeFraction(state, latest),
                 hasSplitCounts ? latest.completedSplitCount() : null,
                 hasSplitCounts ? latest.totalSplitCount() : null);
-        return new QueryStatus(id, state, status.rowCount(), describeFailure(status), stats);
+        return new QueryStatus(
+                id,
+                state,
+                status.rowCount(),
+                state == QueryState.SPOOLED && durability == Durability.PERSISTED,
+                describeFailure(status),
+                stats);
     }
 
     /** Returns a future that completes when the query is spooled or has failed. */
@@ -272,6 +340,14 @@ public final class Query {
         result.abortResult(wasSpooled ? cause : execution.prepareAbort(cause));
         execution.releaseHeap();
         openQuery.close();
+    }
+
+    /** Like {@link #closeQuery}, but leaves a persisted result to the next process. */
+    void stopQuery(ZaffreException cause) {
+        if (durability == Durability.PERSISTED) {
+            result.detachResult(cause);
+        }
+        closeQuery(cause);
     }
 
     void enforceTimeouts(Duration timeout) {

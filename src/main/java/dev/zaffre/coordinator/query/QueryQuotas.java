@@ -45,6 +45,13 @@ final class QueryQuotas {
                                 openQueries.getCapacity()));
     }
 
+    /** A query of an earlier process is never refused, so it counts only if its owner's share allows. */
+    Reservation restoreOpenQuery(QueryOwner owner) {
+        Reservation reservation = openQueries.openReservation(owner, /* isInteractive= */ false);
+        reservation.tryResize(1);
+        return reservation;
+    }
+
     /** Throws BUSY if {@code resultRowCount} makes the query an export, and the owner has its share of those. */
     Reservation reserveExport(QueryOwner owner, long resultRowCount) {
         return resizeOrRefuse(

@@ -93,6 +93,7 @@ public final class QueryRegistry implements AutoCloseable {
     /** The deleted queries whose recorded status lacks the statistics of their release. */
     private final Queue<Query> unreleasedQueries = new ConcurrentLinkedQueue<>();
 
+    private final DurableResults durableResults = new DurableResults();
     private final CompletableFuture<Void> shutdownCompletion = new CompletableFuture<>();
     private volatile boolean isShuttingDown;
 
@@ -111,6 +112,7 @@ public final class QueryRegistry implements AutoCloseable {
         refusedCount = metrics.registerCounter("zaffre_queries_refused_total", "Queries that were refused as BUSY.");
         metrics.registerGauge(
                 "zaffre_open_queries", "Queries that are neither deleted nor expired.", openQueries::size);
+        DurableResults.restoreQueries(spool, owners, quotas).forEach(query -> openQueries.put(query.getId(), query));
         Timers.scheduleRepeatedly(timer, TIMEOUT_CHECK_INTERVAL, this::enforceTimeouts);
     }
 
@@ -131,6 +133,14 @@ public final class QueryRegistry implements AutoCloseable {
                         new Submission(user, owner, statement, retainsRows, submitNanos, System.nanoTime()), future),
                 future);
         return future;
+    }
+
+    /** Lets the result of a new query outlive this process. */
+    public void setDurability(Query query, Durability durability) {
+        query.setDurability(durability);
+        if (durability == Durability.REQUESTED) {
+            var _ = query.whenEnded().thenRun(() -> durableResults.updateQuery(query, isShuttingDown));
+        }
     }
 
     /** Runs {@code planning} of {@code sql}, which starts no query, on a planning thread. */
@@ -228,7 +238,7 @@ public final class QueryRegistry implements AutoCloseable {
         }
     }
 
-    /** Refuses new queries as BUSY, and returns a future that completes when no query is open. */
+    /** Refuses new queries as BUSY, starts to persist results, and returns a future that completes when no query is open. */
     public CompletableFuture<?> beginShutdown() {
         isShuttingDown = true;
         return shutdownCompletion;
@@ -242,8 +252,11 @@ public final class QueryRegistry implements AutoCloseable {
     public void close() {
         timer.close();
         planningScheduler.close();
+        if (isShuttingDown) {
+            durableResults.persistAll(openQueries.values());
+        }
         ZaffreException cause = new CoordinatorStoppedException();
-        openQueries.values().forEach(query -> query.closeQuery(cause));
+        openQueries.values().forEach(query -> query.stopQuery(cause));
     }
 
     private Optional<DeletedQuery> findDeletedQuery(User user, String queryId) {
@@ -349,12 +362,13 @@ public final class QueryRegistry implements AutoCloseable {
                     workload,
                     owner.group().spoolLimit());
             Query query = new Query(
-                    UUID.randomUUID().toString(),
-                    submission,
-                    new ExecutionHandle(execution, heap),
-                    openQuery,
-                    plan.columns(),
-                    result);
+                            UUID.randomUUID().toString(),
+                            submission,
+                            new ExecutionHandle(execution, heap),
+                            openQuery,
+                            plan.columns(),
+                            result)
+                    .observeResult();
             var _ = query.whenEnded().thenRun(export::close);
             return query;
         } catch (RuntimeException | Error e) {
@@ -374,6 +388,7 @@ public final class QueryRegistry implements AutoCloseable {
         for (Query query : openQueries.values()) {
             query.enforceTimeouts(timeout);
             query.discardFinishedPlan();
+            durableResults.updateQuery(query, isShuttingDown);
             if (query.isIdleFor(idleTimeout)) {
                 expireQuery(query);
             }

@@ -9,6 +9,7 @@ public record QueryStatus(
         String queryId,
         QueryState state,
         long rowCount,
+        boolean durable,
         @Nullable ErrorDetail error,
         Stats stats) {
     QueryStatus truncateError(int maxLength) {
@@ -17,7 +18,7 @@ public record QueryStatus(
         }
         String message = UserText.truncateText(error.message(), maxLength);
         return new QueryStatus(
-                queryId, state, rowCount, new ErrorDetail(error.code(), message, error.retryable()), stats);
+                queryId, state, rowCount, durable, new ErrorDetail(error.code(), message, error.retryable()), stats);
     }
 
     /** The {@code stats} that docs/api.md describes. */

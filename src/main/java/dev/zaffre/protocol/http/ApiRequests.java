@@ -57,6 +57,7 @@ public final class ApiRequests {
             SqlStatement statement,
             Map<String, String> settings,
             boolean retain,
+            boolean durable,
             OptionalLong limit,
             Duration waitDuration,
             @Nullable String idempotencyKey) {}
@@ -70,19 +71,21 @@ public final class ApiRequests {
         String uriWait = readParameters(uri, List.of("wait")).getOrDefault("wait", DEFAULT_WAIT);
         JsonNode body = parseObject(request.content());
         body.fieldNames()
-                .forEachRemaining(
-                        name -> checkName(name, List.of("sql", "parameters", "settings", "limit", "wait", "retain")));
+                .forEachRemaining(name -> checkName(
+                        name, List.of("sql", "parameters", "settings", "limit", "wait", "retain", "durable")));
         String sql = readProperty(body, "sql", JsonNode::isTextual, "a string");
         if (sql == null) {
             throw createError("The request body has no sql property");
         }
         String retain = readProperty(body, "retain", JsonNode::isBoolean, "true or false");
+        String durable = readProperty(body, "durable", JsonNode::isBoolean, "true or false");
         String limit = readProperty(body, "limit", JsonNode::isIntegralNumber, "an integer");
         String wait = readProperty(body, "wait", JsonNode::isValueNode, "a duration such as \"30s\"");
         return new Submission(
                 SqlStatement.create(sql, readValues(body.path("parameters"))),
                 readSettings(body.path("settings")),
                 Boolean.parseBoolean(retain),
+                Boolean.parseBoolean(durable),
                 limit == null ? OptionalLong.empty() : OptionalLong.of(parseCount("limit", limit, 1)),
                 parseWait(wait == null ? uriWait : wait),
                 parseIdempotencyKey(request));

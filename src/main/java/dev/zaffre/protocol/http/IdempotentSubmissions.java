@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
+import dev.zaffre.coordinator.query.Durability;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.coordinator.query.QueryRegistry;
 import dev.zaffre.plan.Expression.Literal;
@@ -20,14 +21,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Gives a repeated submission the query of the first one, until that query fails, is deleted or expires. Thread-safe. */
-@SuppressWarnings("FutureReturnValueIgnored") // The callback only maintains the map.
+@SuppressWarnings("FutureReturnValueIgnored") // The callbacks cannot fail.
 final class IdempotentSubmissions {
     private record Key(String userName, String idempotencyKey) {}
 
     /** It has a digest of the submission, whose statement may take megabytes. */
     private record Entry(HashCode digest, CompletableFuture<Query> query) {}
 
-    record Content(String sql, List<Literal> parameters, Map<String, String> settings, boolean retain) {}
+    record Content(
+            String sql, List<Literal> parameters, Map<String, String> settings, boolean retain, boolean durable) {}
 
     private final QueryRegistry registry;
     private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
@@ -60,7 +62,7 @@ final class IdempotentSubmissions {
             throw new ZaffreException(
                     ErrorCode.INVALID_REQUEST,
                     ApiRequests.IDEMPOTENCY_KEY_HEADER
-                            + " belongs to a query with other sql, parameters, settings or retain");
+                            + " belongs to a query with other sql, parameters, settings, retain or durable");
         }
         return entry.query().copy();
     }
@@ -72,12 +74,17 @@ final class IdempotentSubmissions {
                         submission.statement().text(),
                         submission.statement().parameters(),
                         submission.settings(),
-                        submission.retain())))
+                        submission.retain(),
+                        submission.durable())))
                 .hash();
     }
 
     private CompletableFuture<Query> startQuery(User user, int connection, Submission submission) {
         Session session = SessionParameter.createSession(user.name(), submission.settings(), Instant.now());
-        return registry.submitQuery(user, connection, submission.statement().withSession(session), submission.retain());
+        CompletableFuture<Query> future = registry.submitQuery(
+                user, connection, submission.statement().withSession(session), submission.retain());
+        future.thenAccept(query ->
+                registry.setDurability(query, submission.durable() ? Durability.REQUESTED : Durability.ON_SHUTDOWN));
+        return future;
     }
 }

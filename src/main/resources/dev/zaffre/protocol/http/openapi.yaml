@@ -232,6 +232,10 @@ components:
           type: boolean
           default: false
           description: Keeps fetched rows until they are acknowledged, for random access and parallel fetches.
+        durable:
+          type: boolean
+          default: false
+          description: Syncs the result to the coordinator's disk once it is spooled.
     SubmittedQuery:
       type: object
       required: [query_id, state, columns]
@@ -277,11 +281,12 @@ components:
         end_of_results: {type: boolean}
     QueryStatus:
       type: object
-      required: [query_id, state, row_count, error, stats]
+      required: [query_id, state, row_count, durable, error, stats]
       properties:
         query_id: {type: string}
         state: {$ref: "#/components/schemas/State"}
         row_count: {type: integer, format: int64, description: The rows spooled so far.}
+        durable: {type: boolean, description: Whether the result survives a crash or power loss of the coordinator.}
         error: {$ref: "#/components/schemas/Error"}
         stats: {$ref: "#/components/schemas/Statistics"}
     Statistics:

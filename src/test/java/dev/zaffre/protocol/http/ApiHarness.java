@@ -217,6 +217,10 @@ final class ApiHarness implements AutoCloseable {
                 () -> getUsage().equals(new SpoolUsage(0, 0, 0)) && readMetric("zaffre_spool_allocated_bytes") == 0);
     }
 
+    void beginShutdown() {
+        var _ = registry.beginShutdown();
+    }
+
     /** Stops everything, and checks that no spool space or memory has leaked. */
     @Override
     public void close() {
