@@ -75,7 +75,7 @@ public final class Coordinator implements Node {
         storage.setFailureDetector(membership::listUnresponsiveWorkerIds);
         lookups = new LookupCatalog(transport, configuration);
         DistributedEngine engine =
-                new DistributedEngine(transport, host, membership, storage, lookups, configuration, metrics);
+                new DistributedEngine(transport, host, membership, storage, lookups, authenticator, configuration, metrics);
         storage.setWriteExecutor(
                 new ClusterWriteExecutor(engine, storage, membership, ClusterWriteExecutor.COMMAND_OWNER));
         storage.setViewPlanner(new ClusterViewPlanner(engine));

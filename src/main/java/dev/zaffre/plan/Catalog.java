@@ -1,11 +1,16 @@
 package dev.zaffre.plan;
 
+import dev.zaffre.plan.access.Authorizer;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The tables that a query is planned against. */
 public interface Catalog {
-    /** Returns the stored and the lookup tables. */
+    /** Returns the authorizer of the statement's user. The other methods answer for every object, whoever asks. */
+ default Authorizer getAuthorizer() { return Authorizer.createUnrestricted(); }
+
+ /** Returns the stored and the lookup tables. */
     List<TableSchema> listTables();
 
     /** Returns the tables whose names equal {@code name}, ignoring case. A catalog with many tables overrides it. */
@@ -15,12 +20,12 @@ public interface Catalog {
                 .toList();
     }
 
-    /** Returns the materialized views whose fact table is {@code table}, and whose other tables the user may read too. */
+    /** Returns the materialized views whose fact table is {@code table}. */
     default List<MaterializedView> listViews(TableSchema table) {
         return List.of();
     }
 
-    /** Returns the materialized view with exactly {@code name}, if the user may read it. It is also among the tables. */
+    /** Returns the materialized view with exactly {@code name}. It is also among the tables. */
     default @Nullable MaterializedView findView(String name) {
         return null;
     }

@@ -61,7 +61,8 @@ final class PlanCache {
         Key key = new Key(statement);
         int hash = key.hashCode();
         if (recentHashes.getAndSet(Math.floorMod(hash, RECENT_HASH_COUNT), hash) == hash) {
-            entries.put(key, new Entry(plan, catalog));
+            catalog.detachRules();
+entries.put(key, new Entry(plan, catalog));
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.zaffre.sql;
 
+import dev.zaffre.plan.access.Authorizer;
+
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.PlanNode;
@@ -27,7 +29,11 @@ final class RecordingCatalog implements Catalog {
     private final Map<String, Optional<MaterializedView>> viewsByName = new HashMap<>();
     private final Map<String, ViewList> viewsByFactTable = new HashMap<>();
     private final Map<PlanNode.Scan, Long> candidateRowCounts = new HashMap<>();
-    private OptionalInt workerCount = OptionalInt.empty();
+    private Authorizer authorizer;
+
+
+
+ private OptionalInt workerCount = OptionalInt.empty();
 
     RecordingCatalog(Catalog catalog) {
         this(catalog, new AssumedKeys(-1));
@@ -36,7 +42,9 @@ final class RecordingCatalog implements Catalog {
     RecordingCatalog(Catalog catalog, AssumedKeys assumedKeys) {
         this.catalog = catalog;
         this.assumedKeys = assumedKeys;
-    }
+authorizer = catalog.getAuthorizer(); }
+
+@Override public Authorizer getAuthorizer() { return authorizer; }
 
     @Override
     public List<TableSchema> listTables() {
@@ -90,12 +98,15 @@ final class RecordingCatalog implements Catalog {
         return workerCount.getAsInt();
     }
 
-    /** Returns whether the catalog still gives every recorded answer. */
+    /** Ends the planning run, so that a cached plan does not keep its version of the catalog reachable. */
+void detachRules() { authorizer = authorizer.detachRules(); }
+
+/** Returns whether the catalog still gives every recorded answer. */
     boolean isCurrent() {
         if (workerCount.isPresent() && workerCount.getAsInt() != catalog.getWorkerCount()) {
             return false;
         }
-        return tablesByName.entrySet().stream()
+        return catalog.getAuthorizer().agreesWith(authorizer) && tablesByName.entrySet().stream()
                         .allMatch(entry -> entry.getValue().equals(catalog.findTables(entry.getKey())))
                 && viewsByName.entrySet().stream()
                         .allMatch(

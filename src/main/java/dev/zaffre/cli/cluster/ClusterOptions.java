@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusteringKeys by table name
  * @param serverCpus the CPUs that coordinators and workers are pinned to, if any
  * @param javaOptions extra JVM options of every node, separated by spaces
+ * @param isPrivate whether the imported and the lookup tables have no default grant to PUBLIC
  */
 public record ClusterOptions(
         String dataDirectory,
@@ -30,7 +31,7 @@ public record ClusterOptions(
         Map<String, String> settings,
         @Nullable CpuList serverCpus,
         @Nullable CpuList simulatorCpus,
-        String javaOptions) {
+        String javaOptions, boolean isPrivate) {
 
     /** Returns null unless the cluster uses TLS. */
     public @Nullable Path getCaFile() {
@@ -49,8 +50,7 @@ public record ClusterOptions(
                 clusteringKeys,
                 settings,
                 serverCpus,
-                simulatorCpus,
-                javaOptions);
+                simulatorCpus, javaOptions, isPrivate);
     }
 
     int countNodes(Role role) {

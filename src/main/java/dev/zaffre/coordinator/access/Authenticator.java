@@ -1,5 +1,10 @@
 package dev.zaffre.coordinator.access;
 
+import java.util.Map;
+import dev.zaffre.plan.access.Authorizer;
+import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.table.transaction.CatalogAccess;
+
 import com.google.common.base.Ticker;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeOptions;
@@ -70,4 +75,9 @@ public final class Authenticator {
         Matcher bearer = BEARER.matcher(authorization == null ? "" : authorization);
         return bearer.matches() ? bearer.group(1) : null;
     }
+
+/** Returns the authorizer of one statement of {@code user}. */
+public Authorizer createAuthorizer(User user, TableSet tables) {
+ CatalogAccess rules = new CatalogAccess(tables, users == null ? Map.of() : users.getAdministratorFlags());
+ return new Authorizer(rules.createPrincipal(user.name(), user.isAdministrator()), rules); }
 }

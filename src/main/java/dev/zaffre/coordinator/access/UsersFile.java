@@ -21,7 +21,9 @@ final class UsersFile {
     /** The keys are digests, so the time of a lookup does not depend on how much of a token is right. */
     private final Map<String, User> usersByDigest = new HashMap<>();
 
-    UsersFile(Path file) {
+    private final Map<String, Boolean> isAdministratorByName = new HashMap<>();
+
+UsersFile(Path file) {
         LineFiles.parseLines(AccessSettings.USERS_FILE, file, this::addUser);
         if (usersByDigest.isEmpty()) {
             throw LineFiles.createError(AccessSettings.USERS_FILE, file, "lists no user");
@@ -32,7 +34,10 @@ final class UsersFile {
         return Optional.ofNullable(usersByDigest.get(computeDigest(token)));
     }
 
-    private void addUser(String line) {
+    /** A name counts as an administrator if any of its tokens does. */
+Map<String, Boolean> getAdministratorFlags() { return isAdministratorByName; }
+
+private void addUser(String line) {
         Matcher fields = LINE.matcher(line);
         checkArgument(
                 fields.matches(), "expected 'NAME admin|user TOKEN', with a name of up to 64 letters, digits and _.@-");
@@ -40,7 +45,9 @@ final class UsersFile {
                 TOKEN.matcher(fields.group("token")).matches(),
                 "expected a token of 16 to 1024 printable ASCII characters");
         User user = new User(fields.group("name"), fields.group("role").equals("admin"));
-        User earlierUser = usersByDigest.putIfAbsent(computeDigest(fields.group("token")), user);
+        checkArgument(user.isAdministrator() || !user.name().equals(User.ANONYMOUS.name()), "the name anonymous is reserved for an admin");
+isAdministratorByName.merge(user.name(), user.isAdministrator(), Boolean::logicalOr);
+User earlierUser = usersByDigest.putIfAbsent(computeDigest(fields.group("token")), user);
         checkArgument(earlierUser == null, "an earlier line has the same token");
     }
 

@@ -1,5 +1,8 @@
 package dev.zaffre.coordinator.stage;
 
+import dev.zaffre.plan.access.Authorizer;
+import dev.zaffre.coordinator.access.Authenticator;
+
 import dev.zaffre.broadcast.ImageDirectory;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -32,15 +35,17 @@ final class ClusterCatalog implements Catalog {
     private final ImageDirectory images;
     private final Membership membership;
     private final ReplicaLocations locations;
+private final Authenticator authenticator;
 
-    ClusterCatalog(LookupCatalog lookups, ImageDirectory images, Membership membership, ReplicaLocations locations) {
+    ClusterCatalog(LookupCatalog lookups, ImageDirectory images, Membership membership, ReplicaLocations locations, Authenticator authenticator) {
+this.authenticator = authenticator;
         this.locations = locations;
         this.lookups = lookups;
         this.images = images;
         this.membership = membership;
     }
 
-    /** Runs {@code planning}, during which this catalog answers from those of {@code tables} that {@code user} may read. */
+    /** Runs {@code planning}, during which this catalog answers from {@code tables}, and authorizes {@code user}. */
     <T> T planWith(User user, TableSnapshot tables, Supplier<T> planning) {
         boolean isComplete = lookups.isReady();
         try {
@@ -59,21 +64,15 @@ final class ClusterCatalog implements Catalog {
 
     @Override
     public List<TableSchema> listTables() {
-        return mergeTables(selectVisibleTables(PINNED_TABLES.get().listTables()), lookups.listTables());
+        return mergeTables(PINNED_TABLES.get().listTables(), lookups.listTables());
     }
 
-    private static List<TableSchema> selectVisibleTables(List<TableSchema> storedTables) {
-        return USER.get().isAdministrator()
-                ? storedTables
-                : storedTables.stream()
-                        .filter(table -> !PINNED_TABLES.get().isPrivate(table.name()))
-                        .toList();
-    }
+@Override public Authorizer getAuthorizer() { return authenticator.createAuthorizer(USER.get(), PINNED_TABLES.get().getTables()); }
 
     @Override
     public List<TableSchema> findTables(String name) {
         return mergeTables(
-                selectVisibleTables(PINNED_TABLES.get().findTables(name)),
+                PINNED_TABLES.get().findTables(name),
                 lookups.listTables().stream()
                         .filter(table -> table.name().equalsIgnoreCase(name))
                         .toList());
@@ -114,16 +113,14 @@ final class ClusterCatalog implements Catalog {
                 ? List.of()
                 : views.stream()
                         .map(view -> view.describeView(locations::findLostFiles))
-                        .filter(view -> selectVisibleTables(view.tables()).size()
-                                == view.tables().size())
+                        
                         .toList();
     }
 
     @Override
     public @Nullable MaterializedView findView(String name) {
-        TableSnapshot tables = PINNED_TABLES.get();
-        ViewCoverage view = tables.getTables().findView(name);
-        return view == null || (tables.isPrivate(name) && !USER.get().isAdministrator())
+        ViewCoverage view = PINNED_TABLES.get().getTables().findView(name);
+        return view == null 
                 ? null
                 : view.describeView(locations::findLostFiles);
     }

@@ -1,5 +1,7 @@
 package dev.zaffre.coordinator.stage;
 
+import dev.zaffre.coordinator.access.Authenticator;
+
 import dev.zaffre.broadcast.BroadcastSettings;
 import dev.zaffre.broadcast.ImageDirectory;
 import dev.zaffre.broadcast.LiveWorker;
@@ -45,8 +47,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
             TaskHost host,
             Membership membership,
             CoordinatorStorage storage,
-            LookupCatalog lookups,
-            Configuration configuration,
+            LookupCatalog lookups, Authenticator authenticator, Configuration configuration,
             Metrics metrics) {
         ImageDirectory images = new ImageDirectory(
                 transport, configuration, metrics, this::runSharedBuild, () -> listLiveWorkers(membership));
@@ -65,7 +66,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
                 new BandwidthBudget(configuration.get(SpoolSettings.BACKGROUND_RATE), System::nanoTime));
         storage.setVersionPreparer(this::prepareImages);
         storage.setLookupTables(lookups::hasTable);
-        catalog = new ClusterCatalog(lookups, images, membership, storage.getReplicaLocations());
+        catalog = new ClusterCatalog(lookups, images, membership, storage.getReplicaLocations(), authenticator);
         planner = new QueryPlanner(catalog, configuration, configuration.get(BroadcastSettings.MAX_SIZE));
     }
 
@@ -83,7 +84,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
                 Stage.createOutermost(plan, /* isWrite= */ true, tables, services, new QueryScope(owner)));
     }
 
-    /** Runs {@code planning} with a planner that sees those of {@code tables} that {@code user} may read. */
+    /** Runs {@code planning} with a planner that sees {@code tables}, and authorizes {@code user}. */
     public <T> T planWith(User user, TableSnapshot tables, BiFunction<QueryPlanner, Catalog, T> planning) {
         return catalog.planWith(user, tables, () -> planning.apply(planner, catalog));
     }
@@ -104,7 +105,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
 
     @Override
     public List<TableSchema> listTables(User user) {
-        return readCatalog(user, catalog::listTables);
+        return readCatalog(user, () -> catalog.getAuthorizer().selectVisibleTables(catalog.listTables()));
     }
 
     @Override

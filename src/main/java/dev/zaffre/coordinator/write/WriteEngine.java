@@ -65,10 +65,6 @@ public record WriteEngine(DistributedEngine engine, CoordinatorStorage storage, 
 
     private <T> T runPlanner(
             User user, SqlStatement statement, TableSnapshot tables, Function<WritePlanner, T> planning) {
-        if (!user.isAdministrator()) {
-            throw new ZaffreException(
-                    ErrorCode.PERMISSION_DENIED, "User " + user.name() + " may not change tables; only an admin may");
-        }
         return engine.planWith(
                 user, tables, (planner, catalog) -> planning.apply(new WritePlanner(planner, catalog, statement)));
     }

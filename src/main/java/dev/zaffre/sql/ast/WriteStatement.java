@@ -115,8 +115,6 @@ public sealed interface WriteStatement extends Statement {
 
     /** TABLE includes views. */
     enum GrantScope {
-        TABLE,
-        SCHEMA,
-        ALL_TABLES_IN_SCHEMA
+        TABLE, SCHEMA, DATABASE, ALL_TABLES_IN_SCHEMA
     }
 }

@@ -37,7 +37,8 @@ final class BindContext {
 
     final Catalog catalog;
     final SystemCatalog systemCatalog;
-    final ColumnRegistry columns;
+    final AccessChecker access;
+final ColumnRegistry columns;
     final UniqueKeys uniqueKeys;
     final Estimator estimator;
     final ViewRewriter views;
@@ -71,6 +72,7 @@ final class BindContext {
         this.catalog = inputs.catalog();
         this.systemCatalog = inputs.systemCatalog();
         this.columns = inputs.columns();
+this.access = new AccessChecker(catalog.getAuthorizer(), columns);
         this.uniqueKeys = inputs.uniqueKeys();
         this.estimator = inputs.estimator();
         this.views = inputs.views();

@@ -1,5 +1,9 @@
 package dev.zaffre.sql.binder;
 
+import dev.zaffre.common.ZaffreException;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+
 import dev.zaffre.plan.Expression;
 import dev.zaffre.sql.logical.ColumnRegistry;
 
@@ -11,10 +15,15 @@ final class Field {
     /** Whether the letter case of the name comes from a stored table instead of the statement. */
     final boolean hasStoredName;
 
-    Field(String name, Expression value, ColumnRegistry columns) {
+    private final @Nullable Supplier<ZaffreException> denial;
+
+Field(String name, Expression value, ColumnRegistry columns) {
         this.name = name;
         this.value = value;
         ColumnRegistry.Origin origin = columns.findOrigin(value);
         this.hasStoredName = origin != null && origin.column().name().equals(name);
-    }
+this.denial = columns.findDenial(value); }
+
+/** Throws PERMISSION_DENIED if the user may not read the column. */
+void requireReadable() { if (denial != null) { throw denial.get(); } }
 }

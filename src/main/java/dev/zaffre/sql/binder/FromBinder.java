@@ -1,5 +1,7 @@
 package dev.zaffre.sql.binder;
 
+import dev.zaffre.plan.access.Securable;
+
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static dev.zaffre.sql.logical.SqlErrors.locateErrors;
 
@@ -123,8 +125,13 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
         }
         TableSchema table = TableResolver.resolveTable(context.catalog, name);
         MaterializedView view = context.catalog.findView(table.name());
-        if (view != null) {
-            view.tables().forEach(TableResolver::requireReadable);
+ Securable object = Securable.ofTable(table);
+ return context.access.requireRead(object, view == null ? bindScan(table) : context.access.bindAsOwner(object, () -> bindMaterializedView(view)));
+ }
+
+ private QueryResult bindMaterializedView(MaterializedView view) {
+ context.access.requireSources(view);
+ view.tables().forEach(TableResolver::requireReadable);
             // The definition's own aggregation is then answered from the view's states, like any other.
             ViewRelations.Rows rows =
                     new ViewRelations(view.definition(), context.columns).createOutputRows(view.tables(), context.zone);
@@ -134,7 +141,9 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
                             .map(Column::name)
                             .toList());
         }
-        Map<ColumnReference, TableColumn> scanColumns = new LinkedHashMap<>();
+        
+private QueryResult bindScan(TableSchema table) {
+Map<ColumnReference, TableColumn> scanColumns = new LinkedHashMap<>();
         table.columns().forEach(column -> scanColumns.put(context.columns.create(table, column), column));
         return new QueryResult(
                 new BoundRelation(new Scan(table, scanColumns, List.of()), List.copyOf(scanColumns.keySet())),

@@ -154,7 +154,8 @@ final class JoinBinder {
                     name.position(),
                     "The join column '" + name + "' occurs " + matches.size() + " times on one side; expected 1");
         }
-        context.requireSupported(matches.getFirst().value);
+        matches.getFirst().requireReadable();
+context.requireSupported(matches.getFirst().value);
         return matches.getFirst();
     }
 

@@ -189,8 +189,8 @@ final class Scope {
     /** Returns the value of {@code column}, which must be a group key if the query that provides it is grouped by now. */
     Expression readColumn(ColumnName column) {
         Resolution resolution = resolve(column);
-        Scope provider = resolution.scope();
-        provider.readCount++;
+        resolution.field().requireReadable();
+Scope provider = resolution.scope(); provider.readCount++;
         Expression value = provider.groupKeyFinder == null
                 ? resolution.field().value
                 : provider.groupKeyFinder.apply(resolution.field());

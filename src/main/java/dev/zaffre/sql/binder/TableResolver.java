@@ -42,7 +42,7 @@ public final class TableResolver {
                 && (parts.size() < 2 || SCHEMA_NAME.equalsIgnoreCase(name.findQualifier()));
     }
 
-    static @Nullable TableSchema findTable(Catalog catalog, QualifiedName name) {
+    public static @Nullable TableSchema findTable(Catalog catalog, QualifiedName name) {
         List<Identifier> parts = name.parts();
         if (!isInPublicSchema(name)) {
             return null;

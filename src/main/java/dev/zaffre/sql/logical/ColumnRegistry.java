@@ -1,5 +1,8 @@
 package dev.zaffre.sql.logical;
 
+import dev.zaffre.common.ZaffreException;
+import java.util.function.Supplier;
+
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 
 import dev.zaffre.columnar.Column;
@@ -25,7 +28,8 @@ public final class ColumnRegistry {
     private final List<ColumnReference> columns = new ArrayList<>();
     private final Map<ColumnReference, Origin> origins = new HashMap<>();
     private final Map<ColumnReference, Expression> definitions = new HashMap<>();
-    private final BitSet partialIds = new BitSet();
+    private final Map<ColumnReference, Supplier<ZaffreException>> denials = new HashMap<>();
+private final BitSet partialIds = new BitSet();
 
     /** Returns the name and type of {@code column}, or throws UNSUPPORTED if it has no SQL type. */
     public static Column describe(TableSchema table, TableColumn column) {
@@ -112,4 +116,10 @@ public final class ColumnRegistry {
     public @Nullable Expression findDefinition(ColumnReference column) {
         return definitions.get(column);
     }
+
+/** Records that the rest of the statement may not name {@code column}. */
+public void forbidColumn(ColumnReference column, Supplier<ZaffreException> denial) { denials.put(column, denial); }
+
+public @Nullable Supplier<ZaffreException> findDenial(Expression expression) {
+ return expression instanceof ColumnReference column ? denials.get(column) : null; }
 }

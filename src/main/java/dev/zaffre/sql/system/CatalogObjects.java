@@ -69,7 +69,7 @@ final class CatalogObjects {
     private static List<CatalogRelation> assignRelationOids(Catalog catalog) {
         List<CatalogRelation> relations = new ArrayList<>();
         Set<Integer> usedOids = new HashSet<>();
-        for (TableSchema table : catalog.listTables().stream()
+        for (TableSchema table : catalog.getAuthorizer().selectVisibleTables(catalog.listTables()).stream()
                 .sorted(Comparator.comparing(TableSchema::name))
                 .toList()) {
             int oid = FIRST_TABLE_OID

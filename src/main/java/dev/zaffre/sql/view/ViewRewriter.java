@@ -1,5 +1,9 @@
 package dev.zaffre.sql.view;
 
+import com.google.common.collect.Iterables;
+
+import dev.zaffre.plan.access.Securable;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -108,8 +112,8 @@ public final class ViewRewriter {
         Set<String> scannedNames = plan.collectTableNames();
         return scannedTablesByName.values().stream()
                 .flatMap(table -> catalog.listViews(table).stream())
-                .filter(view -> !scannedNames.contains(view.states().name()) && catalog.findView(view.name()) != null)
-                .map(view -> "Rejected view " + view.name() + ": " + getReason(view))
+                .filter(view -> !scannedNames.contains(view.states().name()) && catalog.getAuthorizer().canSee(Securable.ofRelation(view.name())))
+.map(view -> "Rejected view " + view.name() + ": " + getReason(view))
                 .sorted()
                 .toList();
     }
@@ -118,7 +122,8 @@ public final class ViewRewriter {
         if (!isEnabled) {
             return "use_materialized_views is off";
         }
-        String reason = reasonsByView.get(view.name());
+        if (!mayServeUser(view)) { return "it reads a table on which the user has no privilege"; }
+String reason = reasonsByView.get(view.name());
         return reason != null
                 ? "it " + reason
                 : "the query needs single rows of " + view.definition().getFactTableName() + ", not their aggregates";
@@ -206,10 +211,14 @@ public final class ViewRewriter {
         return answer == null ? null : Relations.mapInputs(node, input -> input.equals(firstInput) ? answer : input);
     }
 
-    private @Nullable Relation chooseView(Aggregate aggregate, QueryBlock block, QueryBlock.Operand fact) {
+    /** A plan shows the views that it scans, so none may involve a table that both the statement and its user's listings lack. */
+private boolean mayServeUser(MaterializedView view) {
+ return view.tables().stream().allMatch(table -> scannedTablesByName.containsKey(table.name()) || catalog.getAuthorizer().canSee(Securable.ofTable(table))); }
+
+private @Nullable Relation chooseView(Aggregate aggregate, QueryBlock block, QueryBlock.Operand fact) {
         Scan factScan = requireNonNull(fact.findScan());
         List<Candidate> candidates = new ArrayList<>();
-        for (MaterializedView view : catalog.listViews(factScan.table())) {
+        for (MaterializedView view : Iterables.filter(catalog.listViews(factScan.table()), this::mayServeUser)) {
             switch (matchView(aggregate, block, fact, view)) {
                 case ViewMatch.Rejection(String reason) -> reasonsByView.put(view.name(), reason);
                 case ViewMatch.Rewrite rewrite -> {

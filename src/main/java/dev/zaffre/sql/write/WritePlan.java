@@ -10,7 +10,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a write statement does, with its query planned. Its result is one row with {@link #RESULT_COLUMNS}. */
-public sealed interface WritePlan {
+public interface WritePlan {
     List<Column> RESULT_COLUMNS = List.of(new Column("row_count", Type.BIGINT));
 
     /** Returns the rows that the statement stores, if any. */

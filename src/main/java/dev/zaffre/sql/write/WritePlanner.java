@@ -47,7 +47,10 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
 
     public WritePlan planStatement() {
         Statement syntax = QueryPlanner.parseStatement(statement, /* isDescribed= */ false);
-        return switch (syntax) {
+WriteAuthorizer.authorizeStatement(syntax, catalog);
+AccessChange accessChange = new AccessPlanner(catalog).planStatement(syntax);
+if (accessChange != null) { return accessChange; }
+return switch (syntax) {
             case WriteStatement.CreateTable create ->
                 planCreation(
                         create.name(),
@@ -86,7 +89,9 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
 
     /** The values of the parameters may be absent. */
     public StatementDescription describeStatement() {
-        Query query = switch (QueryPlanner.parseStatement(statement, /* isDescribed= */ true)) {
+        Statement syntax = QueryPlanner.parseStatement(statement, /* isDescribed= */ true);
+WriteAuthorizer.authorizeStatement(syntax, catalog);
+Query query = switch (syntax) {
             case WriteStatement.CreateTableAs create -> create.query();
             case WriteStatement.Insert insert -> new InsertPlanner(insert, catalog).createTypedQuery();
             default -> null;

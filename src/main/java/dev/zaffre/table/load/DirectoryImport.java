@@ -1,5 +1,8 @@
 package dev.zaffre.table.load;
 
+import dev.zaffre.plan.access.Securable;
+import dev.zaffre.table.transaction.AccessEntries;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -68,6 +71,7 @@ public final class DirectoryImport {
      * @param workerIds the import waits until these have connected
      * @param clusteringKeys by table name; another key imports a table again, as another source does
      * @param previousStart absent for a new cluster
+     * @param isPrivate whether the sources and the lookup tables lose their default grant to PUBLIC
      */
     public record Request(
             String dataDirectory,
@@ -76,7 +80,7 @@ public final class DirectoryImport {
             List<String> workerIds,
             int replicaCount,
             Map<String, List<String>> clusteringKeys,
-            @Nullable PreviousStart previousStart) {
+            @Nullable PreviousStart previousStart, boolean isPrivate) {
         public Request(Path dataDirectory, Set<String> lookupTableNames, List<String> workerIds, int replicaCount) {
             this(
                     dataDirectory.toAbsolutePath().toString(),
@@ -84,8 +88,7 @@ public final class DirectoryImport {
                     lookupTableNames,
                     workerIds,
                     replicaCount,
-                    Map.of(),
-                    null);
+                    Map.of(), null, /* isPrivate= */ false);
         }
 
         boolean addsWorkers() {
@@ -171,16 +174,21 @@ public final class DirectoryImport {
                 CatalogState state = change.readLatestTables().getState();
                 CatalogUpdate update = new CatalogUpdate(state);
                 if (state.findEntry(EntryKind.IMPORT, ImportEntry.DATA_DIRECTORY_NAME) == null) {
-                    update.putEntry(EntryKind.IMPORT, ImportEntry.DATA_DIRECTORY_NAME, ImportEntry.NONE);
-                }
-                if (change.commitUpdate(update)) {
+                    update.putEntry(EntryKind.IMPORT, ImportEntry.DATA_DIRECTORY_NAME, ImportEntry.NONE); }
+if (request.isPrivate()) { removeDefaultGrants(update); }
+if (change.commitUpdate(update)) {
                     return state;
                 }
             }
         }
     }
 
-    /** Returns the sources by table name, in the spelling of {@code state}. A directory hides a file of its name. */
+    /** It leaves the grants that a statement has set, so a restart undoes none. */
+private void removeDefaultGrants(CatalogUpdate update) {
+ Stream.concat(listSources(update.getBase()).keySet().stream().map(Securable::ofRelation), request.lookupTableNames().stream().map(name -> new Securable(Securable.Kind.LOOKUP_TABLE, name)))
+ .filter(table -> AccessEntries.findGrants(update.getBase(), table) == null).forEach(table -> AccessEntries.makePrivate(update, table)); }
+
+/** Returns the sources by table name, in the spelling of {@code state}. A directory hides a file of its name. */
     private Map<String, Path> listSources(CatalogState state) {
         Map<String, Path> sources = new TreeMap<>();
         try (Stream<Path> paths = Files.list(Path.of(request.dataDirectory()))) {

@@ -1,5 +1,8 @@
 package dev.zaffre.table.load;
 
+import dev.zaffre.plan.access.Securable;
+import dev.zaffre.table.transaction.AccessEntries;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.common.ErrorCode;
@@ -42,8 +45,9 @@ public final class TableLoader {
         String name = resolveName(request, base.getState());
         WrittenTable table =
                 request.action() == Action.DROP ? null : writeTable(name, requireNonNull(request.source()), base);
-        do {
-            base = change.readLatestTables();
+        if (request.isPrivate()) {
+ change.addUpdateExtension((update, _) -> AccessEntries.makePrivate(update, Securable.ofRelation(resolveName(request, update.getBase())))); }
+do { base = change.readLatestTables();
             name = resolveName(request, base.getState());
         } while (!change.commitTable(base, name, table == null ? null : createVersion(table, name, base)));
     }

@@ -48,15 +48,6 @@ public final class TableSnapshot implements AutoCloseable {
         return pinnedSets.getFirst().getSchemas();
     }
 
-    /** Returns whether only admins may read the table, because SQL has created it. */
-    public boolean isPrivate(String tableName) {
-        return pinnedSets
-                .getFirst()
-                .findTable(tableName)
-                .map(table -> table.getManifest().properties().owner())
-                .isPresent();
-    }
-
     /** Returns the stored tables whose names equal {@code name}, ignoring case. */
     public List<TableSchema> findTables(String name) {
         TableSet tables = pinnedSets.getFirst();

@@ -1,5 +1,7 @@
 package dev.zaffre.table.transaction;
 
+import dev.zaffre.plan.access.Securable;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -132,6 +134,7 @@ public final class CatalogUpdate {
             removeDependentView(tableName);
         }
         putEntry(EntryKind.TABLE, tableName, null);
+AccessEntries.removeGrants(this, Securable.ofRelation(tableName));
         if (base.findEntry(EntryKind.IMPORT, tableName) == null
                 && base.findEntry(EntryKind.IMPORT, ImportEntry.DATA_DIRECTORY_NAME) != null) {
             putEntry(EntryKind.IMPORT, tableName, ImportEntry.NONE);

@@ -30,7 +30,13 @@ public record EntryKind<T extends Record>(String name, Class<T> valueClass) {
     /** By relation key, the views that are not materialized. They share their names with the tables. */
     public static final EntryKind<PlainView> VIEW = new EntryKind<>("view", PlainView.class);
 
-    static final List<EntryKind<?>> ALL = List.of(TABLE, WORKER, IMPORT, NON_VOTER, SCHEMA, VIEW);
+    /** By the kind and the name of an object; see {@link AccessEntries}. */
+ public static final EntryKind<GrantsEntry> GRANTS = new EntryKind<>("grants", GrantsEntry.class);
+
+ /** By name, each role and each user that is a member of one. */
+ public static final EntryKind<RoleEntry> ROLE = new EntryKind<>("role", RoleEntry.class);
+
+ static final List<EntryKind<?>> ALL = List.of(TABLE, WORKER, IMPORT, NON_VOTER, SCHEMA, VIEW, GRANTS, ROLE);
 
     private static final char SEPARATOR = '/';
 

@@ -1,5 +1,8 @@
 package dev.zaffre.table.write;
 
+import dev.zaffre.sql.write.AccessChange;
+import dev.zaffre.table.transaction.AccessUpdater;
+
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -60,8 +63,10 @@ public final class StatementWriter {
                     yield new ViewCreator(creation, userName, new StateWriter(job, services))
                             .createView(change, committer);
                 }
-                case WritePlan.NoChange _ -> 0;
-                case WritePlan.LayoutChange _ ->
+                case AccessChange access -> {
+committer.commitUpdate(change, "", tables -> AccessUpdater.createUpdate(access, tables));
+yield 0; }
+case WritePlan.NoChange _ -> 0; default ->
                     throw new IllegalArgumentException("A change of a layout has several commits");
             };
         } catch (IOException e) {

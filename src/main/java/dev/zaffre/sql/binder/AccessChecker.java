@@ -1,0 +1,56 @@
+package dev.zaffre.sql.binder;
+
+import java.util.List;
+import dev.zaffre.plan.MaterializedView;
+import dev.zaffre.plan.access.Authorizer;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.plan.access.Rights;
+import dev.zaffre.plan.access.Privilege;
+import dev.zaffre.plan.access.Securable;
+import java.util.function.Supplier;
+import dev.zaffre.columnar.Column;
+
+/** Checks the relations and columns that a statement names, before any rewrite can replace them. */
+final class AccessChecker {
+    private final ColumnRegistry columns;
+    private Authorizer authorizer;
+
+    AccessChecker(Authorizer authorizer, ColumnRegistry columns) {
+        this.authorizer = authorizer;
+        this.columns = columns;
+    }
+
+    /** Returns {@code rows} of {@code relation}, if any of its columns may be read. Reading one of the others then fails. */
+    QueryResult requireRead(Securable relation, QueryResult rows) {
+        authorizer.requireColumnPrivilege(Privilege.SELECT, relation, List.of());
+        Rights rights = authorizer.getRights(relation);
+        if (!rights.hasPrivilege(Privilege.SELECT, null)) {
+            Authorizer reader = authorizer;
+            for (int index = 0; index < rows.names().size(); index++) {
+                String name = rows.names().get(index);
+                if (!rights.hasPrivilege(Privilege.SELECT, name)) {
+                    columns.forbidColumn(rows.rows().fields().get(index), () -> reader.createDenial(Privilege.SELECT, relation, name));
+                }
+            }
+        }
+        return rows;
+    }
+
+    /** Binds the definition of {@code view} with the privileges of its owner. */
+    QueryResult bindAsOwner(Securable view, Supplier<QueryResult> binding) {
+        Authorizer reader = authorizer;
+        reader.requireColumnPrivilege(Privilege.SELECT, view, List.of());
+        authorizer = reader.switchToOwner(view);
+        try {
+            return binding.get();
+        } finally {
+            authorizer = reader;
+        }
+    }
+
+    /** A materialized view is always current, so its owner must still be allowed to read its tables. */
+    void requireSources(MaterializedView view) {
+        view.definition().getColumnsByTable().forEach((table, read) -> authorizer.requireColumnPrivilege(
+                Privilege.SELECT, Securable.ofRelation(table), read.stream().map(Column::name).toList()));
+    }
+}

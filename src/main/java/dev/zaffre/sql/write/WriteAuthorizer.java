@@ -1,0 +1,103 @@
+package dev.zaffre.sql.write;
+
+import dev.zaffre.plan.access.Privilege;
+import dev.zaffre.plan.access.Authorizer;
+import dev.zaffre.plan.access.Securable;
+import java.util.List;
+import dev.zaffre.sql.binder.TableResolver;
+import dev.zaffre.sql.ast.Identifier;
+import com.google.common.collect.Lists;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.sql.ast.QualifiedName;
+import dev.zaffre.sql.ast.WriteStatement;
+import dev.zaffre.plan.Catalog;
+import dev.zaffre.sql.binder.Names;
+import dev.zaffre.sql.ast.Statement;
+
+/** Checks the privileges on the targets of a write statement. The binder checks what the statement reads. */
+record WriteAuthorizer(Catalog catalog, Authorizer authorizer) {
+    static void authorizeStatement(Statement syntax, Catalog catalog) {
+        Authorizer authorizer = catalog.getAuthorizer();
+        if (syntax instanceof WriteStatement write && !authorizer.getPrincipal().isAdministrator()) {
+            new WriteAuthorizer(catalog, authorizer).authorizeWrite(write);
+        }
+    }
+
+    private void authorizeWrite(WriteStatement syntax) {
+        switch (syntax) {
+            case WriteStatement.CreateTable create -> requireCreation(create.name(), create.isTemporary());
+            case WriteStatement.CreateTableAs create -> requireCreation(create.name(), create.isTemporary());
+            case WriteStatement.CreateMaterializedView create -> requireCreation(create.name(), /* isTemporary= */ false);
+            case WriteStatement.CreateView create -> {
+                requireCreation(create.name(), create.isTemporary());
+                if (create.orReplace() && !create.isTemporary()) {
+                    requireOwnership(create.name());
+                }
+            }
+            case WriteStatement.CreateSchema _ -> authorizer.requirePrivilege(Privilege.CREATE, Securable.DATABASE);
+            case WriteStatement.Insert insert -> requireColumns(Privilege.INSERT, insert.table(), insert.columnNames());
+            case WriteStatement.CopyFrom copy -> requireColumns(Privilege.INSERT, copy.table(), copy.columnNames());
+            case WriteStatement.Update update ->
+                requireColumns(
+                        Privilege.UPDATE,
+                        update.table().name(),
+                        Lists.transform(update.assignments(), WriteStatement.Assignment::column));
+            case WriteStatement.Delete delete -> requirePrivilege(Privilege.DELETE, delete.table().name());
+            case WriteStatement.Truncate truncate -> truncate.tables().forEach(name -> requirePrivilege(Privilege.TRUNCATE, name));
+            case WriteStatement.AlterTable alter -> {
+                requireOwnership(alter.name());
+                if (alter.alteration() instanceof WriteStatement.RenameTo) {
+                    requireCreation(alter.name(), /* isTemporary= */ false);
+                }
+            }
+            case WriteStatement.RefreshMaterializedView refresh -> requireOwnership(refresh.name());
+            case WriteStatement.Drop drop -> authorizeRemoval(drop);
+            // AccessPlanner authorizes these.
+            case WriteStatement.CreateRole _, WriteStatement.GrantRole _, WriteStatement.RevokeRole _, WriteStatement.Grant _, WriteStatement.Revoke _ -> {}
+        }
+    }
+
+    private void authorizeRemoval(WriteStatement.Drop drop) {
+        for (QualifiedName name : drop.names()) {
+            switch (drop.kind()) {
+                case TABLE, VIEW, MATERIALIZED_VIEW -> requireOwnership(name);
+                case SCHEMA -> authorizer.requireOwnership(Securable.ofSchema(name.getSimpleName()));
+                case ROLE -> {}
+            }
+        }
+    }
+
+    private void requireCreation(QualifiedName name, boolean isTemporary) {
+        if (isTemporary) {
+            authorizer.requirePrivilege(Privilege.TEMPORARY, Securable.DATABASE);
+        } else {
+            authorizer.requirePrivilege(Privilege.CREATE, Securable.PUBLIC_SCHEMA);
+        }
+    }
+
+    /** The planner reports a missing relation. */
+    private void requireOwnership(QualifiedName name) {
+        TableSchema table = TableResolver.findTable(catalog, name);
+        if (table != null) {
+            authorizer.requireOwnership(Securable.ofTable(table));
+        }
+    }
+
+    private void requirePrivilege(Privilege privilege, QualifiedName name) {
+        authorizer.requirePrivilege(privilege, Securable.ofTable(TableResolver.resolveTable(catalog, name)));
+    }
+
+    /** No {@code columnNames} stand for all columns. */
+    private void requireColumns(Privilege privilege, QualifiedName name, List<Identifier> columnNames) {
+        TableSchema table = TableResolver.resolveTable(catalog, name);
+        List<String> storedNames = Lists.transform(table.columns(), TableSchema.TableColumn::name);
+        authorizer.requireColumnPrivilege(
+                privilege,
+                Securable.ofTable(table),
+                columnNames.isEmpty()
+                        ? storedNames
+                        : columnNames.stream()
+                                .flatMap(column -> Names.selectBestMatches(storedNames, stored -> stored, column.text()).stream())
+                                .toList());
+    }
+}

@@ -1,0 +1,52 @@
+package dev.zaffre.table.transaction;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.zaffre.plan.access.Grant;
+import dev.zaffre.plan.access.Securable;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and writes the catalog entries that hold the grants on objects. */
+public final class AccessEntries {
+    private AccessEntries() {}
+
+    /** Returns null if {@code object} has its default grants. */
+    public static @Nullable List<Grant> findGrants(CatalogState state, Securable object) {
+        GrantsEntry entry = state.findEntry(EntryKind.GRANTS, createName(object));
+        return entry == null ? null : entry.grants();
+    }
+
+    public static void putGrants(CatalogUpdate update, Securable object, List<Grant> grants) {
+        update.putEntry(EntryKind.GRANTS, createName(object), new GrantsEntry(grants));
+    }
+
+    /** Removes the grants to PUBLIC, including the default ones, from a table that no statement has created. */
+public static void makePrivate(CatalogUpdate update, Securable table) {
+ putGrants(update, table, requireNonNullElse(findGrants(update.getBase(), table), List.<Grant>of()).stream().filter(grant -> !grant.grantee().equals(Grant.PUBLIC)).toList()); }
+
+/** Ends the grants on {@code object}, which {@code update} drops. */
+    public static void removeGrants(CatalogUpdate update, Securable object) {
+        if (findGrants(update.getBase(), object) == null) {
+            update.requireUnchanged(EntryKind.GRANTS, createName(object));
+        } else {
+            update.putEntry(EntryKind.GRANTS, createName(object), null);
+        }
+    }
+
+    /** Lets the grants follow an object that {@code update} renames. */
+    public static void moveGrants(CatalogUpdate update, Securable source, Securable target) {
+        List<Grant> grants = findGrants(update.getBase(), source);
+        removeGrants(update, source);
+        if (grants != null) {
+            putGrants(update, target, grants);
+        }
+    }
+
+    private static String createName(Securable object) {
+        // A store may change the letter case of a lookup table's name, which SQL ignores.
+ String name = object.kind() == Securable.Kind.LOOKUP_TABLE ? object.name().toLowerCase(Locale.ROOT) : object.name();
+ return object.kind().name().toLowerCase(Locale.ROOT) + "/" + name;
+    }
+}

@@ -1,0 +1,134 @@
+package dev.zaffre.table.transaction;
+
+import java.util.Map;
+import java.util.Collections;
+import java.util.TreeSet;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.plan.access.Grant;
+import dev.zaffre.sql.write.AccessChange;
+import java.util.Set;
+import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.plan.access.Securable;
+import java.util.Objects;
+import java.util.LinkedHashSet;
+import dev.zaffre.common.ZaffreException;
+import java.util.List;
+import static java.util.Objects.requireNonNullElse;
+
+/** Turns one change of roles or grants into the entries of a commit. */
+public final class AccessUpdater {
+    private final CatalogAccess access;
+    private final CatalogState base;
+    private final CatalogUpdate update;
+
+    private AccessUpdater(TableSet tables) {
+        access = new CatalogAccess(tables, Map.of());
+        base = tables.getState();
+        update = new CatalogUpdate(base);
+    }
+
+    /** Returns the update that applies {@code change} to {@code tables}. */
+    public static CatalogUpdate createUpdate(AccessChange change, TableSet tables) {
+        AccessUpdater updater = new AccessUpdater(tables);
+        change.roleNames().forEach(updater::reviseRole);
+        switch (change) {
+            case AccessChange.RoleCreation creation -> updater.createRole(creation.name());
+            case AccessChange.RoleRemoval removal -> updater.dropRoles(removal.roleNames());
+            case AccessChange.MembershipChange membership ->
+                membership.memberNames().forEach(name -> updater.changeMemberships(name, membership));
+            case AccessChange.GrantChange grants ->
+                grants.objects().forEach(object -> updater.changeGrants(object, grants.isRevoke()));
+        }
+        return updater.update;
+    }
+
+    private void reviseRole(String name) {
+        RoleEntry role = base.findEntry(EntryKind.ROLE, name);
+        if (role == null || role.isUser()) {
+            throw new ZaffreException(ErrorCode.WRITE_CONFLICT, "Role " + name + " was dropped; the statement had no effect");
+        }
+        putMemberships(name, role.roleNames());
+    }
+
+    private void createRole(String name) {
+        RoleEntry existing = base.findEntry(EntryKind.ROLE, name);
+        if (existing != null) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_SQL, (existing.isUser() ? "A user" : "A role") + " named '" + name + "' already exists");
+        }
+        update.putEntry(EntryKind.ROLE, name, new RoleEntry(/* isUser= */ false, List.of(), 0));
+    }
+
+    /** A role's grants and memberships end with it, so a later role of that name inherits none. */
+    private void dropRoles(Set<String> names) {
+        base.getEntries(EntryKind.ROLE).forEach((name, member) -> {
+            if (names.contains(name)) {
+                update.putEntry(EntryKind.ROLE, name, null);
+            } else if (!Collections.disjoint(member.roleNames(), names)) {
+                putMemberships(name, member.roleNames().stream().filter(role -> !names.contains(role)).toList());
+            }
+        });
+        base.getEntries(EntryKind.GRANTS).forEach((name, entry) -> {
+            List<Grant> kept = entry.grants().stream().filter(grant -> !names.contains(grant.grantee())).toList();
+            if (kept.size() < entry.grants().size()) {
+                update.putEntry(EntryKind.GRANTS, name, new GrantsEntry(kept));
+            }
+        });
+    }
+
+    private void changeMemberships(String memberName, AccessChange.MembershipChange change) {
+        Set<String> roleNames = new TreeSet<>(access.listDirectRoles(memberName));
+        if (change.isRevoke()) {
+            change.grantedNames().forEach(roleNames::remove);
+        } else {
+            change.grantedNames().forEach(role -> refuseCycle(role, memberName));
+            roleNames.addAll(change.grantedNames());
+        }
+        putMemberships(memberName, List.copyOf(roleNames));
+    }
+
+    private void refuseCycle(String roleName, String memberName) {
+        Set<String> inheritedNames = access.getPrincipal(roleName).granteeNames();
+        inheritedNames.forEach(name -> update.requireUnchanged(EntryKind.ROLE, name));
+        if (inheritedNames.contains(memberName)) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_SQL, "Granting " + roleName + " to " + memberName + " would make a role a member of itself");
+        }
+    }
+
+    private void putMemberships(String name, List<String> roleNames) {
+        RoleEntry entry = requireNonNullElse(base.findEntry(EntryKind.ROLE, name), new RoleEntry(/* isUser= */ true, List.of(), 0));
+        update.putEntry(
+                EntryKind.ROLE,
+                name,
+                entry.isUser() && roleNames.isEmpty() ? null : new RoleEntry(entry.isUser(), roleNames, entry.revision() + 1));
+    }
+
+    private void changeGrants(AccessChange.ObjectGrants change, boolean isRevoke) {
+        Securable object = change.object();
+        if (!requireExistence(object) || !Objects.equals(access.findOwner(object), change.ownerName())) {
+            throw new ZaffreException(ErrorCode.WRITE_CONFLICT, "The " + object + " was dropped; the statement had no effect");
+        }
+        Set<Grant> grants = new LinkedHashSet<>(access.listGrants(object));
+        if (isRevoke) {
+            // As in PostgreSQL, revoking a privilege on a table revokes it on each column too.
+            Set<Grant> revoked = Set.copyOf(change.grants());
+            grants.removeIf(grant -> revoked.contains(grant) || revoked.contains(new Grant(grant.grantee(), grant.privilege(), null)));
+        } else {
+            grants.addAll(change.grants());
+        }
+        AccessEntries.putGrants(update, object, List.copyOf(grants));
+        if (object.kind() == Securable.Kind.LOOKUP_TABLE) {
+            access.findHiddenTable(object).ifPresent(table -> AccessEntries.putGrants(update, table, List.copyOf(grants)));
+        }
+    }
+
+    /** Returns whether {@code object} exists, and makes the commit depend on that. */
+    private boolean requireExistence(Securable object) {
+        if (object.kind() != Securable.Kind.RELATION) {
+            return true;
+        }
+        update.requireUnchanged(EntryKind.TABLE, object.name());
+        return base.findEntry(EntryKind.TABLE, object.name()) != null;
+    }
+}
