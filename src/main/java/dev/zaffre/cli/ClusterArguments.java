@@ -53,10 +53,12 @@ final class ClusterArguments {
             description = "Sort the rows of each file of a table by these columns.")
     List<String> clusteringKeys = new ArrayList<>();
 
-    @Option(names = "--private", description = "Only admins and the users with a GRANT read the imported and the lookup tables.")
-boolean isPrivate;
+    @Option(
+            names = "--private",
+            description = "Only admins and the users with a GRANT read the imported and the lookup tables.")
+    boolean isPrivate;
 
-@Option(names = "--lookup-shards", paramLabel = "N", description = "Simulator processes.")
+    @Option(names = "--lookup-shards", paramLabel = "N", description = "Simulator processes.")
     int lookupShardCount = 1;
 
     @Option(names = "--server-cpus", paramLabel = "LIST", description = "Pin coordinators and workers, as in 0-15.")
@@ -97,7 +99,8 @@ boolean isPrivate;
                 resolveFiles(settings.parseConfiguration().values()),
                 serverCpus,
                 simulatorCpus,
-                requireNonNullElse(System.getenv("ZAFFRE_JAVA_OPTIONS"), ""), isPrivate);
+                requireNonNullElse(System.getenv("ZAFFRE_JAVA_OPTIONS"), ""),
+                isPrivate);
     }
 
     private Map<String, List<String>> parseClusteringKeys() {

@@ -36,7 +36,8 @@ final class TableCommand {
     private static final List<String> VIEW_HEADER =
             List.of("materialized view", "fact table", "rows", "files", "size", "live replicas", "uncovered rows");
     private static final int FIRST_NUMERIC_COLUMN = 2;
-private static final String PRIVATE_DESCRIPTION = "Grant nothing to PUBLIC, so that only admins and the users with a GRANT read the table.";
+    private static final String PRIVATE_DESCRIPTION =
+            "Grant nothing to PUBLIC, so that only admins and the users with a GRANT read the table.";
 
     static final class NewVersion {
         @Parameters(paramLabel = "NAME", description = "The table.")
@@ -73,7 +74,8 @@ private static final String PRIVATE_DESCRIPTION = "Grant nothing to PUBLIC, so t
                 description = "A table property, such as partition_by=day. Repeatable.")
         Map<String, String> properties = new LinkedHashMap<>();
 
-        TableChange createChange(Action action, boolean isPrivate) { return new TableChange(action, tableName, createSource(), isPrivate);
+        TableChange createChange(Action action, boolean isPrivate) {
+            return new TableChange(action, tableName, createSource(), isPrivate);
         }
 
         Source createSource() {
@@ -119,12 +121,20 @@ private static final String PRIVATE_DESCRIPTION = "Grant nothing to PUBLIC, so t
     }
 
     @Command(name = "add", description = "Copy a new table to the workers.")
-    void addTable(@Mixin NewVersion version, @Option(names = "--private", description = PRIVATE_DESCRIPTION) boolean isPrivate, @Mixin WriterOption writer) throws IOException {
+    void addTable(
+            @Mixin NewVersion version,
+            @Option(names = "--private", description = PRIVATE_DESCRIPTION) boolean isPrivate,
+            @Mixin WriterOption writer)
+            throws IOException {
         changeTable(version.createChange(Action.ADD, isPrivate), writer);
     }
 
     @Command(name = "replace", description = "Replace all files of a table. Running queries keep the old version.")
-    void replaceTable(@Mixin NewVersion version, @Option(names = "--private", description = PRIVATE_DESCRIPTION) boolean isPrivate, @Mixin WriterOption writer) throws IOException {
+    void replaceTable(
+            @Mixin NewVersion version,
+            @Option(names = "--private", description = PRIVATE_DESCRIPTION) boolean isPrivate,
+            @Mixin WriterOption writer)
+            throws IOException {
         changeTable(version.createChange(Action.REPLACE, isPrivate), writer);
     }
 

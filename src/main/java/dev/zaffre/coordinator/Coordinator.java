@@ -74,8 +74,8 @@ public final class Coordinator implements Node {
         membership = new Membership(transport, configuration, metrics, storage::isDrained, storage::hasDiskFailed);
         storage.setFailureDetector(membership::listUnresponsiveWorkerIds);
         lookups = new LookupCatalog(transport, configuration);
-        DistributedEngine engine =
-                new DistributedEngine(transport, host, membership, storage, lookups, authenticator, configuration, metrics);
+        DistributedEngine engine = new DistributedEngine(
+                transport, host, membership, storage, lookups, authenticator, configuration, metrics);
         storage.setWriteExecutor(
                 new ClusterWriteExecutor(engine, storage, membership, ClusterWriteExecutor.COMMAND_OWNER));
         storage.setViewPlanner(new ClusterViewPlanner(engine));

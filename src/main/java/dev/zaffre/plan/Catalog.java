@@ -1,16 +1,17 @@
 package dev.zaffre.plan;
 
 import dev.zaffre.plan.access.Authorizer;
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The tables that a query is planned against. */
 public interface Catalog {
     /** Returns the authorizer of the statement's user. The other methods answer for every object, whoever asks. */
- default Authorizer getAuthorizer() { return Authorizer.createUnrestricted(); }
+    default Authorizer getAuthorizer() {
+        return Authorizer.createUnrestricted();
+    }
 
- /** Returns the stored and the lookup tables. */
+    /** Returns the stored and the lookup tables. */
     List<TableSchema> listTables();
 
     /** Returns the tables whose names equal {@code name}, ignoring case. A catalog with many tables overrides it. */

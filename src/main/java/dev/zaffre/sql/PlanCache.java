@@ -62,7 +62,7 @@ final class PlanCache {
         int hash = key.hashCode();
         if (recentHashes.getAndSet(Math.floorMod(hash, RECENT_HASH_COUNT), hash) == hash) {
             catalog.detachRules();
-entries.put(key, new Entry(plan, catalog));
+            entries.put(key, new Entry(plan, catalog));
         }
     }
 }

@@ -185,10 +185,16 @@ public final class QueryPlanner {
             case Statement.Explain explain ->
                 throw createUnsupportedError(
                         "EXPLAIN of " + explain.statement().getCommandName() + " is not supported");
-            case Statement.ShowTables _ -> new Planning(MetadataStatements.showTables(catalog.getAuthorizer().selectVisibleTables(catalog.listTables())), null);
+            case Statement.ShowTables _ ->
+                new Planning(
+                        MetadataStatements.showTables(
+                                catalog.getAuthorizer().selectVisibleTables(catalog.listTables())),
+                        null);
             case Statement.Describe describe ->
                 new Planning(
-                        MetadataStatements.describeTable(catalog.getAuthorizer().requireVisibleColumns(TableResolver.resolveTable(catalog, describe.table()))), null);
+                        MetadataStatements.describeTable(catalog.getAuthorizer()
+                                .requireVisibleColumns(TableResolver.resolveTable(catalog, describe.table()))),
+                        null);
             default ->
                 throw createUnsupportedError(
                         syntax.getCommandName() + " statements are not supported by this interface");

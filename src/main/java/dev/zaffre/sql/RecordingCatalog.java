@@ -1,12 +1,11 @@
 package dev.zaffre.sql;
 
-import dev.zaffre.plan.access.Authorizer;
-
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.ScanProperties;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.access.Authorizer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,9 +30,7 @@ final class RecordingCatalog implements Catalog {
     private final Map<PlanNode.Scan, Long> candidateRowCounts = new HashMap<>();
     private Authorizer authorizer;
 
-
-
- private OptionalInt workerCount = OptionalInt.empty();
+    private OptionalInt workerCount = OptionalInt.empty();
 
     RecordingCatalog(Catalog catalog) {
         this(catalog, new AssumedKeys(-1));
@@ -42,9 +39,13 @@ final class RecordingCatalog implements Catalog {
     RecordingCatalog(Catalog catalog, AssumedKeys assumedKeys) {
         this.catalog = catalog;
         this.assumedKeys = assumedKeys;
-authorizer = catalog.getAuthorizer(); }
+        authorizer = catalog.getAuthorizer();
+    }
 
-@Override public Authorizer getAuthorizer() { return authorizer; }
+    @Override
+    public Authorizer getAuthorizer() {
+        return authorizer;
+    }
 
     @Override
     public List<TableSchema> listTables() {
@@ -99,14 +100,17 @@ authorizer = catalog.getAuthorizer(); }
     }
 
     /** Ends the planning run, so that a cached plan does not keep its version of the catalog reachable. */
-void detachRules() { authorizer = authorizer.detachRules(); }
+    void detachRules() {
+        authorizer = authorizer.detachRules();
+    }
 
-/** Returns whether the catalog still gives every recorded answer. */
+    /** Returns whether the catalog still gives every recorded answer. */
     boolean isCurrent() {
         if (workerCount.isPresent() && workerCount.getAsInt() != catalog.getWorkerCount()) {
             return false;
         }
-        return catalog.getAuthorizer().agreesWith(authorizer) && tablesByName.entrySet().stream()
+        return catalog.getAuthorizer().agreesWith(authorizer)
+                && tablesByName.entrySet().stream()
                         .allMatch(entry -> entry.getValue().equals(catalog.findTables(entry.getKey())))
                 && viewsByName.entrySet().stream()
                         .allMatch(

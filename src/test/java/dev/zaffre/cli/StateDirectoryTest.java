@@ -162,7 +162,8 @@ class StateDirectoryTest {
                 address,
                 stateDirectory.resolve("logs", NODE_ID + ".log").toString(),
                 null);
-        ClusterOptions options = new ClusterOptions("", 1, 0, 1, 0, List.of(), 1, Map.of(), Map.of(), null, null, "", false);
+        ClusterOptions options =
+                new ClusterOptions("", 1, 0, 1, 0, List.of(), 1, Map.of(), Map.of(), null, null, "", false);
         Files.writeString(
                 stateDirectory.resolve("cluster.json"), Json.formatText(new ClusterState(List.of(node), options)));
     }

@@ -31,7 +31,8 @@ public record ClusterOptions(
         Map<String, String> settings,
         @Nullable CpuList serverCpus,
         @Nullable CpuList simulatorCpus,
-        String javaOptions, boolean isPrivate) {
+        String javaOptions,
+        boolean isPrivate) {
 
     /** Returns null unless the cluster uses TLS. */
     public @Nullable Path getCaFile() {
@@ -50,7 +51,9 @@ public record ClusterOptions(
                 clusteringKeys,
                 settings,
                 serverCpus,
-                simulatorCpus, javaOptions, isPrivate);
+                simulatorCpus,
+                javaOptions,
+                isPrivate);
     }
 
     int countNodes(Role role) {

@@ -110,7 +110,8 @@ record ClusterSetup(
                 previousOptions == null
                         ? null
                         : new DirectoryImport.PreviousStart(
-                                previousOptions.workerCount(), previousOptions.replicaCount()), options.isPrivate()));
+                                previousOptions.workerCount(), previousOptions.replicaCount()),
+                options.isPrivate()));
     }
 
     /** Moves the files and the votes off the nodes that {@code options} omits, and returns their ids. */

@@ -1,19 +1,21 @@
 package dev.zaffre.coordinator.access;
 
-import java.util.Map;
-import dev.zaffre.plan.access.Authorizer;
-import dev.zaffre.table.metadata.TableSet;
-import dev.zaffre.table.transaction.CatalogAccess;
-
 import com.google.common.base.Ticker;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeOptions;
+import dev.zaffre.common.ReloadedValue;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.access.Authorizer;
+import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.table.transaction.CatalogAccess;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,14 +24,14 @@ import org.jspecify.annotations.Nullable;
 public final class Authenticator {
     private static final Pattern BEARER = Pattern.compile("(?i)Bearer +(\\S+)");
 
-    private final @Nullable UsersFile users;
+    private final @Nullable Supplier<UsersFile> users;
     private final BrowserGuard browserGuard;
     private final FailureLimiter failureLimiter = new FailureLimiter(Ticker.systemTicker());
 
     public Authenticator(NodeOptions options) {
         users = options.configuration()
                 .get(AccessSettings.USERS_FILE)
-                .map(UsersFile::new)
+                .map(file -> ReloadedValue.load(List.of(file), () -> new UsersFile(file)))
                 .orElse(null);
         if (users == null && options.isExposed()) {
             throw new ZaffreException(
@@ -62,7 +64,7 @@ public final class Authenticator {
                     ErrorCode.UNAUTHENTICATED,
                     "This coordinator requires a token, in the header 'Authorization: Bearer TOKEN'");
         }
-        Optional<User> user = users.findUser(token);
+        Optional<User> user = users.get().findUser(token);
         if (remoteAddress instanceof InetSocketAddress address) {
             failureLimiter.recordAttempt(address.getAddress(), token, user.orElse(null));
         }
@@ -76,8 +78,15 @@ public final class Authenticator {
         return bearer.matches() ? bearer.group(1) : null;
     }
 
-/** Returns the authorizer of one statement of {@code user}. */
-public Authorizer createAuthorizer(User user, TableSet tables) {
- CatalogAccess rules = new CatalogAccess(tables, users == null ? Map.of() : users.getAdministratorFlags());
- return new Authorizer(rules.createPrincipal(user.name(), user.isAdministrator()), rules); }
+    /** Returns the authorizer of one statement of {@code user}, or throws UNAUTHENTICATED if its session has outlived its token. */
+    public Authorizer createAuthorizer(User user, TableSet tables) {
+        if (users != null && user.tokenDigest() != null && !users.get().containsUser(user)) {
+            throw new ZaffreException(
+                    ErrorCode.UNAUTHENTICATED,
+                    "The users file no longer has this session's token for " + user.name() + "; connect again");
+        }
+        CatalogAccess rules =
+                new CatalogAccess(tables, users == null ? Map.of() : users.get().getAdministratorFlags());
+        return new Authorizer(rules.createPrincipal(user.name(), user.isAdministrator()), rules);
+    }
 }

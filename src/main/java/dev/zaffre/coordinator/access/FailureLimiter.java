@@ -24,7 +24,7 @@ final class FailureLimiter {
     private static final int MAX_ADDRESS_COUNT = 2_000;
     private static final int MAX_CLIENT_COUNT = 20_000;
 
-    private record Client(InetAddress address, User user) {}
+    private record Client(InetAddress address, String userName) {}
 
     private final Map<InetAddress, Set<Integer>> failedHashesByAddress;
     private final Set<Client> knownClients = Collections.newSetFromMap(CacheBuilder.newBuilder()
@@ -43,7 +43,7 @@ final class FailureLimiter {
 
     /** {@code user} is null for a wrong {@code token}. Beyond the limit, right and wrong tokens throw the same BUSY. */
     void recordAttempt(InetAddress address, String token, @Nullable User user) {
-        if (user != null && knownClients.contains(new Client(address, user))) {
+        if (user != null && knownClients.contains(new Client(address, user.name()))) {
             return;
         }
         if (failedHashesByAddress.getOrDefault(address, Set.of()).size() >= MAX_FAILURE_COUNT) {
@@ -57,7 +57,7 @@ final class FailureLimiter {
             Objects.requireNonNullElse(failedHashesByAddress.putIfAbsent(address, newHashes), newHashes)
                     .add(token.hashCode());
         } else {
-            knownClients.add(new Client(address, user));
+            knownClients.add(new Client(address, user.name()));
         }
     }
 }

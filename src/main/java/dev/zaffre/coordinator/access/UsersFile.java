@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import dev.zaffre.common.LineFiles;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -18,12 +19,15 @@ final class UsersFile {
             Pattern.compile("(?<name>[\\w.@-]{1,64})\\s+(?<role>admin|user)\\s+(?<token>\\S+)");
     private static final Pattern TOKEN = Pattern.compile("[!-~]{16,1024}");
 
+    private static final String HASH_PREFIX = "sha256:";
+    private static final Pattern HASH = Pattern.compile(HASH_PREFIX + "\\p{XDigit}{64}");
+
     /** The keys are digests, so the time of a lookup does not depend on how much of a token is right. */
     private final Map<String, User> usersByDigest = new HashMap<>();
 
     private final Map<String, Boolean> isAdministratorByName = new HashMap<>();
 
-UsersFile(Path file) {
+    UsersFile(Path file) {
         LineFiles.parseLines(AccessSettings.USERS_FILE, file, this::addUser);
         if (usersByDigest.isEmpty()) {
             throw LineFiles.createError(AccessSettings.USERS_FILE, file, "lists no user");
@@ -34,20 +38,34 @@ UsersFile(Path file) {
         return Optional.ofNullable(usersByDigest.get(computeDigest(token)));
     }
 
-    /** A name counts as an administrator if any of its tokens does. */
-Map<String, Boolean> getAdministratorFlags() { return isAdministratorByName; }
+    /** Returns whether the token of {@code user} still has the same name and role. */
+    boolean containsUser(User user) {
+        return user.equals(usersByDigest.get(user.tokenDigest()));
+    }
 
-private void addUser(String line) {
+    /** A name counts as an administrator if any of its tokens does. */
+    Map<String, Boolean> getAdministratorFlags() {
+        return isAdministratorByName;
+    }
+
+    private void addUser(String line) {
         Matcher fields = LINE.matcher(line);
         checkArgument(
                 fields.matches(), "expected 'NAME admin|user TOKEN', with a name of up to 64 letters, digits and _.@-");
         checkArgument(
                 TOKEN.matcher(fields.group("token")).matches(),
                 "expected a token of 16 to 1024 printable ASCII characters");
-        User user = new User(fields.group("name"), fields.group("role").equals("admin"));
-        checkArgument(user.isAdministrator() || !user.name().equals(User.ANONYMOUS.name()), "the name anonymous is reserved for an admin");
-isAdministratorByName.merge(user.name(), user.isAdministrator(), Boolean::logicalOr);
-User earlierUser = usersByDigest.putIfAbsent(computeDigest(fields.group("token")), user);
+        String token = fields.group("token");
+        boolean isHash = token.startsWith(HASH_PREFIX);
+        checkArgument(!isHash || HASH.matcher(token).matches(), "expected 64 hexadecimal digits after %s", HASH_PREFIX);
+        String digest = isHash ? token.substring(HASH_PREFIX.length()).toLowerCase(Locale.ROOT) : computeDigest(token);
+        checkArgument(!digest.equals(computeDigest("")), "the hash is that of an empty token");
+        User user = new User(fields.group("name"), fields.group("role").equals("admin"), digest);
+        checkArgument(
+                user.isAdministrator() || !user.name().equals(User.ANONYMOUS.name()),
+                "the name anonymous is reserved for an admin");
+        isAdministratorByName.merge(user.name(), user.isAdministrator(), Boolean::logicalOr);
+        User earlierUser = usersByDigest.putIfAbsent(digest, user);
         checkArgument(earlierUser == null, "an earlier line has the same token");
     }
 

@@ -2,10 +2,13 @@ package dev.zaffre.coordinator.admission;
 
 import com.google.common.cache.CacheBuilder;
 import dev.zaffre.common.Configuration;
+import dev.zaffre.common.ReloadedValue;
+import dev.zaffre.coordinator.access.AccessSettings;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Assigns statements to their owners. All of a user's statements of new shapes are one application, so that varying the
@@ -16,14 +19,16 @@ public final class QueryOwners {
 
     private record UserShape(String user, int shape) {}
 
-    private final ResourceGroups groups;
+    private final Supplier<ResourceGroups> groups;
     private final Set<UserShape> knownShapes = Collections.newSetFromMap(CacheBuilder.newBuilder()
             .maximumSize(MAX_KNOWN_SHAPE_COUNT)
             .<UserShape, Boolean>build()
             .asMap());
 
     public QueryOwners(Configuration configuration) {
-        groups = new ResourceGroups(configuration);
+        groups = ReloadedValue.load(
+                configuration.get(AccessSettings.RESOURCE_GROUPS_FILE).stream().toList(),
+                () -> new ResourceGroups(configuration));
     }
 
     public QueryOwner createOwner(String user, int connection, String sql) {
@@ -31,7 +36,7 @@ public final class QueryOwners {
         boolean isNewShape = knownShapes.add(new UserShape(user, shape));
         return new QueryOwner(
                 user,
-                groups.getGroup(user),
+                groups.get().getGroup(user),
                 isNewShape ? 0 : shape,
                 connection,
                 ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));

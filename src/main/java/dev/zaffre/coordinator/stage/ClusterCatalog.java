@@ -1,11 +1,9 @@
 package dev.zaffre.coordinator.stage;
 
-import dev.zaffre.plan.access.Authorizer;
-import dev.zaffre.coordinator.access.Authenticator;
-
 import dev.zaffre.broadcast.ImageDirectory;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.access.Authenticator;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.coordinator.scheduling.ScanDistributions;
@@ -15,6 +13,7 @@ import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.ScanProperties;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.access.Authorizer;
 import dev.zaffre.sql.binder.UnknownTableException;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.placement.ReplicaLocations;
@@ -35,10 +34,15 @@ final class ClusterCatalog implements Catalog {
     private final ImageDirectory images;
     private final Membership membership;
     private final ReplicaLocations locations;
-private final Authenticator authenticator;
+    private final Authenticator authenticator;
 
-    ClusterCatalog(LookupCatalog lookups, ImageDirectory images, Membership membership, ReplicaLocations locations, Authenticator authenticator) {
-this.authenticator = authenticator;
+    ClusterCatalog(
+            LookupCatalog lookups,
+            ImageDirectory images,
+            Membership membership,
+            ReplicaLocations locations,
+            Authenticator authenticator) {
+        this.authenticator = authenticator;
         this.locations = locations;
         this.lookups = lookups;
         this.images = images;
@@ -67,7 +71,10 @@ this.authenticator = authenticator;
         return mergeTables(PINNED_TABLES.get().listTables(), lookups.listTables());
     }
 
-@Override public Authorizer getAuthorizer() { return authenticator.createAuthorizer(USER.get(), PINNED_TABLES.get().getTables()); }
+    @Override
+    public Authorizer getAuthorizer() {
+        return authenticator.createAuthorizer(USER.get(), PINNED_TABLES.get().getTables());
+    }
 
     @Override
     public List<TableSchema> findTables(String name) {
@@ -113,16 +120,13 @@ this.authenticator = authenticator;
                 ? List.of()
                 : views.stream()
                         .map(view -> view.describeView(locations::findLostFiles))
-                        
                         .toList();
     }
 
     @Override
     public @Nullable MaterializedView findView(String name) {
         ViewCoverage view = PINNED_TABLES.get().getTables().findView(name);
-        return view == null 
-                ? null
-                : view.describeView(locations::findLostFiles);
+        return view == null ? null : view.describeView(locations::findLostFiles);
     }
 
     @Override

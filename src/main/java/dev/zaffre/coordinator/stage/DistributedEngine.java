@@ -1,12 +1,11 @@
 package dev.zaffre.coordinator.stage;
 
-import dev.zaffre.coordinator.access.Authenticator;
-
 import dev.zaffre.broadcast.BroadcastSettings;
 import dev.zaffre.broadcast.ImageDirectory;
 import dev.zaffre.broadcast.LiveWorker;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Metrics;
+import dev.zaffre.coordinator.access.Authenticator;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.admission.BandwidthBudget;
 import dev.zaffre.coordinator.admission.QueryOwner;
@@ -47,7 +46,9 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
             TaskHost host,
             Membership membership,
             CoordinatorStorage storage,
-            LookupCatalog lookups, Authenticator authenticator, Configuration configuration,
+            LookupCatalog lookups,
+            Authenticator authenticator,
+            Configuration configuration,
             Metrics metrics) {
         ImageDirectory images = new ImageDirectory(
                 transport, configuration, metrics, this::runSharedBuild, () -> listLiveWorkers(membership));

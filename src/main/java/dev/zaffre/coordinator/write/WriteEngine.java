@@ -1,7 +1,5 @@
 package dev.zaffre.coordinator.write;
 
-import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.cluster.Membership;

@@ -60,11 +60,7 @@ public final class Authorizer {
         ownersByView.put(view, ownerName);
         return ownerName == null
                 ? createUnrestricted()
-                : new Authorizer(
-                        getPrincipal(ownerName),
-                        rules,
-                        rightsBySubject,
-                        ownersByView);
+                : new Authorizer(getPrincipal(ownerName), rules, rightsBySubject, ownersByView);
     }
 
     public Rights getRights(Securable object) {
@@ -88,11 +84,14 @@ public final class Authorizer {
     }
 
     /** Returns {@code table} as listings show it, or throws if they do not. */
- public TableSchema requireVisibleColumns(TableSchema table) {
- if (!canSee(Securable.ofTable(table))) { requirePrivilege(Privilege.SELECT, Securable.ofTable(table)); }
- return removeHiddenColumns(table); }
+    public TableSchema requireVisibleColumns(TableSchema table) {
+        if (!canSee(Securable.ofTable(table))) {
+            requirePrivilege(Privilege.SELECT, Securable.ofTable(table));
+        }
+        return removeHiddenColumns(table);
+    }
 
- /** Returns whether {@link #requireColumnPrivilege} would succeed. */
+    /** Returns whether {@link #requireColumnPrivilege} would succeed. */
     public boolean hasColumnPrivilege(Privilege privilege, Securable object, Collection<String> columnNames) {
         Rights rights = getRights(object);
         return canUseSchema(object)
@@ -141,9 +140,11 @@ public final class Authorizer {
     }
 
     /** Returns the decisions so far, for {@link #agreesWith}, without a reference to their version of the catalog. */
-public Authorizer detachRules() { return new Authorizer(principal, AccessRules.NONE, rightsBySubject, ownersByView); }
+    public Authorizer detachRules() {
+        return new Authorizer(principal, AccessRules.NONE, rightsBySubject, ownersByView);
+    }
 
-/** Returns whether this authorizer would make all decisions of {@code earlier}, which makes no more. */
+    /** Returns whether this authorizer would make all decisions of {@code earlier}, which makes no more. */
     public boolean agreesWith(Authorizer earlier) {
         if (principal.isAdministrator() || earlier.principal.isAdministrator()) {
             return principal.isAdministrator() == earlier.principal.isAdministrator();
@@ -151,8 +152,12 @@ public Authorizer detachRules() { return new Authorizer(principal, AccessRules.N
         return principal.name().equals(earlier.principal.name())
                 && earlier.ownersByView.entrySet().stream()
                         .allMatch(entry -> Objects.equals(entry.getValue(), rules.findOwner(entry.getKey())))
-                && earlier.rightsBySubject.entrySet().stream().allMatch(entry -> entry.getValue()
-                        .equals(Rights.compute(getPrincipal(entry.getKey().principalName()), entry.getKey().object(), rules)));
+                && earlier.rightsBySubject.entrySet().stream()
+                        .allMatch(entry -> entry.getValue()
+                                .equals(Rights.compute(
+                                        getPrincipal(entry.getKey().principalName()),
+                                        entry.getKey().object(),
+                                        rules)));
     }
 
     private Principal getPrincipal(String name) {

@@ -1,5 +1,6 @@
 package dev.zaffre.plan.access;
 
+import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
 import java.util.List;
 import java.util.Locale;
@@ -32,7 +33,11 @@ public record Securable(Kind kind, String name) {
 
     /** Returns the schema of a table or a view. */
     public @Nullable Securable findSchema() {
-        return switch (kind) { case RELATION -> ofSchema(RelationName.parseKey(name).schemaName()); case LOOKUP_TABLE -> PUBLIC_SCHEMA; case DATABASE, SCHEMA -> null; };
+        return switch (kind) {
+            case RELATION -> ofSchema(RelationName.parseKey(name).schemaName());
+            case LOOKUP_TABLE -> PUBLIC_SCHEMA;
+            case DATABASE, SCHEMA -> null;
+        };
     }
 
     /** Returns what {@code ALL PRIVILEGES} stands for. */
@@ -48,6 +53,7 @@ public record Securable(Kind kind, String name) {
 
     @Override
     public String toString() {
-        return kind.name().toLowerCase(Locale.ROOT).replace('_', ' ') + " " + name;
+        return kind.name().toLowerCase(Locale.ROOT).replace('_', ' ') + " "
+                + (kind == Kind.RELATION ? RelationName.formatKey(name) : name);
     }
 }

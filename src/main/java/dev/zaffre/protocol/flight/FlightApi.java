@@ -15,11 +15,13 @@ import dev.zaffre.transport.http.ConnectionLimiter;
 import dev.zaffre.transport.http.HttpServer;
 import dev.zaffre.transport.tls.TlsIdentity;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -86,21 +88,20 @@ public final class FlightApi implements AutoCloseable {
                 producer,
                 FlightGrpcUtils.createFlightService(allocator, producer, ServerAuthHandler.NO_OP, callExecutor)
                         .bindService());
+        SslContext sslContext = TlsIdentity.load(options)
+                .map(identity -> identity.createServerContext(GrpcSslContexts::configure))
+                .orElse(null);
         FlightServer.Builder builder = FlightServer.builder(
                         allocator, Location.forGrpcInsecure(options.bindHost(), port), producer)
                 .middleware(CallAuthenticator.KEY, new CallAuthenticator(authenticator))
                 .executor(callExecutor)
                 .maxInboundMessageSize(HttpServer.MAX_REQUEST_BYTE_COUNT)
                 .transportHint("grpc.builderConsumer", (Consumer<NettyServerBuilder>) grpc -> configureConnections(
-                        grpc.addService(service), new ClientConnections(limiter), registry, options.configuration()));
-        TlsIdentity identity = TlsIdentity.load(options).orElse(null);
+                        grpc.addService(service).sslContext(sslContext),
+                        new ClientConnections(limiter),
+                        registry,
+                        options.configuration()));
         try {
-            if (identity != null) {
-                builder.location(Location.forGrpcTls(options.bindHost(), port))
-                        .useTls(
-                                identity.certificateFile().toFile(),
-                                identity.keyFile().toFile());
-            }
             server = builder.build().start();
         } catch (IOException e) {
             throw new ZaffreException(
@@ -108,7 +109,7 @@ public final class FlightApi implements AutoCloseable {
                     "Cannot bind the flight port %s:%d: %s".formatted(options.bindHost(), port, e.getCause()),
                     e);
         }
-        url = (identity == null ? "grpc://" : "grpc+tls://") + options.advertisedHost() + ":" + server.getPort();
+        url = (sslContext == null ? "grpc://" : "grpc+tls://") + options.advertisedHost() + ":" + server.getPort();
     }
 
     public String getUrl() {

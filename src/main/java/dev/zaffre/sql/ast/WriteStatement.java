@@ -115,6 +115,9 @@ public sealed interface WriteStatement extends Statement {
 
     /** TABLE includes views. */
     enum GrantScope {
-        TABLE, SCHEMA, DATABASE, ALL_TABLES_IN_SCHEMA
+        TABLE,
+        SCHEMA,
+        DATABASE,
+        ALL_TABLES_IN_SCHEMA
     }
 }

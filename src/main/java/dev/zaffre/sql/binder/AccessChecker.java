@@ -1,14 +1,14 @@
 package dev.zaffre.sql.binder;
 
-import java.util.List;
+import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.access.Authorizer;
-import dev.zaffre.sql.logical.ColumnRegistry;
-import dev.zaffre.plan.access.Rights;
 import dev.zaffre.plan.access.Privilege;
+import dev.zaffre.plan.access.Rights;
 import dev.zaffre.plan.access.Securable;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import java.util.List;
 import java.util.function.Supplier;
-import dev.zaffre.columnar.Column;
 
 /** Checks the relations and columns that a statement names, before any rewrite can replace them. */
 final class AccessChecker {
@@ -29,7 +29,9 @@ final class AccessChecker {
             for (int index = 0; index < rows.names().size(); index++) {
                 String name = rows.names().get(index);
                 if (!rights.hasPrivilege(Privilege.SELECT, name)) {
-                    columns.forbidColumn(rows.rows().fields().get(index), () -> reader.createDenial(Privilege.SELECT, relation, name));
+                    columns.forbidColumn(
+                            rows.rows().fields().get(index),
+                            () -> reader.createDenial(Privilege.SELECT, relation, name));
                 }
             }
         }
@@ -50,7 +52,11 @@ final class AccessChecker {
 
     /** A materialized view is always current, so its owner must still be allowed to read its tables. */
     void requireSources(MaterializedView view) {
-        view.definition().getColumnsByTable().forEach((table, read) -> authorizer.requireColumnPrivilege(
-                Privilege.SELECT, Securable.ofRelation(table), read.stream().map(Column::name).toList()));
+        view.definition()
+                .getColumnsByTable()
+                .forEach((table, read) -> authorizer.requireColumnPrivilege(
+                        Privilege.SELECT,
+                        Securable.ofRelation(table),
+                        read.stream().map(Column::name).toList()));
     }
 }

@@ -38,7 +38,7 @@ final class BindContext {
     final Catalog catalog;
     final SystemCatalog systemCatalog;
     final AccessChecker access;
-final ColumnRegistry columns;
+    final ColumnRegistry columns;
     final UniqueKeys uniqueKeys;
     final Estimator estimator;
     final ViewRewriter views;
@@ -72,7 +72,7 @@ final ColumnRegistry columns;
         this.catalog = inputs.catalog();
         this.systemCatalog = inputs.systemCatalog();
         this.columns = inputs.columns();
-this.access = new AccessChecker(catalog.getAuthorizer(), columns);
+        this.access = new AccessChecker(catalog.getAuthorizer(), columns);
         this.uniqueKeys = inputs.uniqueKeys();
         this.estimator = inputs.estimator();
         this.views = inputs.views();

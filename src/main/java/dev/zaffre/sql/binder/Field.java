@@ -1,11 +1,10 @@
 package dev.zaffre.sql.binder;
 
 import dev.zaffre.common.ZaffreException;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-
 import dev.zaffre.plan.Expression;
 import dev.zaffre.sql.logical.ColumnRegistry;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A column of a FROM clause. Two fields are different columns even if they have the same name and value. */
 final class Field {
@@ -17,13 +16,18 @@ final class Field {
 
     private final @Nullable Supplier<ZaffreException> denial;
 
-Field(String name, Expression value, ColumnRegistry columns) {
+    Field(String name, Expression value, ColumnRegistry columns) {
         this.name = name;
         this.value = value;
         ColumnRegistry.Origin origin = columns.findOrigin(value);
         this.hasStoredName = origin != null && origin.column().name().equals(name);
-this.denial = columns.findDenial(value); }
+        this.denial = columns.findDenial(value);
+    }
 
-/** Throws PERMISSION_DENIED if the user may not read the column. */
-void requireReadable() { if (denial != null) { throw denial.get(); } }
+    /** Throws PERMISSION_DENIED if the user may not read the column. */
+    void requireReadable() {
+        if (denial != null) {
+            throw denial.get();
+        }
+    }
 }

@@ -1,7 +1,5 @@
 package dev.zaffre.sql.binder;
 
-import dev.zaffre.plan.access.Securable;
-
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static dev.zaffre.sql.logical.SqlErrors.locateErrors;
 
@@ -11,6 +9,7 @@ import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.plan.access.Securable;
 import dev.zaffre.sql.ast.FromItem;
 import dev.zaffre.sql.ast.FromItem.Alias;
 import dev.zaffre.sql.ast.FromItem.DerivedTable;
@@ -125,25 +124,25 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
         }
         TableSchema table = TableResolver.resolveTable(context.catalog, name);
         MaterializedView view = context.catalog.findView(table.name());
- Securable object = Securable.ofTable(table);
- return context.access.requireRead(object, view == null ? bindScan(table) : context.access.bindAsOwner(object, () -> bindMaterializedView(view)));
- }
+        Securable object = Securable.ofTable(table);
+        return context.access.requireRead(
+                object,
+                view == null ? bindScan(table) : context.access.bindAsOwner(object, () -> bindMaterializedView(view)));
+    }
 
- private QueryResult bindMaterializedView(MaterializedView view) {
- context.access.requireSources(view);
- view.tables().forEach(TableResolver::requireReadable);
-            // The definition's own aggregation is then answered from the view's states, like any other.
-            ViewRelations.Rows rows =
-                    new ViewRelations(view.definition(), context.columns).createOutputRows(view.tables(), context.zone);
-            return new QueryResult(
-                    new BoundRelation(rows.relation(), rows.outputs()),
-                    view.definition().listOutputColumns().stream()
-                            .map(Column::name)
-                            .toList());
-        }
-        
-private QueryResult bindScan(TableSchema table) {
-Map<ColumnReference, TableColumn> scanColumns = new LinkedHashMap<>();
+    private QueryResult bindMaterializedView(MaterializedView view) {
+        context.access.requireSources(view);
+        view.tables().forEach(TableResolver::requireReadable);
+        // The definition's own aggregation is then answered from the view's states, like any other.
+        ViewRelations.Rows rows =
+                new ViewRelations(view.definition(), context.columns).createOutputRows(view.tables(), context.zone);
+        return new QueryResult(
+                new BoundRelation(rows.relation(), rows.outputs()),
+                view.definition().listOutputColumns().stream().map(Column::name).toList());
+    }
+
+    private QueryResult bindScan(TableSchema table) {
+        Map<ColumnReference, TableColumn> scanColumns = new LinkedHashMap<>();
         table.columns().forEach(column -> scanColumns.put(context.columns.create(table, column), column));
         return new QueryResult(
                 new BoundRelation(new Scan(table, scanColumns, List.of()), List.copyOf(scanColumns.keySet())),

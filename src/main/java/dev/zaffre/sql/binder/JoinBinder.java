@@ -155,7 +155,7 @@ final class JoinBinder {
                     "The join column '" + name + "' occurs " + matches.size() + " times on one side; expected 1");
         }
         matches.getFirst().requireReadable();
-context.requireSupported(matches.getFirst().value);
+        context.requireSupported(matches.getFirst().value);
         return matches.getFirst();
     }
 

@@ -190,7 +190,8 @@ final class Scope {
     Expression readColumn(ColumnName column) {
         Resolution resolution = resolve(column);
         resolution.field().requireReadable();
-Scope provider = resolution.scope(); provider.readCount++;
+        Scope provider = resolution.scope();
+        provider.readCount++;
         Expression value = provider.groupKeyFinder == null
                 ? resolution.field().value
                 : provider.groupKeyFinder.apply(resolution.field());

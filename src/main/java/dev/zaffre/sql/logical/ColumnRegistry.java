@@ -1,12 +1,10 @@
 package dev.zaffre.sql.logical;
 
-import dev.zaffre.common.ZaffreException;
-import java.util.function.Supplier;
-
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.PlanningBudget;
@@ -18,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Allocates the column ids of one query, and records where the values of each column come from. */
@@ -29,7 +28,7 @@ public final class ColumnRegistry {
     private final Map<ColumnReference, Origin> origins = new HashMap<>();
     private final Map<ColumnReference, Expression> definitions = new HashMap<>();
     private final Map<ColumnReference, Supplier<ZaffreException>> denials = new HashMap<>();
-private final BitSet partialIds = new BitSet();
+    private final BitSet partialIds = new BitSet();
 
     /** Returns the name and type of {@code column}, or throws UNSUPPORTED if it has no SQL type. */
     public static Column describe(TableSchema table, TableColumn column) {
@@ -117,9 +116,12 @@ private final BitSet partialIds = new BitSet();
         return definitions.get(column);
     }
 
-/** Records that the rest of the statement may not name {@code column}. */
-public void forbidColumn(ColumnReference column, Supplier<ZaffreException> denial) { denials.put(column, denial); }
+    /** Records that the rest of the statement may not name {@code column}. */
+    public void forbidColumn(ColumnReference column, Supplier<ZaffreException> denial) {
+        denials.put(column, denial);
+    }
 
-public @Nullable Supplier<ZaffreException> findDenial(Expression expression) {
- return expression instanceof ColumnReference column ? denials.get(column) : null; }
+    public @Nullable Supplier<ZaffreException> findDenial(Expression expression) {
+        return expression instanceof ColumnReference column ? denials.get(column) : null;
+    }
 }

@@ -1,17 +1,15 @@
 package dev.zaffre.sql.view;
 
-import com.google.common.collect.Iterables;
-
-import dev.zaffre.plan.access.Securable;
-
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.access.Securable;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Decomposition;
 import dev.zaffre.sql.logical.Relation;
@@ -112,8 +110,9 @@ public final class ViewRewriter {
         Set<String> scannedNames = plan.collectTableNames();
         return scannedTablesByName.values().stream()
                 .flatMap(table -> catalog.listViews(table).stream())
-                .filter(view -> !scannedNames.contains(view.states().name()) && catalog.getAuthorizer().canSee(Securable.ofRelation(view.name())))
-.map(view -> "Rejected view " + view.name() + ": " + getReason(view))
+                .filter(view -> !scannedNames.contains(view.states().name())
+                        && catalog.getAuthorizer().canSee(Securable.ofRelation(view.name())))
+                .map(view -> "Rejected view " + view.name() + ": " + getReason(view))
                 .sorted()
                 .toList();
     }
@@ -122,8 +121,10 @@ public final class ViewRewriter {
         if (!isEnabled) {
             return "use_materialized_views is off";
         }
-        if (!mayServeUser(view)) { return "it reads a table on which the user has no privilege"; }
-String reason = reasonsByView.get(view.name());
+        if (!mayServeUser(view)) {
+            return "it reads a table on which the user has no privilege";
+        }
+        String reason = reasonsByView.get(view.name());
         return reason != null
                 ? "it " + reason
                 : "the query needs single rows of " + view.definition().getFactTableName() + ", not their aggregates";
@@ -212,10 +213,13 @@ String reason = reasonsByView.get(view.name());
     }
 
     /** A plan shows the views that it scans, so none may involve a table that both the statement and its user's listings lack. */
-private boolean mayServeUser(MaterializedView view) {
- return view.tables().stream().allMatch(table -> scannedTablesByName.containsKey(table.name()) || catalog.getAuthorizer().canSee(Securable.ofTable(table))); }
+    private boolean mayServeUser(MaterializedView view) {
+        return view.tables().stream()
+                .allMatch(table -> scannedTablesByName.containsKey(table.name())
+                        || catalog.getAuthorizer().canSee(Securable.ofTable(table)));
+    }
 
-private @Nullable Relation chooseView(Aggregate aggregate, QueryBlock block, QueryBlock.Operand fact) {
+    private @Nullable Relation chooseView(Aggregate aggregate, QueryBlock block, QueryBlock.Operand fact) {
         Scan factScan = requireNonNull(fact.findScan());
         List<Candidate> candidates = new ArrayList<>();
         for (MaterializedView view : Iterables.filter(catalog.listViews(factScan.table()), this::mayServeUser)) {

@@ -1,10 +1,10 @@
 package dev.zaffre.sql.write;
 
-import org.jspecify.annotations.Nullable;
 import dev.zaffre.plan.access.Grant;
-import java.util.Set;
 import dev.zaffre.plan.access.Securable;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A change of roles or grants that its user may make. Each name of a user has been checked; the commit checks {@link #roleNames}. */
 public sealed interface AccessChange extends WritePlan {
@@ -17,7 +17,8 @@ public sealed interface AccessChange extends WritePlan {
 
     record RoleRemoval(Set<String> roleNames) implements AccessChange {}
 
-    record MembershipChange(List<String> grantedNames, List<String> memberNames, boolean isRevoke, Set<String> roleNames)
+    record MembershipChange(
+            List<String> grantedNames, List<String> memberNames, boolean isRevoke, Set<String> roleNames)
             implements AccessChange {}
 
     record GrantChange(List<ObjectGrants> objects, boolean isRevoke, Set<String> roleNames) implements AccessChange {}

@@ -1,29 +1,30 @@
 package dev.zaffre.sql.write;
 
-import java.util.Locale;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import dev.zaffre.sql.logical.Relations;
-import dev.zaffre.plan.access.Privilege;
-import dev.zaffre.plan.access.AccessRules;
-import dev.zaffre.plan.Catalog;
-import dev.zaffre.sql.binder.Names;
-import java.util.List;
-import dev.zaffre.plan.access.Authorizer;
+import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+
 import com.google.common.collect.Lists;
-import java.util.stream.Stream;
-import dev.zaffre.sql.ast.WriteStatement;
-import dev.zaffre.sql.binder.TableResolver;
-import dev.zaffre.sql.ast.QualifiedName;
+import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.TableSchema;
-import dev.zaffre.sql.ast.Statement;
-import java.util.stream.Collectors;
+import dev.zaffre.plan.access.AccessRules;
+import dev.zaffre.plan.access.Authorizer;
 import dev.zaffre.plan.access.Grant;
-import java.util.Set;
+import dev.zaffre.plan.access.Privilege;
 import dev.zaffre.plan.access.Securable;
 import dev.zaffre.sql.ast.Identifier;
+import dev.zaffre.sql.ast.QualifiedName;
+import dev.zaffre.sql.ast.Statement;
+import dev.zaffre.sql.ast.WriteStatement;
+import dev.zaffre.sql.binder.Names;
+import dev.zaffre.sql.binder.TableResolver;
+import dev.zaffre.sql.logical.Relations;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
-import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves and authorizes the statements that change roles and grants. */
 final class AccessPlanner {
@@ -46,12 +47,22 @@ final class AccessPlanner {
         return switch (syntax) {
             case WriteStatement.CreateRole create -> planRoleCreation(create.name());
             case WriteStatement.Drop drop when drop.kind() == WriteStatement.ObjectKind.ROLE -> planRoleRemoval(drop);
-            case WriteStatement.GrantRole grant -> planMembership(grant.roles(), grant.grantees(), /* isRevoke= */ false);
-            case WriteStatement.RevokeRole revoke -> planMembership(revoke.roles(), revoke.grantees(), /* isRevoke= */ true);
+            case WriteStatement.GrantRole grant ->
+                planMembership(grant.roles(), grant.grantees(), /* isRevoke= */ false);
+            case WriteStatement.RevokeRole revoke ->
+                planMembership(revoke.roles(), revoke.grantees(), /* isRevoke= */ true);
             case WriteStatement.Grant grant ->
-                planGrants(grant.privileges(), resolveTargets(grant.scope(), grant.names()), grant.grantees(), /* isRevoke= */ false);
+                planGrants(
+                        grant.privileges(),
+                        resolveTargets(grant.scope(), grant.names()),
+                        grant.grantees(),
+                        /* isRevoke= */ false);
             case WriteStatement.Revoke revoke ->
-                planGrants(revoke.privileges(), resolveTargets(revoke.scope(), revoke.names()), revoke.grantees(), /* isRevoke= */ true);
+                planGrants(
+                        revoke.privileges(),
+                        resolveTargets(revoke.scope(), revoke.names()),
+                        revoke.grantees(),
+                        /* isRevoke= */ true);
             default -> null;
         };
     }
@@ -65,8 +76,10 @@ final class AccessPlanner {
 
     private AccessChange planRoleCreation(Identifier name) {
         authorizer.requireAdministrator("create roles");
-        if (RESERVED_NAMES.contains(name.text()) || !ROLE_NAME.matcher(name.text()).matches()) {
-            throw createInvalidError(name.position(), "The role name '" + name + "' is reserved, or has more than 64 characters");
+        if (RESERVED_NAMES.contains(name.text())
+                || !ROLE_NAME.matcher(name.text()).matches()) {
+            throw createInvalidError(
+                    name.position(), "The role name '" + name + "' is reserved, or has more than 64 characters");
         }
         if (rules.listUserNames().contains(name.text())) {
             throw createInvalidError(name.position(), "A user named '" + name + "' already exists");
@@ -76,7 +89,9 @@ final class AccessPlanner {
 
     private AccessChange planRoleRemoval(WriteStatement.Drop drop) {
         authorizer.requireAdministrator("drop roles");
-        List<Identifier> names = drop.names().stream().map(name -> new Identifier(name.position(), name.toString())).toList();
+        List<Identifier> names = drop.names().stream()
+                .map(name -> new Identifier(name.position(), name.toString()))
+                .toList();
         if (!drop.ifExists()) {
             names.forEach(this::requireRole);
         }
@@ -102,7 +117,10 @@ final class AccessPlanner {
     }
 
     private AccessChange planGrants(
-            List<WriteStatement.Privilege> privileges, List<Target> targets, List<Identifier> grantees, boolean isRevoke) {
+            List<WriteStatement.Privilege> privileges,
+            List<Target> targets,
+            List<Identifier> grantees,
+            boolean isRevoke) {
         targets.forEach(target -> authorizer.requireOwnership(target.object()));
         for (Identifier grantee : grantees) {
             // The grants of a user outlast its line in the users file.
@@ -123,7 +141,9 @@ final class AccessPlanner {
 
     private static List<Grant> expandPrivilege(WriteStatement.Privilege syntax, Target target, String grantee) {
         boolean hasColumns = !syntax.columnNames().isEmpty();
-        String name = syntax.name().text().equals("temp") ? "temporary" : syntax.name().text();
+        String name = syntax.name().text().equals("temp")
+                ? "temporary"
+                : syntax.name().text();
         List<Privilege> applicable = target.object().listPrivileges().stream()
                 .filter(privilege -> !hasColumns || privilege.appliesToColumns())
                 .toList();
@@ -134,14 +154,19 @@ final class AccessPlanner {
             throw createInvalidError(
                     syntax.name().position(),
                     "Invalid privilege %s on %s%s; expected one of %s"
-                            .formatted(name.toUpperCase(Locale.ROOT), hasColumns ? "columns of " : "", target.object(), applicable));
+                            .formatted(
+                                    name.toUpperCase(Locale.ROOT),
+                                    hasColumns ? "columns of " : "",
+                                    target.object(),
+                                    applicable));
         }
         List<Grant> grants = new ArrayList<>();
         for (Privilege privilege : privileges) {
             if (!hasColumns) {
                 grants.add(new Grant(grantee, privilege, null));
             }
-            syntax.columnNames().forEach(column -> grants.add(new Grant(grantee, privilege, resolveColumn(target, column))));
+            syntax.columnNames()
+                    .forEach(column -> grants.add(new Grant(grantee, privilege, resolveColumn(target, column))));
         }
         return grants;
     }
@@ -151,7 +176,8 @@ final class AccessPlanner {
         if (matches.size() != 1) {
             throw createInvalidError(
                     column.position(),
-                    "Column '" + column + (matches.isEmpty() ? "' not found in " : "' is ambiguous in ") + target.object());
+                    "Column '" + column + (matches.isEmpty() ? "' not found in " : "' is ambiguous in ")
+                            + target.object());
         }
         return matches.getFirst();
     }
@@ -169,7 +195,9 @@ final class AccessPlanner {
     }
 
     private Stream<Target> listRelations(Securable schema) {
-        return catalog.listTables().stream().map(Target::new).filter(target -> schema.equals(target.object().findSchema()));
+        return catalog.listTables().stream()
+                .map(Target::new)
+                .filter(target -> schema.equals(target.object().findSchema()));
     }
 
     private static Securable resolveSchema(QualifiedName name) {
@@ -181,13 +209,15 @@ final class AccessPlanner {
 
     private static Securable resolveDatabase(QualifiedName name) {
         if (!name.toString().equals(Securable.DATABASE.name())) {
-            throw createInvalidError(name.position(), "Database '" + name + "' not found; expected " + Securable.DATABASE.name());
+            throw createInvalidError(
+                    name.position(), "Database '" + name + "' not found; expected " + Securable.DATABASE.name());
         }
         return Securable.DATABASE;
     }
 
     private boolean hasGrant(Securable object, String grantee) {
-        return rules.listGrants(object).stream().anyMatch(grant -> grant.grantee().equals(grantee));
+        return rules.listGrants(object).stream()
+                .anyMatch(grant -> grant.grantee().equals(grantee));
     }
 
     private void requireRole(Identifier name) {
@@ -203,11 +233,15 @@ final class AccessPlanner {
                 && !userNames.isEmpty()
                 && !userNames.contains(name.text())
                 && !rules.listRoleNames().contains(name.text())) {
-            throw createInvalidError(name.position(), "'" + name + "' is neither a role nor a user in this coordinator's users file");
+            throw createInvalidError(
+                    name.position(), "'" + name + "' is neither a role nor a user in this coordinator's users file");
         }
     }
 
     private Set<String> selectRoles(List<Identifier> names) {
-        return names.stream().map(Identifier::text).filter(rules.listRoleNames()::contains).collect(Collectors.toSet());
+        return names.stream()
+                .map(Identifier::text)
+                .filter(rules.listRoleNames()::contains)
+                .collect(Collectors.toSet());
     }
 }

@@ -1,18 +1,18 @@
 package dev.zaffre.sql.write;
 
-import dev.zaffre.plan.access.Privilege;
-import dev.zaffre.plan.access.Authorizer;
-import dev.zaffre.plan.access.Securable;
-import java.util.List;
-import dev.zaffre.sql.binder.TableResolver;
-import dev.zaffre.sql.ast.Identifier;
 import com.google.common.collect.Lists;
-import dev.zaffre.plan.TableSchema;
-import dev.zaffre.sql.ast.QualifiedName;
-import dev.zaffre.sql.ast.WriteStatement;
 import dev.zaffre.plan.Catalog;
-import dev.zaffre.sql.binder.Names;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.access.Authorizer;
+import dev.zaffre.plan.access.Privilege;
+import dev.zaffre.plan.access.Securable;
+import dev.zaffre.sql.ast.Identifier;
+import dev.zaffre.sql.ast.QualifiedName;
 import dev.zaffre.sql.ast.Statement;
+import dev.zaffre.sql.ast.WriteStatement;
+import dev.zaffre.sql.binder.Names;
+import dev.zaffre.sql.binder.TableResolver;
+import java.util.List;
 
 /** Checks the privileges on the targets of a write statement. The binder checks what the statement reads. */
 record WriteAuthorizer(Catalog catalog, Authorizer authorizer) {
@@ -27,7 +27,8 @@ record WriteAuthorizer(Catalog catalog, Authorizer authorizer) {
         switch (syntax) {
             case WriteStatement.CreateTable create -> requireCreation(create.name(), create.isTemporary());
             case WriteStatement.CreateTableAs create -> requireCreation(create.name(), create.isTemporary());
-            case WriteStatement.CreateMaterializedView create -> requireCreation(create.name(), /* isTemporary= */ false);
+            case WriteStatement.CreateMaterializedView create ->
+                requireCreation(create.name(), /* isTemporary= */ false);
             case WriteStatement.CreateView create -> {
                 requireCreation(create.name(), create.isTemporary());
                 if (create.orReplace() && !create.isTemporary()) {
@@ -42,8 +43,10 @@ record WriteAuthorizer(Catalog catalog, Authorizer authorizer) {
                         Privilege.UPDATE,
                         update.table().name(),
                         Lists.transform(update.assignments(), WriteStatement.Assignment::column));
-            case WriteStatement.Delete delete -> requirePrivilege(Privilege.DELETE, delete.table().name());
-            case WriteStatement.Truncate truncate -> truncate.tables().forEach(name -> requirePrivilege(Privilege.TRUNCATE, name));
+            case WriteStatement.Delete delete ->
+                requirePrivilege(Privilege.DELETE, delete.table().name());
+            case WriteStatement.Truncate truncate ->
+                truncate.tables().forEach(name -> requirePrivilege(Privilege.TRUNCATE, name));
             case WriteStatement.AlterTable alter -> {
                 requireOwnership(alter.name());
                 if (alter.alteration() instanceof WriteStatement.RenameTo) {
@@ -53,7 +56,11 @@ record WriteAuthorizer(Catalog catalog, Authorizer authorizer) {
             case WriteStatement.RefreshMaterializedView refresh -> requireOwnership(refresh.name());
             case WriteStatement.Drop drop -> authorizeRemoval(drop);
             // AccessPlanner authorizes these.
-            case WriteStatement.CreateRole _, WriteStatement.GrantRole _, WriteStatement.RevokeRole _, WriteStatement.Grant _, WriteStatement.Revoke _ -> {}
+            case WriteStatement.CreateRole _,
+                    WriteStatement.GrantRole _,
+                    WriteStatement.RevokeRole _,
+                    WriteStatement.Grant _,
+                    WriteStatement.Revoke _ -> {}
         }
     }
 
@@ -71,7 +78,9 @@ record WriteAuthorizer(Catalog catalog, Authorizer authorizer) {
         if (isTemporary) {
             authorizer.requirePrivilege(Privilege.TEMPORARY, Securable.DATABASE);
         } else {
-            authorizer.requirePrivilege(Privilege.CREATE, Securable.PUBLIC_SCHEMA);
+            String schemaName = name.findQualifier();
+            authorizer.requirePrivilege(
+                    Privilege.CREATE, schemaName == null ? Securable.PUBLIC_SCHEMA : Securable.ofSchema(schemaName));
         }
     }
 
@@ -97,7 +106,8 @@ record WriteAuthorizer(Catalog catalog, Authorizer authorizer) {
                 columnNames.isEmpty()
                         ? storedNames
                         : columnNames.stream()
-                                .flatMap(column -> Names.selectBestMatches(storedNames, stored -> stored, column.text()).stream())
+                                .flatMap(column ->
+                                        Names.selectBestMatches(storedNames, stored -> stored, column.text()).stream())
                                 .toList());
     }
 }

@@ -47,10 +47,12 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
 
     public WritePlan planStatement() {
         Statement syntax = QueryPlanner.parseStatement(statement, /* isDescribed= */ false);
-WriteAuthorizer.authorizeStatement(syntax, catalog);
-AccessChange accessChange = new AccessPlanner(catalog).planStatement(syntax);
-if (accessChange != null) { return accessChange; }
-return switch (syntax) {
+        WriteAuthorizer.authorizeStatement(syntax, catalog);
+        AccessChange accessChange = new AccessPlanner(catalog).planStatement(syntax);
+        if (accessChange != null) {
+            return accessChange;
+        }
+        return switch (syntax) {
             case WriteStatement.CreateTable create ->
                 planCreation(
                         create.name(),
@@ -90,8 +92,8 @@ return switch (syntax) {
     /** The values of the parameters may be absent. */
     public StatementDescription describeStatement() {
         Statement syntax = QueryPlanner.parseStatement(statement, /* isDescribed= */ true);
-WriteAuthorizer.authorizeStatement(syntax, catalog);
-Query query = switch (syntax) {
+        WriteAuthorizer.authorizeStatement(syntax, catalog);
+        Query query = switch (syntax) {
             case WriteStatement.CreateTableAs create -> create.query();
             case WriteStatement.Insert insert -> new InsertPlanner(insert, catalog).createTypedQuery();
             default -> null;

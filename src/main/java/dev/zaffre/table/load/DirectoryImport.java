@@ -1,8 +1,5 @@
 package dev.zaffre.table.load;
 
-import dev.zaffre.plan.access.Securable;
-import dev.zaffre.table.transaction.AccessEntries;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -12,6 +9,7 @@ import com.google.common.io.MoreFiles;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.access.Securable;
 import dev.zaffre.storage.file.ContentHash;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.Source;
@@ -22,6 +20,7 @@ import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableVersion;
 import dev.zaffre.table.placement.CopySets;
 import dev.zaffre.table.placement.ReplicaLocations;
+import dev.zaffre.table.transaction.AccessEntries;
 import dev.zaffre.table.transaction.CatalogChange;
 import dev.zaffre.table.transaction.CatalogState;
 import dev.zaffre.table.transaction.CatalogUpdate;
@@ -80,7 +79,8 @@ public final class DirectoryImport {
             List<String> workerIds,
             int replicaCount,
             Map<String, List<String>> clusteringKeys,
-            @Nullable PreviousStart previousStart, boolean isPrivate) {
+            @Nullable PreviousStart previousStart,
+            boolean isPrivate) {
         public Request(Path dataDirectory, Set<String> lookupTableNames, List<String> workerIds, int replicaCount) {
             this(
                     dataDirectory.toAbsolutePath().toString(),
@@ -88,7 +88,9 @@ public final class DirectoryImport {
                     lookupTableNames,
                     workerIds,
                     replicaCount,
-                    Map.of(), null, /* isPrivate= */ false);
+                    Map.of(),
+                    null,
+                    /* isPrivate= */ false);
         }
 
         boolean addsWorkers() {
@@ -174,9 +176,12 @@ public final class DirectoryImport {
                 CatalogState state = change.readLatestTables().getState();
                 CatalogUpdate update = new CatalogUpdate(state);
                 if (state.findEntry(EntryKind.IMPORT, ImportEntry.DATA_DIRECTORY_NAME) == null) {
-                    update.putEntry(EntryKind.IMPORT, ImportEntry.DATA_DIRECTORY_NAME, ImportEntry.NONE); }
-if (request.isPrivate()) { removeDefaultGrants(update); }
-if (change.commitUpdate(update)) {
+                    update.putEntry(EntryKind.IMPORT, ImportEntry.DATA_DIRECTORY_NAME, ImportEntry.NONE);
+                }
+                if (request.isPrivate()) {
+                    removeDefaultGrants(update);
+                }
+                if (change.commitUpdate(update)) {
                     return state;
                 }
             }
@@ -184,11 +189,16 @@ if (change.commitUpdate(update)) {
     }
 
     /** It leaves the grants that a statement has set, so a restart undoes none. */
-private void removeDefaultGrants(CatalogUpdate update) {
- Stream.concat(listSources(update.getBase()).keySet().stream().map(Securable::ofRelation), request.lookupTableNames().stream().map(name -> new Securable(Securable.Kind.LOOKUP_TABLE, name)))
- .filter(table -> AccessEntries.findGrants(update.getBase(), table) == null).forEach(table -> AccessEntries.makePrivate(update, table)); }
+    private void removeDefaultGrants(CatalogUpdate update) {
+        Stream.concat(
+                        listSources(update.getBase()).keySet().stream().map(Securable::ofRelation),
+                        request.lookupTableNames().stream()
+                                .map(name -> new Securable(Securable.Kind.LOOKUP_TABLE, name)))
+                .filter(table -> AccessEntries.findGrants(update.getBase(), table) == null)
+                .forEach(table -> AccessEntries.makePrivate(update, table));
+    }
 
-/** Returns the sources by table name, in the spelling of {@code state}. A directory hides a file of its name. */
+    /** Returns the sources by table name, in the spelling of {@code state}. A directory hides a file of its name. */
     private Map<String, Path> listSources(CatalogState state) {
         Map<String, Path> sources = new TreeMap<>();
         try (Stream<Path> paths = Files.list(Path.of(request.dataDirectory()))) {

@@ -41,8 +41,12 @@ public final class TableAdministration {
     }
 
     /** One change; {@code source} is absent for DROP. With {@code isPrivate}, the same commit revokes the grants to PUBLIC. */
-public record TableChange(Action action, String tableName, @Nullable Source source, boolean isPrivate) {
- public TableChange(Action action, String tableName, @Nullable Source source) { this(action, tableName, source, /* isPrivate= */ false); } }
+    public record TableChange(
+            Action action, String tableName, @Nullable Source source, boolean isPrivate) {
+        public TableChange(Action action, String tableName, @Nullable Source source) {
+            this(action, tableName, source, /* isPrivate= */ false);
+        }
+    }
 
     /**
      * Where the files of a new version are.

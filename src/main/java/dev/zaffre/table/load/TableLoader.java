@@ -1,12 +1,10 @@
 package dev.zaffre.table.load;
 
-import dev.zaffre.plan.access.Securable;
-import dev.zaffre.table.transaction.AccessEntries;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.access.Securable;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.Source;
 import dev.zaffre.table.load.TableAdministration.TableChange;
@@ -15,6 +13,7 @@ import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestCodec.BlobReader;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.placement.CopySets;
+import dev.zaffre.table.transaction.AccessEntries;
 import dev.zaffre.table.transaction.CatalogChange;
 import dev.zaffre.table.transaction.CatalogState;
 import dev.zaffre.table.write.WorkerCalls;
@@ -46,8 +45,11 @@ public final class TableLoader {
         WrittenTable table =
                 request.action() == Action.DROP ? null : writeTable(name, requireNonNull(request.source()), base);
         if (request.isPrivate()) {
- change.addUpdateExtension((update, _) -> AccessEntries.makePrivate(update, Securable.ofRelation(resolveName(request, update.getBase())))); }
-do { base = change.readLatestTables();
+            change.addUpdateExtension((update, _) ->
+                    AccessEntries.makePrivate(update, Securable.ofRelation(resolveName(request, update.getBase()))));
+        }
+        do {
+            base = change.readLatestTables();
             name = resolveName(request, base.getState());
         } while (!change.commitTable(base, name, table == null ? null : createVersion(table, name, base)));
     }

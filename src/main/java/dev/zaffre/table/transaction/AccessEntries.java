@@ -23,10 +23,16 @@ public final class AccessEntries {
     }
 
     /** Removes the grants to PUBLIC, including the default ones, from a table that no statement has created. */
-public static void makePrivate(CatalogUpdate update, Securable table) {
- putGrants(update, table, requireNonNullElse(findGrants(update.getBase(), table), List.<Grant>of()).stream().filter(grant -> !grant.grantee().equals(Grant.PUBLIC)).toList()); }
+    public static void makePrivate(CatalogUpdate update, Securable table) {
+        putGrants(
+                update,
+                table,
+                requireNonNullElse(findGrants(update.getBase(), table), List.<Grant>of()).stream()
+                        .filter(grant -> !grant.grantee().equals(Grant.PUBLIC))
+                        .toList());
+    }
 
-/** Ends the grants on {@code object}, which {@code update} drops. */
+    /** Ends the grants on {@code object}, which {@code update} drops. */
     public static void removeGrants(CatalogUpdate update, Securable object) {
         if (findGrants(update.getBase(), object) == null) {
             update.requireUnchanged(EntryKind.GRANTS, createName(object));
@@ -46,7 +52,8 @@ public static void makePrivate(CatalogUpdate update, Securable table) {
 
     private static String createName(Securable object) {
         // A store may change the letter case of a lookup table's name, which SQL ignores.
- String name = object.kind() == Securable.Kind.LOOKUP_TABLE ? object.name().toLowerCase(Locale.ROOT) : object.name();
- return object.kind().name().toLowerCase(Locale.ROOT) + "/" + name;
+        String name =
+                object.kind() == Securable.Kind.LOOKUP_TABLE ? object.name().toLowerCase(Locale.ROOT) : object.name();
+        return object.kind().name().toLowerCase(Locale.ROOT) + "/" + name;
     }
 }

@@ -1,19 +1,20 @@
 package dev.zaffre.table.transaction;
 
-import java.util.Map;
-import java.util.Collections;
-import java.util.TreeSet;
-import dev.zaffre.common.ErrorCode;
-import dev.zaffre.plan.access.Grant;
-import dev.zaffre.sql.write.AccessChange;
-import java.util.Set;
-import dev.zaffre.table.metadata.TableSet;
-import dev.zaffre.plan.access.Securable;
-import java.util.Objects;
-import java.util.LinkedHashSet;
-import dev.zaffre.common.ZaffreException;
-import java.util.List;
 import static java.util.Objects.requireNonNullElse;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.access.Grant;
+import dev.zaffre.plan.access.Securable;
+import dev.zaffre.sql.write.AccessChange;
+import dev.zaffre.table.metadata.TableSet;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Turns one change of roles or grants into the entries of a commit. */
 public final class AccessUpdater {
@@ -45,7 +46,8 @@ public final class AccessUpdater {
     private void reviseRole(String name) {
         RoleEntry role = base.findEntry(EntryKind.ROLE, name);
         if (role == null || role.isUser()) {
-            throw new ZaffreException(ErrorCode.WRITE_CONFLICT, "Role " + name + " was dropped; the statement had no effect");
+            throw new ZaffreException(
+                    ErrorCode.WRITE_CONFLICT, "Role " + name + " was dropped; the statement had no effect");
         }
         putMemberships(name, role.roleNames());
     }
@@ -54,7 +56,8 @@ public final class AccessUpdater {
         RoleEntry existing = base.findEntry(EntryKind.ROLE, name);
         if (existing != null) {
             throw new ZaffreException(
-                    ErrorCode.INVALID_SQL, (existing.isUser() ? "A user" : "A role") + " named '" + name + "' already exists");
+                    ErrorCode.INVALID_SQL,
+                    (existing.isUser() ? "A user" : "A role") + " named '" + name + "' already exists");
         }
         update.putEntry(EntryKind.ROLE, name, new RoleEntry(/* isUser= */ false, List.of(), 0));
     }
@@ -65,11 +68,17 @@ public final class AccessUpdater {
             if (names.contains(name)) {
                 update.putEntry(EntryKind.ROLE, name, null);
             } else if (!Collections.disjoint(member.roleNames(), names)) {
-                putMemberships(name, member.roleNames().stream().filter(role -> !names.contains(role)).toList());
+                putMemberships(
+                        name,
+                        member.roleNames().stream()
+                                .filter(role -> !names.contains(role))
+                                .toList());
             }
         });
         base.getEntries(EntryKind.GRANTS).forEach((name, entry) -> {
-            List<Grant> kept = entry.grants().stream().filter(grant -> !names.contains(grant.grantee())).toList();
+            List<Grant> kept = entry.grants().stream()
+                    .filter(grant -> !names.contains(grant.grantee()))
+                    .toList();
             if (kept.size() < entry.grants().size()) {
                 update.putEntry(EntryKind.GRANTS, name, new GrantsEntry(kept));
             }
@@ -92,43 +101,52 @@ public final class AccessUpdater {
         inheritedNames.forEach(name -> update.requireUnchanged(EntryKind.ROLE, name));
         if (inheritedNames.contains(memberName)) {
             throw new ZaffreException(
-                    ErrorCode.INVALID_SQL, "Granting " + roleName + " to " + memberName + " would make a role a member of itself");
+                    ErrorCode.INVALID_SQL,
+                    "Granting " + roleName + " to " + memberName + " would make a role a member of itself");
         }
     }
 
     private void putMemberships(String name, List<String> roleNames) {
-        RoleEntry entry = requireNonNullElse(base.findEntry(EntryKind.ROLE, name), new RoleEntry(/* isUser= */ true, List.of(), 0));
+        RoleEntry entry = requireNonNullElse(
+                base.findEntry(EntryKind.ROLE, name), new RoleEntry(/* isUser= */ true, List.of(), 0));
         update.putEntry(
                 EntryKind.ROLE,
                 name,
-                entry.isUser() && roleNames.isEmpty() ? null : new RoleEntry(entry.isUser(), roleNames, entry.revision() + 1));
+                entry.isUser() && roleNames.isEmpty()
+                        ? null
+                        : new RoleEntry(entry.isUser(), roleNames, entry.revision() + 1));
     }
 
     private void changeGrants(AccessChange.ObjectGrants change, boolean isRevoke) {
         Securable object = change.object();
         if (!requireExistence(object) || !Objects.equals(access.findOwner(object), change.ownerName())) {
-            throw new ZaffreException(ErrorCode.WRITE_CONFLICT, "The " + object + " was dropped; the statement had no effect");
+            throw new ZaffreException(
+                    ErrorCode.WRITE_CONFLICT, "The " + object + " was dropped; the statement had no effect");
         }
         Set<Grant> grants = new LinkedHashSet<>(access.listGrants(object));
         if (isRevoke) {
             // As in PostgreSQL, revoking a privilege on a table revokes it on each column too.
             Set<Grant> revoked = Set.copyOf(change.grants());
-            grants.removeIf(grant -> revoked.contains(grant) || revoked.contains(new Grant(grant.grantee(), grant.privilege(), null)));
+            grants.removeIf(grant ->
+                    revoked.contains(grant) || revoked.contains(new Grant(grant.grantee(), grant.privilege(), null)));
         } else {
             grants.addAll(change.grants());
         }
         AccessEntries.putGrants(update, object, List.copyOf(grants));
         if (object.kind() == Securable.Kind.LOOKUP_TABLE) {
-            access.findHiddenTable(object).ifPresent(table -> AccessEntries.putGrants(update, table, List.copyOf(grants)));
+            access.findHiddenTable(object)
+                    .ifPresent(table -> AccessEntries.putGrants(update, table, List.copyOf(grants)));
         }
     }
 
     /** Returns whether {@code object} exists, and makes the commit depend on that. */
     private boolean requireExistence(Securable object) {
-        if (object.kind() != Securable.Kind.RELATION) {
-            return true;
-        }
-        update.requireUnchanged(EntryKind.TABLE, object.name());
-        return base.findEntry(EntryKind.TABLE, object.name()) != null;
+        List<EntryKind<?>> kinds = switch (object.kind()) {
+            case RELATION -> List.of(EntryKind.TABLE, EntryKind.VIEW);
+            case SCHEMA -> object.equals(Securable.PUBLIC_SCHEMA) ? List.of() : List.of(EntryKind.SCHEMA);
+            case DATABASE, LOOKUP_TABLE -> List.of();
+        };
+        kinds.forEach(kind -> update.requireUnchanged(kind, object.name()));
+        return kinds.isEmpty() || kinds.stream().anyMatch(kind -> base.findEntry(kind, object.name()) != null);
     }
 }

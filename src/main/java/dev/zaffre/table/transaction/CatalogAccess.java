@@ -1,18 +1,19 @@
 package dev.zaffre.table.transaction;
 
 import com.google.common.collect.Maps;
+import dev.zaffre.plan.PlainView;
+import dev.zaffre.plan.access.AccessRules;
+import dev.zaffre.plan.access.Grant;
+import dev.zaffre.plan.access.Principal;
+import dev.zaffre.plan.access.Privilege;
+import dev.zaffre.plan.access.Securable;
+import dev.zaffre.table.metadata.TableSet;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import dev.zaffre.plan.access.Privilege;
-import dev.zaffre.plan.access.Grant;
 import java.util.Set;
-import dev.zaffre.table.metadata.TableSet;
-import dev.zaffre.plan.access.AccessRules;
-import java.util.HashSet;
-import dev.zaffre.plan.access.Securable;
-import dev.zaffre.plan.access.Principal;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The access rules of {@code tables}.
@@ -61,7 +62,8 @@ public record CatalogAccess(TableSet tables, Map<String, Boolean> isAdministrato
 
     @Override
     public List<String> listRoleNames() {
-        return List.copyOf(Maps.filterValues(tables.getState().getEntries(EntryKind.ROLE), entry -> !entry.isUser()).keySet());
+        return List.copyOf(Maps.filterValues(tables.getState().getEntries(EntryKind.ROLE), entry -> !entry.isUser())
+                .keySet());
     }
 
     @Override
@@ -77,9 +79,21 @@ public record CatalogAccess(TableSet tables, Map<String, Boolean> isAdministrato
 
     /** Returns the user whose statement created {@code object}, if any. */
     private @Nullable String findCreator(Securable object) {
-        return object.kind() == Securable.Kind.RELATION
-                ? tables.findTable(object.name()).map(table -> table.getManifest().properties().owner()).orElse(null)
-                : null;
+        return switch (object.kind()) {
+            case RELATION -> {
+                PlainView view = tables.getState().findEntry(EntryKind.VIEW, object.name());
+                yield view != null
+                        ? view.owner()
+                        : tables.findTable(object.name())
+                                .map(table -> table.getManifest().properties().owner())
+                                .orElse(null);
+            }
+            case SCHEMA -> {
+                SchemaEntry schema = tables.getState().findEntry(EntryKind.SCHEMA, object.name());
+                yield schema == null ? null : schema.owner();
+            }
+            case DATABASE, LOOKUP_TABLE -> null;
+        };
     }
 
     private boolean isLoadedByCommand(Securable relation) {

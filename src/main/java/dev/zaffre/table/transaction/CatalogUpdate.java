@@ -1,7 +1,5 @@
 package dev.zaffre.table.transaction;
 
-import dev.zaffre.plan.access.Securable;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -9,6 +7,7 @@ import com.google.common.collect.Sets;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.consensus.CatalogCommand;
+import dev.zaffre.plan.access.Securable;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestCodec;
 import dev.zaffre.table.metadata.ManifestCodec.EncodedManifest;
@@ -134,7 +133,7 @@ public final class CatalogUpdate {
             removeDependentView(tableName);
         }
         putEntry(EntryKind.TABLE, tableName, null);
-AccessEntries.removeGrants(this, Securable.ofRelation(tableName));
+        AccessEntries.removeGrants(this, Securable.ofRelation(tableName));
         if (base.findEntry(EntryKind.IMPORT, tableName) == null
                 && base.findEntry(EntryKind.IMPORT, ImportEntry.DATA_DIRECTORY_NAME) != null) {
             putEntry(EntryKind.IMPORT, tableName, ImportEntry.NONE);

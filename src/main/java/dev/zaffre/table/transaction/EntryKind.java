@@ -31,12 +31,12 @@ public record EntryKind<T extends Record>(String name, Class<T> valueClass) {
     public static final EntryKind<PlainView> VIEW = new EntryKind<>("view", PlainView.class);
 
     /** By the kind and the name of an object; see {@link AccessEntries}. */
- public static final EntryKind<GrantsEntry> GRANTS = new EntryKind<>("grants", GrantsEntry.class);
+    public static final EntryKind<GrantsEntry> GRANTS = new EntryKind<>("grants", GrantsEntry.class);
 
- /** By name, each role and each user that is a member of one. */
- public static final EntryKind<RoleEntry> ROLE = new EntryKind<>("role", RoleEntry.class);
+    /** By name, each role and each user that is a member of one. */
+    public static final EntryKind<RoleEntry> ROLE = new EntryKind<>("role", RoleEntry.class);
 
- static final List<EntryKind<?>> ALL = List.of(TABLE, WORKER, IMPORT, NON_VOTER, SCHEMA, VIEW, GRANTS, ROLE);
+    static final List<EntryKind<?>> ALL = List.of(TABLE, WORKER, IMPORT, NON_VOTER, SCHEMA, VIEW, GRANTS, ROLE);
 
     private static final char SEPARATOR = '/';
 

@@ -1,11 +1,9 @@
 package dev.zaffre.table.write;
 
-import dev.zaffre.sql.write.AccessChange;
-import dev.zaffre.table.transaction.AccessUpdater;
-
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.sql.write.AccessChange;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.storage.file.IoErrors;
 import dev.zaffre.table.load.TableLoader;
@@ -14,6 +12,7 @@ import dev.zaffre.table.metadata.ManifestRevision;
 import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableVersion;
+import dev.zaffre.table.transaction.AccessUpdater;
 import dev.zaffre.table.transaction.CatalogChange;
 import dev.zaffre.table.transaction.CatalogState;
 import dev.zaffre.table.transaction.CatalogUpdate;
@@ -64,10 +63,11 @@ public final class StatementWriter {
                             .createView(change, committer);
                 }
                 case AccessChange access -> {
-committer.commitUpdate(change, "", tables -> AccessUpdater.createUpdate(access, tables));
-yield 0; }
-case WritePlan.NoChange _ -> 0; default ->
-                    throw new IllegalArgumentException("A change of a layout has several commits");
+                    committer.commitUpdate(change, "", tables -> AccessUpdater.createUpdate(access, tables));
+                    yield 0;
+                }
+                case WritePlan.NoChange _ -> 0;
+                default -> throw new IllegalArgumentException("A change of a layout has several commits");
             };
         } catch (IOException e) {
             throw new ZaffreException(

@@ -2,21 +2,28 @@ package dev.zaffre.transport.tls;
 
 import dev.zaffre.common.Certificates;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.ReloadedValue;
 import dev.zaffre.common.ZaffreException;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 
 /** Adds TLS to outbound channels. The peer's certificate must be signed by the CA and name the host. */
 public final class TlsConnector {
-    private final SslContext context;
+    private final Supplier<SslContext> context;
 
     public TlsConnector(Path caFile) {
+        context = ReloadedValue.load(List.of(caFile), () -> buildContext(caFile));
+    }
+
+    static SslContext buildContext(Path caFile) {
         try {
-            context = SslContextBuilder.forClient()
+            return SslContextBuilder.forClient()
                     .trustManager(Certificates.readCertificates(caFile))
                     .endpointIdentificationAlgorithm("HTTPS")
                     .build();
@@ -26,7 +33,7 @@ public final class TlsConnector {
     }
 
     public SslHandler createHandler(NodeAddress address) {
-        return context.newHandler(ByteBufAllocator.DEFAULT, address.host(), address.port());
+        return context.get().newHandler(ByteBufAllocator.DEFAULT, address.host(), address.port());
     }
 
     /** Returns the message of the innermost cause, such as the expiry date, without the wrappers of Netty and the JDK. */

@@ -3,8 +3,8 @@ package dev.zaffre.transport.tls;
 import dev.zaffre.common.Certificates;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.NodeOptions;
+import dev.zaffre.common.ReloadedValue;
 import dev.zaffre.common.Setting;
 import dev.zaffre.common.ZaffreException;
 import io.netty.buffer.ByteBuf;
@@ -15,14 +15,15 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLException;
 
 /** The certificate and key with which a node accepts TLS connections. */
-public record TlsIdentity(Path certificateFile, Path keyFile) {
+public record TlsIdentity(Path certificateFile, Path keyFile, Path caFile, String host) {
     /**
-     * Returns nothing if the node has no TLS files and needs none. Throws INVALID_CONFIGURATION if it needs them, or if
-     * its peers would reject them.
+     * Returns nothing if the node has no TLS files and needs none. Throws INVALID_CONFIGURATION if it needs them.
      */
     public static Optional<TlsIdentity> load(NodeOptions options) {
         Configuration configuration = options.configuration();
@@ -38,14 +39,28 @@ public record TlsIdentity(Path certificateFile, Path keyFile) {
         }
         TlsIdentity identity = new TlsIdentity(
                 requireFile(configuration, TlsSettings.CERTIFICATE_FILE),
-                requireFile(configuration, TlsSettings.KEY_FILE));
-        identity.verifyCertificate(requireFile(configuration, TlsSettings.CA_FILE), options.advertisedHost());
+                requireFile(configuration, TlsSettings.KEY_FILE),
+                requireFile(configuration, TlsSettings.CA_FILE),
+                options.advertisedHost());
         return Optional.of(identity);
     }
 
     public SslContext createServerContext() {
+        return createServerContext(UnaryOperator.identity());
+    }
+
+    /** Returns a context that follows the files. Throws INVALID_CONFIGURATION if peers would reject their present content. */
+    public SslContext createServerContext(UnaryOperator<SslContextBuilder> configureProtocol) {
+        return new ReloadedSslContext(ReloadedValue.load(List.of(certificateFile, keyFile, caFile), () -> {
+            verifyCertificate();
+            return buildContext(configureProtocol);
+        }));
+    }
+
+    private SslContext buildContext(UnaryOperator<SslContextBuilder> configureProtocol) {
         try {
-            return SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+            return configureProtocol
+                    .apply(SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()))
                     .build();
         } catch (SSLException | IllegalArgumentException e) {
             throw createError(
@@ -56,15 +71,17 @@ public record TlsIdentity(Path certificateFile, Path keyFile) {
     }
 
     /** Performs a handshake in memory, which checks the key, the chain and the host name just as a peer does. */
-    private void verifyCertificate(Path caFile, String host) {
+    private void verifyCertificate() {
         String subject = TlsSettings.CERTIFICATE_FILE.key() + " " + certificateFile;
         try {
             Certificates.readCertificates(certificateFile).getFirst().checkValidity();
         } catch (CertificateException e) {
             throw createError(subject + " has expired or is not valid yet", e);
         }
-        EmbeddedChannel server = new EmbeddedChannel(createServerContext().newHandler(ByteBufAllocator.DEFAULT));
-        EmbeddedChannel client = new EmbeddedChannel(new TlsConnector(caFile).createHandler(new NodeAddress(host, 0)));
+        EmbeddedChannel server =
+                new EmbeddedChannel(buildContext(UnaryOperator.identity()).newHandler(ByteBufAllocator.DEFAULT));
+        EmbeddedChannel client =
+                new EmbeddedChannel(TlsConnector.buildContext(caFile).newHandler(ByteBufAllocator.DEFAULT, host, 0));
         try {
             while (!client.outboundMessages().isEmpty()) {
                 transferBytes(client, server);

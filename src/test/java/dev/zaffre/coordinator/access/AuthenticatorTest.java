@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.Hashing;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeOptions;
@@ -39,13 +40,27 @@ class AuthenticatorTest {
         HttpRequest request = createRequest("sql.example:8470", null);
         assertFailure(ErrorCode.UNAUTHENTICATED, () -> authenticator.authenticateRequest(request, null));
         request.headers().set("Authorization", "bearer secret-0123456789");
-        assertThat(authenticator.authenticateRequest(request, null)).isEqualTo(new User("ann", true));
+        assertThat(authenticator.authenticateRequest(request, null))
+                .extracting(User::name, User::isAdministrator)
+                .containsExactly("ann", true);
+    }
+
+    @Test
+    void aHashAcceptsItsTokenButIsNoTokenItself() throws IOException {
+        String hash = "sha256:" + Hashing.sha256().hashString("secret-0123456789", UTF_8);
+        Authenticator authenticator = createAuthenticator("127.0.0.1", writeUsers("ann user " + hash));
+
+        assertThat(authenticator.authenticateToken("secret-0123456789", null).name())
+                .isEqualTo("ann");
+        assertFailure(ErrorCode.UNAUTHENTICATED, () -> authenticator.authenticateToken(hash, null));
     }
 
     @ParameterizedTest
     @CsvSource({
         "'', lists no user",
         "ann secret-0123456789 admin, line 1: expected 'NAME admin|user TOKEN'",
+        "ann user sha256:secret-0123456789, line 1: expected 64 hexadecimal digits",
+        "anonymous user secret-0123456789, line 1: the name anonymous is reserved",
         "ann user secret-0, line 1: expected a token of 16",
         "ann user secret-0123456789;bob user secret-0123456789, line 2: an earlier line has the same token"
     })

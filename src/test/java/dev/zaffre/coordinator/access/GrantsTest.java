@@ -1,39 +1,38 @@
 package dev.zaffre.coordinator.access;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.zaffre.common.ErrorCode;
-import dev.zaffre.table.load.TableAdministration.TableChange;
-import java.io.IOException;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.net.URI;
-import org.junit.jupiter.api.io.TempDir;
-import java.sql.DriverManager;
-import dev.zaffre.client.ZaffreClient;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.BeforeAll;
-import dev.zaffre.testing.TestCluster;
 import dev.zaffre.cli.cluster.CoordinatorClient;
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import org.junit.jupiter.api.AfterAll;
-import java.util.Map;
-import java.util.List;
+import dev.zaffre.client.ClientSecurity;
+import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.table.load.TableAdministration;
+import dev.zaffre.table.load.TableAdministration.TableChange;
+import dev.zaffre.testing.DuckDb;
+import dev.zaffre.testing.QueryRows;
+import dev.zaffre.testing.TestCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
-import dev.zaffre.testing.QueryRows;
-import dev.zaffre.table.load.TableAdministration;
-import dev.zaffre.testing.DuckDb;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.zaffre.client.ClientSecurity;
 import java.sql.SQLException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.sql.Connection;
-import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Grants and revokes privileges on a cluster with the admin root and the users ann and bob. */
 class GrantsTest {
@@ -47,12 +46,22 @@ class GrantsTest {
         directory = temporaryDirectory;
         Path users = Files.write(
                 directory.resolve("users"),
-                List.of("root admin " + getToken("root"), "ann user " + getToken("ann"), "bob user " + getToken("bob")));
-        DuckDb.writeParquet(directory.resolve("data/sales/0.parquet"), "SELECT range AS id, range % 10 AS customer FROM range(1000)");
+                List.of(
+                        "root admin " + getToken("root"),
+                        "ann user " + getToken("ann"),
+                        "bob user " + getToken("bob")));
         DuckDb.writeParquet(
-                directory.resolve("data/profile/0.parquet"), "SELECT range AS id, 'segment' AS segment, 'a@b' AS email FROM range(10)");
+                directory.resolve("data/sales/0.parquet"),
+                "SELECT range AS id, range % 10 AS customer FROM range(1000)");
+        DuckDb.writeParquet(
+                directory.resolve("data/profile/0.parquet"),
+                "SELECT range AS id, 'segment' AS segment, 'a@b' AS email FROM range(10)");
         cluster = TestCluster.start(
-                directory.resolve("data"), directory.resolve("state"), 1, List.of("profile:id"), Map.of("access.users_file", users.toString()));
+                directory.resolve("data"),
+                directory.resolve("state"),
+                1,
+                List.of("profile:id"),
+                Map.of("access.users_file", users.toString()));
         runAs("root", "CREATE TABLE staff AS SELECT 1 AS id, 'x' AS team, 100 AS salary");
         runAs("root", "GRANT SELECT (id, team) ON staff TO ann");
     }
@@ -63,31 +72,32 @@ class GrantsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "SELECT salary FROM staff",
-        "SELECT * FROM staff",
-        "SELECT id FROM (SELECT * FROM staff) s",
-        "SELECT s.* FROM staff s",
-        "SELECT c FROM staff s(a, b, c)",
-        "SELECT id FROM staff WHERE salary > 0",
-        "SELECT id FROM staff WHERE false AND salary > 0",
-        "SELECT id FROM staff ORDER BY salary",
-        "SELECT DISTINCT ON (salary) id FROM staff",
-        "SELECT count(*) FROM staff GROUP BY salary",
-        "SELECT team FROM staff GROUP BY team HAVING max(salary) > 0",
-        "SELECT rank() OVER (ORDER BY salary) FROM staff",
-        "SELECT count(*) FILTER (WHERE salary > 0) FROM staff",
-        "SELECT count(DISTINCT s.*) FROM staff s",
-        "SELECT 1 FROM staff JOIN sales ON salary = sales.id",
-        "SELECT 1 FROM staff JOIN (SELECT 100 AS salary) guess USING (salary)",
-        "SELECT 1 FROM (SELECT 100 AS salary) guess NATURAL FULL JOIN staff",
-        "SELECT j.salary FROM (staff JOIN sales USING (id)) j",
-        "SELECT (SELECT count(*) FROM sales WHERE customer < salary) FROM staff",
-        "WITH unused AS (SELECT salary FROM staff) SELECT 1",
-        "SELECT 1 UNION ALL SELECT salary FROM zaffre.public.staff",
-        "EXPLAIN SELECT salary FROM staff",
-        "EXPLAIN ANALYZE SELECT salary FROM staff"
-    })
+    @ValueSource(
+            strings = {
+                "SELECT salary FROM staff",
+                "SELECT * FROM staff",
+                "SELECT id FROM (SELECT * FROM staff) s",
+                "SELECT s.* FROM staff s",
+                "SELECT c FROM staff s(a, b, c)",
+                "SELECT id FROM staff WHERE salary > 0",
+                "SELECT id FROM staff WHERE false AND salary > 0",
+                "SELECT id FROM staff ORDER BY salary",
+                "SELECT DISTINCT ON (salary) id FROM staff",
+                "SELECT count(*) FROM staff GROUP BY salary",
+                "SELECT team FROM staff GROUP BY team HAVING max(salary) > 0",
+                "SELECT rank() OVER (ORDER BY salary) FROM staff",
+                "SELECT count(*) FILTER (WHERE salary > 0) FROM staff",
+                "SELECT count(DISTINCT s.*) FROM staff s",
+                "SELECT 1 FROM staff JOIN sales ON salary = sales.id",
+                "SELECT 1 FROM staff JOIN (SELECT 100 AS salary) guess USING (salary)",
+                "SELECT 1 FROM (SELECT 100 AS salary) guess NATURAL FULL JOIN staff",
+                "SELECT j.salary FROM (staff JOIN sales USING (id)) j",
+                "SELECT (SELECT count(*) FROM sales WHERE customer < salary) FROM staff",
+                "WITH unused AS (SELECT salary FROM staff) SELECT 1",
+                "SELECT 1 UNION ALL SELECT salary FROM zaffre.public.staff",
+                "EXPLAIN SELECT salary FROM staff",
+                "EXPLAIN ANALYZE SELECT salary FROM staff"
+            })
     void aColumnWithoutAGrantCannotBeReadInAnyClause(String sql) {
         assertThatThrownBy(() -> runAs("ann", sql))
                 .hasMessageContaining("User ann lacks the SELECT privilege on column salary of relation staff");
@@ -96,7 +106,8 @@ class GrantsTest {
 
     @Test
     void grantedColumnsAreReadableAndTheOnlyOnesListed() throws IOException {
-        assertThat(runAs("ann", "SELECT team AS salary, count(*) FROM staff GROUP BY team ORDER BY salary")).containsExactly("[\"x\",1]");
+        assertThat(runAs("ann", "SELECT team AS salary, count(*) FROM staff GROUP BY team ORDER BY salary"))
+                .containsExactly("[\"x\",1]");
         assertDenied("bob", "SELECT count(*) FROM staff");
         assertDenied("bob", "DESCRIBE staff");
         for (String sql : List.of(
@@ -138,7 +149,8 @@ class GrantsTest {
 
             assertDenied("ann", sql);
             assertThatThrownBy(prepared::execute)
-                    .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("42501"));
+                    .isInstanceOfSatisfying(
+                            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("42501"));
         }
         runAs("root", "GRANT SELECT (id, segment) ON profile TO ann");
         assertThat(runAs("ann", sql)).containsExactly("[1000]");
@@ -209,33 +221,40 @@ class GrantsTest {
 
     @Test
     void aPrivateLoadHasNoDefaultGrantAndAReplacementKeepsTheGrants() throws IOException {
-        TableAdministration.Source source = new TableAdministration.Source(directory.resolve("data/sales").toString(), false, 0);
+        TableAdministration.Source source =
+                new TableAdministration.Source(directory.resolve("data/sales").toString(), false, 0);
         CoordinatorClient client = new CoordinatorClient(
                 cluster.getNode(TestCluster.COORDINATOR).getRpcAddress(), null, null, Duration.ofMinutes(1));
         String sql = "SELECT count(*) FROM loaded";
 
-        client.requestChange(TableAdministration.CHANGE_TABLE, new TableChange(TableAdministration.Action.ADD, "loaded", source, true));
+        client.requestChange(
+                TableAdministration.CHANGE_TABLE,
+                new TableChange(TableAdministration.Action.ADD, "loaded", source, true));
         assertDenied("ann", sql);
 
         runAs("root", "GRANT SELECT ON loaded TO ann");
-        client.requestChange(TableAdministration.CHANGE_TABLE, new TableChange(TableAdministration.Action.REPLACE, "LOADED", source));
+        client.requestChange(
+                TableAdministration.CHANGE_TABLE,
+                new TableChange(TableAdministration.Action.REPLACE, "LOADED", source));
         assertThat(runAs("ann", sql)).containsExactly("[1000]");
         assertDenied("bob", sql);
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', value = {
-        "GRANT SELECT ON staff TO anne | neither a role nor a user",
-        "REVOKE SELECT ON staff FROM anne | neither a role nor a user",
-        "GRANT SELECT (pay) ON staff TO ann | not found in relation staff",
-        "GRANT DELETE (id) ON staff TO ann | Invalid privilege DELETE on columns",
-        "GRANT INSERT ON profile TO ann | expected one of [SELECT]",
-        "GRANT USAGE ON SCHEMA missing TO ann | not found",
-        "GRANT bob TO ann | does not exist",
-        "CREATE ROLE ann | already exists",
-        "CREATE ROLE public | is reserved",
-        "DROP ROLE missing | does not exist"
-    })
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "GRANT SELECT ON staff TO anne | neither a role nor a user",
+                "REVOKE SELECT ON staff FROM anne | neither a role nor a user",
+                "GRANT SELECT (pay) ON staff TO ann | not found in relation staff",
+                "GRANT DELETE (id) ON staff TO ann | Invalid privilege DELETE on columns",
+                "GRANT INSERT ON profile TO ann | expected one of [SELECT]",
+                "GRANT USAGE ON SCHEMA missing TO ann | not found",
+                "GRANT bob TO ann | does not exist",
+                "CREATE ROLE ann | already exists",
+                "CREATE ROLE public | is reserved",
+                "DROP ROLE missing | does not exist"
+            })
     void invalidStatementsAreRefused(String sql, String expectedMessage) {
         assertThatThrownBy(() -> runAs("root", sql)).hasMessageContaining(expectedMessage);
     }
@@ -247,7 +266,8 @@ class GrantsTest {
     /** Returns the rows of the last statement. */
     @CanIgnoreReturnValue
     private static List<String> runAs(String user, String... statements) throws IOException {
-        try (ZaffreClient client = new ZaffreClient(List.of(URI.create(cluster.getUrl())), new ClientSecurity(getToken(user), null))) {
+        try (ZaffreClient client =
+                new ZaffreClient(List.of(URI.create(cluster.getUrl())), new ClientSecurity(getToken(user), null))) {
             List<String> rows = List.of();
             for (String sql : statements) {
                 rows = QueryRows.fetchAll(client, sql);

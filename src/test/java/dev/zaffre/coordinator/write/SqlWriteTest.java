@@ -171,7 +171,8 @@ final class SqlWriteTest {
                     List.of("INSERT INTO sales VALUES (1)", "/* */ DROP TABLE sales", "CREATE TABLE own (id int)")) {
                 QueryRows.assertFailure(ErrorCode.PERMISSION_DENIED, () -> QueryRows.fetchAll(reader, sql));
             }
-            QueryRows.assertFailure(ErrorCode.PERMISSION_DENIED, () -> QueryRows.fetchAll(reader, "SELECT * FROM salaries"));
+            QueryRows.assertFailure(
+                    ErrorCode.PERMISSION_DENIED, () -> QueryRows.fetchAll(reader, "SELECT * FROM salaries"));
             for (String sql : List.of("SHOW TABLES", "SELECT relname FROM pg_class")) {
                 assertThat(QueryRows.fetchAll(reader, sql).toString())
                         .contains("sales")
@@ -217,7 +218,8 @@ final class SqlWriteTest {
             assertThat(QueryRows.fetchAll(reader, "EXPLAIN " + query).toString())
                     .contains("Scan by_store[");
             assertThat(QueryRows.fetchAll(reader, query)).hasSize(50);
-            QueryRows.assertFailure(ErrorCode.PERMISSION_DENIED, () -> QueryRows.fetchAll(reader, "SELECT * FROM by_store"));
+            QueryRows.assertFailure(
+                    ErrorCode.PERMISSION_DENIED, () -> QueryRows.fetchAll(reader, "SELECT * FROM by_store"));
             QueryRows.assertFailure(
                     ErrorCode.PERMISSION_DENIED, () -> QueryRows.fetchAll(reader, "DROP MATERIALIZED VIEW by_store"));
 

@@ -195,7 +195,8 @@ class DirectoryImportTest {
                 StorageCluster.listWorkerIds(workerCount),
                 replicaCount,
                 Map.of(),
-                new DirectoryImport.PreviousStart(previousWorkerCount, previousReplicaCount)));
+                new DirectoryImport.PreviousStart(previousWorkerCount, previousReplicaCount),
+                false));
     }
 
     private void startCluster(int workerCount, int replicaCount) {
