@@ -1,5 +1,6 @@
 package dev.zaffre.sql;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -110,6 +111,29 @@ class ViewRewriteTest {
             assertThat(listFactSources(new SqlStatement("SELECT * FROM candidate").withSession(session)))
                     .containsExactly("candidate");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"JOIN", "LEFT JOIN"})
+    void manyJoinsOfOneTableMatchInReversedOrder(String join) {
+        List<String> joins = IntStream.range(0, 6)
+                .mapToObj(index -> " %s product p%d ON p%2$d.product_id = s.product_id + %2$d".formatted(join, index))
+                .toList();
+        String query = "SELECT p0.brand, p1.brand AS b, p2.brand AS c, p3.brand AS d, p4.brand AS e, p5.brand AS f, sum(s.amount)"
+                + " FROM sales s %s GROUP BY 1, 2, 3, 4, 5, 6";
+        catalog.addView("candidate", 1_000, query.formatted(String.join("", joins)));
+
+        assertThat(listFactSources(query.formatted(String.join("", joins.reversed())))).containsExactly("candidate");
+    }
+
+    @Test
+    void fallibleConditionOnSeveralSourcesDoesNotMoveBelowAFurtherJoin() {
+        String condition = " WHERE length(p.category) / (s.store_id - 5) > 0";
+        String query = "SELECT sum(s.amount)" + JOIN;
+
+        assertThat(listFactSources(query + condition)).containsExactly("by_store_category");
+        assertThat(listFactSources(query + "JOIN store t USING (store_id)" + condition + " AND t.region = 'r'"))
+                .doesNotContain("by_store_category");
     }
 
     @Test

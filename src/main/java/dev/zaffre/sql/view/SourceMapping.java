@@ -1,5 +1,8 @@
 package dev.zaffre.sql.view;
 
+import dev.zaffre.plan.Expressions;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import static dev.zaffre.sql.logical.Relations.concatenate;
 
 import dev.zaffre.columnar.Column;
@@ -29,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputs the column of the query at each position of the definition
  */
 record SourceMapping(MaterializedView view, List<Optional<QueryBlock.Operand>> operands, List<ColumnReference> inputs) {
-    /** Bounds the search where a query and a view join one table many times. */
+    /** Bounds the search where a query and a view join one table many times. It keeps the mappings with the most matched conditions. */
     private static final int MAX_MAPPING_COUNT = 64;
 
     /** Returns the ways to give each source of {@code view} its own scan of the same table in {@code block}. */
@@ -50,6 +53,11 @@ record SourceMapping(MaterializedView view, List<Optional<QueryBlock.Operand>> o
                                     .map(column -> columns.create(column.type()))
                                     .toList()));
                 }
+            }
+            if (extended.size() > MAX_MAPPING_COUNT) {
+                IdentityHashMap<SourceMapping, Long> counts = new IdentityHashMap<>();
+                extended.forEach(mapping -> counts.put(mapping, mapping.countMatchedConditions(block)));
+                extended.sort(Comparator.comparing(counts::get, Comparator.reverseOrder()));
             }
             mappings = extended.subList(0, Math.min(extended.size(), MAX_MAPPING_COUNT));
         }
@@ -94,6 +102,20 @@ record SourceMapping(MaterializedView view, List<Optional<QueryBlock.Operand>> o
             }
             return new Scan(table, scanColumns, List.of());
         });
+    }
+
+    /** Returns how many conditions of the view on the sources so far the query implies. */
+    private long countMatchedConditions(QueryBlock block) {
+        List<Expression> conditions = new ArrayList<>(getDefinition().filters());
+        getDefinition().sources().forEach(source -> conditions.addAll(source.conditions()));
+        List<Expression> conjuncts = new ArrayList<>(block.conjuncts());
+        block.operands().forEach(operand -> conjuncts.addAll(operand.conditions()));
+        EqualColumns equalColumns = new EqualColumns(conjuncts);
+        List<Expression> premises = equalColumns.normalizeAll(conjuncts);
+        return conditions.stream()
+                .filter(condition -> Expressions.findColumns(condition).length() <= inputs.size()
+                        && Implications.isImplied(equalColumns.normalize(instantiate(condition)), premises))
+                .count();
     }
 
     private SourceMapping add(Optional<QueryBlock.Operand> operand, List<ColumnReference> columns) {

@@ -90,6 +90,9 @@ final class ViewMatch {
     /** Whether a conjunct on the view's sources needs a second join of a dimension. */
     private boolean movesLocalConjunct;
 
+    /** Whether a conjunct that can fail filters the states, although the query may evaluate it only after its further joins. */
+    private boolean advancesFallibleConjunct;
+
     ViewMatch(
             Aggregate aggregate,
             QueryBlock block,
@@ -131,9 +134,9 @@ final class ViewMatch {
                         + scan.table().name());
             }
         }
-        if (movesLocalConjunct
+        if (advancesFallibleConjunct || (movesLocalConjunct
                 && block.conjuncts().stream()
-                        .anyMatch(conjunct -> Scalars.canFail(conjunct) || Scalars.readsCharacters(conjunct))) {
+                        .anyMatch(conjunct -> Scalars.canFail(conjunct) || Scalars.readsCharacters(conjunct)))) {
             return new Rejection("would evaluate a condition that can fail before the conditions that guard it");
         }
         Scan uncovered = findUncoveredRows();
@@ -242,12 +245,20 @@ final class ViewMatch {
             if (isLocal && Scalars.readsOnly(rewritten, storedIds)) {
                 baseConjuncts.add(conjunct);
                 stateFilters.addAll(Scalars.toConjuncts(rewritten));
+                advancesFallibleConjunct |= !upperOperands.isEmpty() && Scalars.canFail(conjunct) && readsSeveralSources(conjunct);
             } else {
                 movesLocalConjunct |= isLocal;
                 upperConjuncts.add(rewritten);
             }
         }
         return true;
+    }
+
+    /** The query evaluates a conjunct of one source in the scan of that table. */
+    private boolean readsSeveralSources(Expression conjunct) {
+        return mapping.operands().stream()
+                .flatMap(Optional::stream)
+                .noneMatch(operand -> Scalars.readsOnly(conjunct, Relations.findOutputs(operand.rows())));
     }
 
     /** Makes an outer join of the view inner, by a conjunct that is not true for the unmatched rows of {@code scan}. */
