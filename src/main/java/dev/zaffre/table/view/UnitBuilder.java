@@ -1,5 +1,7 @@
 package dev.zaffre.table.view;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CopyOnWriteArrayList;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
@@ -26,7 +28,7 @@ import org.slf4j.event.Level;
 
 /**
  * Runs the plans that maintain one view in one change of the catalog, for one definition and one content of its dimensions. It
- * keeps their files, so that after a conflicting commit only new fact files are aggregated. Its methods block. Not thread-safe.
+ * keeps their files, so that after a conflicting commit only new fact files are aggregated. Its methods block. Thread-safe.
  */
 final class UnitBuilder {
     private static final Logger LOGGER = LoggerFactory.getLogger(UnitBuilder.class);
@@ -42,14 +44,14 @@ final class UnitBuilder {
     private final Manifest layout;
     private final MaintenancePlanner planner;
     private final StateWriter writer;
-    private final List<BuiltUnit> units = new ArrayList<>();
-    private long splitCount;
+    private final List<BuiltUnit> units = new CopyOnWriteArrayList<>();
+    private final AtomicLong splitCount;
 
     /** New files get the columns and properties of {@code layout}, a table with {@code splitCount} splits. */
     UnitBuilder(Target target, Manifest layout, long splitCount, MaintenancePlanner planner, StateWriter writer) {
         this.target = target;
         this.layout = layout;
-        this.splitCount = splitCount;
+        this.splitCount = new AtomicLong(splitCount);
         this.planner = planner;
         this.writer = writer;
     }
@@ -93,7 +95,7 @@ final class UnitBuilder {
         try {
             Manifest states =
                     writeStates(tables, fact, files, scope -> planner.planStates(tables, target.definition, scope));
-            addUnit(factFiles, states, List.of());
+            return addUnit(factFiles, states, List.of());
         } catch (ZaffreException e) {
             if (!toleratesFailingRows || !isCausedByRows(e)) {
                 throw e;
@@ -103,10 +105,8 @@ final class UnitBuilder {
                     layout.schema().name(),
                     PartSubset.countRows(files),
                     e.getMessage());
-            units.add(
-                    new BuiltUnit(new CoverageUnit(factFiles, List.of(), CoverageUnit.Status.FAILED), null, List.of()));
+            return addUnit(new BuiltUnit(new CoverageUnit(factFiles, List.of(), CoverageUnit.Status.FAILED), null, List.of()));
         }
-        return units.getLast();
     }
 
     /** Merges the intact {@code inputs} of {@code view}, which is one of {@code tables}. */
@@ -137,7 +137,7 @@ final class UnitBuilder {
             TableSchema input = scope.getManifest().schema();
             Manifest states = writer.writeStates(
                     layout,
-                    splitCount,
+splitCount.get(),
                     plan,
                     input.rowCount(),
                     tables.getTables().getState().drainedWorkerIds());
@@ -158,15 +158,19 @@ final class UnitBuilder {
         }
     }
 
-    private void addUnit(List<FileSet> factFiles, Manifest states, List<CoverageUnit> inputs) {
+    private BuiltUnit addUnit(List<FileSet> factFiles, Manifest states, List<CoverageUnit> inputs) {
         List<Manifest.Entry> files = states.entries();
-        splitCount +=
-                files.stream().mapToInt(file -> file.splitRowCounts().size()).sum();
+        splitCount.addAndGet(files.stream().mapToInt(file -> file.splitRowCounts().size()).sum());
         List<FileSet> stateFiles = FileSet.partitionIds(
                 files.stream().mapToLong(Manifest.Entry::fileId).toArray());
-        units.add(new BuiltUnit(
+        return addUnit(new BuiltUnit(
                 new CoverageUnit(factFiles, stateFiles, CoverageUnit.Status.MERGED),
                 files.isEmpty() ? null : states,
                 inputs));
+    }
+
+    private BuiltUnit addUnit(BuiltUnit unit) {
+        units.add(unit);
+        return unit;
     }
 }

@@ -1,5 +1,7 @@
 package dev.zaffre.table.view;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -82,7 +84,7 @@ final class ViewReviser {
 
     private @Nullable UnitBuilder builder;
     private boolean isFirstAttempt = true;
-    private int failureCount;
+    private final AtomicInteger failureCount = new AtomicInteger();
 
     ViewReviser(String viewName, Cause cause, Request request, MaintenancePlanner planner, StateWriter writer) {
         this.viewName = viewName;
@@ -106,7 +108,7 @@ final class ViewReviser {
         }
         // The background maintenance rebuilds a view that was invalid already, so that no other change waits for it.
         return !before.isCurrent()
-                || failureCount > MAX_FAILURE_COUNT
+                || failureCount.get() > MAX_FAILURE_COUNT
                 || (builder == null
                         && after.isCurrent()
                         && after.getIntactUnits().size()
@@ -129,7 +131,7 @@ final class ViewReviser {
             if (cause != Cause.TABLE_CHANGE) {
                 throw e;
             }
-            recordFailure(e);
+            recordFailure(e, Integer.MAX_VALUE);
             return null;
         } finally {
             isFirstAttempt = false;
@@ -311,24 +313,38 @@ final class ViewReviser {
                 new UnitPolicy(view, tables.getTables().getState().workerIds().size()).groupFiles(remainingFiles);
         boolean requiresAll = cause == Cause.CREATION || !request.discardedUnits.isEmpty();
         List<List<PartSubset>> selected = requiresAll ? groups : selectGroups(groups);
-        for (List<PartSubset> group : selected) {
-            if (failureCount >= MAX_FAILURE_COUNT) {
-                break;
-            }
-            attempt.releaseLocks.run();
-            try {
-                builtUnits.add(units.aggregateFiles(tables, view.getFact(), group, cause != Cause.CREATION));
-            } catch (ZaffreException e) {
-                if (requiresAll) {
-                    throw e;
-                }
-                recordFailure(e);
-            }
-        }
+        long unitFileCount = 1
+                + selected.stream().mapToLong(PartSubset::countRows).max().orElse(0)
+                        / view.getFact().getManifest().properties().fileRowCount();
+        writer.runUnits(selected, unitFileCount, group -> buildUnit(attempt, tables, view, group, units, requiresAll))
+                .forEach(built -> built.ifPresent(builtUnits::add));
         if (cause == Cause.BACKGROUND && builtUnits.isEmpty() && !groups.isEmpty() && request.merges.isEmpty()) {
             throw new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "No uncovered partition could be aggregated");
         }
         return builtUnits;
+    }
+
+    /** Returns nothing after a tolerated failure. Several calls run at once. */
+    private Optional<BuiltUnit> buildUnit(
+            Attempt attempt,
+            TableSnapshot tables,
+            ViewCoverage view,
+            List<PartSubset> files,
+            UnitBuilder units,
+            boolean isRequired) {
+        if (failureCount.get() >= MAX_FAILURE_COUNT) {
+            return Optional.empty();
+        }
+        attempt.releaseLocks.run();
+        try {
+            return Optional.of(units.aggregateFiles(tables, view.getFact(), files, cause != Cause.CREATION));
+        } catch (ZaffreException e) {
+            if (isRequired) {
+                throw e;
+            }
+            recordFailure(e, MAX_FAILURE_COUNT);
+            return Optional.empty();
+        }
     }
 
     /** Leaves out the groups that would wait for absent workers. The background starts with the last ones, which most queries read. */
@@ -341,10 +357,11 @@ final class ViewReviser {
                 : available;
     }
 
-    private void recordFailure(ZaffreException failure) {
+    /** Units that fail together count up to {@code maxCount}, so that the others still commit. */
+    private void recordFailure(ZaffreException failure, int maxCount) {
         writer.checkCancellation();
         LOGGER.warn("Rows of the materialized view {} stay uncovered for now: {}", viewName, failure.getMessage());
-        failureCount++;
+        failureCount.updateAndGet(count -> count < maxCount ? count + 1 : count);
     }
 
     private Manifest reviseStates(

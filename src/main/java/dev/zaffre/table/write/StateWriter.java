@@ -1,5 +1,6 @@
 package dev.zaffre.table.write;
 
+import java.util.function.Function;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.QueryPlan;
@@ -17,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores the states of materialized views, as a part of one write. Its methods block. Thread-safe. */
 public final class StateWriter {
+    /** The plans of one view that run at once read about this many fact files for each task that the workers can run. */
+    private static final int FILES_PER_TASK = 4;
+
+    private static final int MAX_RUNNING_PLAN_COUNT = 8;
+
     private final WriteJob job;
     private final WriteServices services;
 
@@ -65,6 +71,20 @@ public final class StateWriter {
         job.addCompletedRows(inputRowCount
                 - (view.properties().requiresShuffle() ? states.schema().rowCount() : 0));
         return states;
+    }
+
+    /**
+     * Returns the results of {@code runUnit} in the order of {@code units}, which each read about {@code unitFileCount} files. Several
+     * run at once if one would leave the workers idle. After a failure no further unit starts.
+     */
+    public <T, R> List<R> runUnits(List<T> units, long unitFileCount, Function<T, R> runUnit) {
+        long taskCount = services.workerCalls().listEligibleWorkers(Set.of()).stream()
+                .mapToLong(worker -> job.getTaskLimit(worker.id()))
+                .sum();
+        return job.runConcurrently(
+                units,
+                Math.clamp(Math.ceilDiv(FILES_PER_TASK * taskCount, unitFileCount), 1, MAX_RUNNING_PLAN_COUNT),
+                runUnit);
     }
 
     /** See {@link WorkerCalls#evacuateFiles}. */

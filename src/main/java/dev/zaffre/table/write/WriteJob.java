@@ -1,5 +1,6 @@
 package dev.zaffre.table.write;
 
+import java.util.function.ToIntFunction;
 import com.google.common.primitives.Ints;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
@@ -92,16 +93,26 @@ public final class WriteJob {
      * task limit. After a failure no further unit starts, and it is thrown when the running ones have ended.
      */
     <T, R> List<R> runUnits(List<T> units, Function<T, String> getWorkerId, Function<T, R> runUnit) {
-        Map<String, Queue<Integer>> indexesByWorkerId = new HashMap<>();
+        return runQueues(units, getWorkerId, this::getTaskLimit, runUnit);
+    }
+
+    /** Like {@link #runUnits}, for units that each use the whole cluster. */
+    <T, R> List<R> runConcurrently(List<T> units, int maxRunningCount, Function<T, R> runUnit) {
+        return runQueues(units, _ -> "", _ -> maxRunningCount, runUnit);
+    }
+
+    private static <T, R> List<R> runQueues(
+            List<T> units, Function<T, String> getQueueName, ToIntFunction<String> getLimit, Function<T, R> runUnit) {
+        Map<String, Queue<Integer>> indexesByQueue = new HashMap<>();
         for (int index = 0; index < units.size(); index++) {
-            indexesByWorkerId
-                    .computeIfAbsent(getWorkerId.apply(units.get(index)), _ -> new ConcurrentLinkedQueue<>())
+            indexesByQueue
+                    .computeIfAbsent(getQueueName.apply(units.get(index)), _ -> new ConcurrentLinkedQueue<>())
                     .add(index);
         }
         Map<Integer, R> resultsByIndex = new ConcurrentSkipListMap<>();
         Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
         List<CompletableFuture<?>> threads = new ArrayList<>();
-        indexesByWorkerId.forEach((workerId, indexes) -> {
+        indexesByQueue.forEach((queueName, indexes) -> {
             Runnable runQueuedUnits = () -> {
                 for (Integer index = indexes.poll(); index != null && failures.isEmpty(); index = indexes.poll()) {
                     resultsByIndex.put(index, runUnit.apply(units.get(index)));
@@ -109,8 +120,8 @@ public final class WriteJob {
             };
             int threadCount = Ints.min(
                     indexes.size(),
-                    getTaskLimit(workerId),
-                    Math.ceilDiv(MAX_RUNNING_UNIT_COUNT, indexesByWorkerId.size()));
+getLimit.applyAsInt(queueName),
+                    Math.ceilDiv(MAX_RUNNING_UNIT_COUNT, indexesByQueue.size()));
             for (int thread = 0; thread < threadCount; thread++) {
                 threads.add(CompletableFuture.runAsync(runQueuedUnits, BlockingTasks::start)
                         .handle((_, failure) -> failure != null && failures.add(failure)));
