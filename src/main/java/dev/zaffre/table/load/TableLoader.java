@@ -107,9 +107,7 @@ public final class TableLoader {
     /** Absent workers count, so that a restart cannot lower the replica count of a table. */
     public static int chooseReplicaCount(int connectedCount, TableSet tables) {
         int workerCount = Math.max(connectedCount, tables.getState().workerIds().size());
-        int usualCount = tables.listManifests().stream()
-                .mapToInt(Manifest::replicaCount)
-                .reduce(CopySets.getDefaultReplicaCount(workerCount), Math::max);
+        int usualCount = Math.max(tables.getMaxReplicaCount(), CopySets.getDefaultReplicaCount(workerCount));
         return Math.clamp(workerCount, 1, usualCount);
     }
 }

@@ -1,5 +1,8 @@
 package dev.zaffre.table.metadata;
 
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import dev.zaffre.common.ErrorCode;
@@ -25,13 +28,16 @@ import org.pcollections.TreePMap;
 /** The table versions of one generation of the catalog. Immutable. */
 public final class TableSet {
     static final TableSet EMPTY =
-            new TableSet(CatalogState.EMPTY, TreePMap.empty(), TreePMap.empty(), Set.of(), Set.of());
+            new TableSet(CatalogState.EMPTY, TreePMap.empty(), TreePMap.empty(), Set.of(), Set.of(), ImmutableMultiset.of());
 
     private final CatalogState state;
     private final PSortedMap<String, TableVersion> tablesByName;
     private final PSortedMap<String, ViewCoverage> viewsByName;
     private final Set<String> unloadedNames;
     private final Set<String> changedNames;
+
+    /** Has the replica count of each table. */
+    private final Multiset<Integer> replicaCounts;
     private final Supplier<List<TableSchema>> schemas = Suppliers.memoize(
             () -> listTables().stream().map(TableVersion::getPublicSchema).toList());
 
@@ -40,7 +46,9 @@ public final class TableSet {
             PSortedMap<String, TableVersion> tablesByName,
             PSortedMap<String, ViewCoverage> viewsByName,
             Set<String> unloadedNames,
-            Set<String> changedNames) {
+            Set<String> changedNames,
+            Multiset<Integer> replicaCounts) {
+        this.replicaCounts = replicaCounts;
         this.unloadedNames = unloadedNames;
         this.changedNames = changedNames;
         this.state = state;
@@ -75,6 +83,13 @@ public final class TableSet {
                 nextUnloadedNames.add(name);
             }
         }
+        Multiset<Integer> nextReplicaCounts = HashMultiset.create(replicaCounts);
+        for (String name : nextChangedNames) {
+            Optional.ofNullable(tablesByName.get(name))
+                    .ifPresent(table -> nextReplicaCounts.remove(table.getManifest().replicaCount()));
+            Optional.ofNullable(tables.get(name))
+                    .ifPresent(table -> nextReplicaCounts.add(table.getManifest().replicaCount()));
+        }
         PSortedMap<String, ViewCoverage> views = viewsByName;
         for (String name : next.listAffectedViewNames(nextChangedNames)) {
             TableVersion table = tables.get(name);
@@ -86,7 +101,13 @@ public final class TableSet {
                 tables,
                 views.minusAll(Sets.difference(nextChangedNames, tables.keySet())),
                 nextUnloadedNames,
-                nextChangedNames);
+                nextChangedNames,
+                nextReplicaCounts);
+    }
+
+    /** Returns 0 without a table. */
+    public int getMaxReplicaCount() {
+        return replicaCounts.elementSet().stream().max(Integer::compare).orElse(0);
     }
 
     /** Returns the materialized view of exactly this name, if it could be loaded. */
