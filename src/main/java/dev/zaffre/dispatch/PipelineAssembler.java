@@ -28,6 +28,7 @@ import dev.zaffre.execution.ValuesOperator;
 import dev.zaffre.execution.aggregate.AggregateFactory;
 import dev.zaffre.execution.expression.ExpandOperatorFactory;
 import dev.zaffre.execution.expression.ProjectOperatorFactory;
+import dev.zaffre.execution.sort.GroupSortOperator;
 import dev.zaffre.execution.sort.RangePartitioner;
 import dev.zaffre.execution.sort.SortFactory;
 import dev.zaffre.execution.sort.SortedMerge;
@@ -156,6 +157,7 @@ final class PipelineAssembler {
             case PlanNode.Expand expand -> new ExpandOperatorFactory(expand);
             case PlanNode.Aggregate aggregate -> new AggregateFactory(aggregate);
             case PlanNode.Sort sort -> new SortFactory(sort);
+            case PlanNode.GroupSort sort -> context -> new GroupSortOperator(sort, context);
             case PlanNode.Window window -> context -> new WindowOperator(window, context);
             case PlanNode.RankFilter filter -> context -> new RankFilterOperator(filter, context.getMemory());
             case PlanNode.Limit limit -> _ -> new LimitOperator(limit);

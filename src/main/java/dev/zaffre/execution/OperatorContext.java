@@ -14,13 +14,25 @@ import org.jspecify.annotations.Nullable;
 public final class OperatorContext {
     private final FragmentContext fragment;
     private final MemoryContext memory;
-    private final List<CompletableFuture<?>> pendingIo = new ArrayList<>();
+    private final List<CompletableFuture<?>> pendingIo;
 
     private @Nullable SpillChannel spillChannel;
 
     public OperatorContext(FragmentContext fragment) {
+        this(fragment, fragment.memory().createChild(), new ArrayList<>());
+    }
+
+    private OperatorContext(FragmentContext fragment, MemoryContext memory, List<CompletableFuture<?>> pendingIo) {
         this.fragment = fragment;
-        this.memory = fragment.memory().createChild();
+        this.memory = memory;
+        this.pendingIo = pendingIo;
+    }
+
+    /** Returns the context of a nested operator, which shares the temporary file. Its memory may be closed early. */
+    public OperatorContext createChild() {
+        OperatorContext child = new OperatorContext(fragment, memory.createChild(), pendingIo);
+        child.spillChannel = getSpillChannel();
+        return child;
     }
 
     public FragmentContext getFragment() {

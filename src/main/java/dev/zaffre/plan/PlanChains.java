@@ -77,6 +77,7 @@ public final class PlanChains {
                 new PlanNode.RankFilter(input, filter.partitionKeys(), filter.order(), filter.limit(), filter.dense());
             case PlanNode.Limit limit -> new PlanNode.Limit(input, limit.offset(), limit.limit());
             case PlanNode.Sample sample -> new PlanNode.Sample(input, sample.stride(), sample.outputs());
+            case PlanNode.GroupSort sort -> new PlanNode.GroupSort(input, sort.groupColumn(), sort.order());
             case PlanNode.AssignBucket bucket -> new PlanNode.AssignBucket(input, bucket.keys(), bucket.bucketCount());
             case PlanNode.AssignRange range -> new PlanNode.AssignRange(input, range.order(), range.bounds());
             case PlanNode.TableWrite write -> new PlanNode.TableWrite(input, write.spec());

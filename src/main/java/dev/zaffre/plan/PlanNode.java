@@ -252,6 +252,14 @@ public sealed interface PlanNode {
         }
     }
 
+    /** Emits the rows of each value of {@code groupColumn} together, in {@code order}. Its values are small integers, and not NULL. */
+    record GroupSort(PlanNode input, int groupColumn, List<SortKey> order) implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            return input.getOutputTypes();
+        }
+    }
+
     /** Emits {@code outputs}, then {@code calls}. The rows of each partition of its input are adjacent, and in {@code order}. */
     record Window(
             PlanNode input,

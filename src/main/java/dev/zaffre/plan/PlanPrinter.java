@@ -114,6 +114,7 @@ public final class PlanPrinter {
             case PlanNode.FileScan scan ->
                 "FileScan " + format(scan.columns(), Column::name) + " files="
                         + scan.fileIds().size();
+            case PlanNode.GroupSort sort -> "GroupSort column=" + sort.groupColumn();
             case PlanNode.AssignBucket bucket ->
                 "AssignBucket keys=" + bucket.keys() + " buckets=" + bucket.bucketCount();
             case PlanNode.AssignRange range ->

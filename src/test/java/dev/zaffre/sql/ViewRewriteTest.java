@@ -1,6 +1,5 @@
 package dev.zaffre.sql;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -119,11 +118,13 @@ class ViewRewriteTest {
         List<String> joins = IntStream.range(0, 6)
                 .mapToObj(index -> " %s product p%d ON p%2$d.product_id = s.product_id + %2$d".formatted(join, index))
                 .toList();
-        String query = "SELECT p0.brand, p1.brand AS b, p2.brand AS c, p3.brand AS d, p4.brand AS e, p5.brand AS f, sum(s.amount)"
-                + " FROM sales s %s GROUP BY 1, 2, 3, 4, 5, 6";
+        String query =
+                "SELECT p0.brand, p1.brand AS b, p2.brand AS c, p3.brand AS d, p4.brand AS e, p5.brand AS f, sum(s.amount)"
+                        + " FROM sales s %s GROUP BY 1, 2, 3, 4, 5, 6";
         catalog.addView("candidate", 1_000, query.formatted(String.join("", joins)));
 
-        assertThat(listFactSources(query.formatted(String.join("", joins.reversed())))).containsExactly("candidate");
+        assertThat(listFactSources(query.formatted(String.join("", joins.reversed()))))
+                .containsExactly("candidate");
     }
 
     @Test

@@ -2,7 +2,6 @@ package dev.zaffre.execution.sort;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchBuilder;
-import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression.Literal;
@@ -21,8 +20,7 @@ public final class RangePartitioner {
     private static final int BUCKET_BITS = 11;
 
     private final RowOrder order;
-    /** Whether rows with the same first prefix word have the same key, unless that word is extreme. */
-    private final boolean hasOneWord;
+    private final BoundPacker packer;
 
     private final Batch boundRows;
     /** The first prefix word of each bound. */
@@ -47,8 +45,6 @@ public final class RangePartitioner {
      */
     public RangePartitioner(List<Type> types, List<SortKey> order, List<List<Literal>> bounds, MemoryContext memory) {
         this.order = new RowOrder(order);
-        hasOneWord =
-                order.size() == 1 && types.get(order.getFirst().columnIndex()).getLayout() == Layout.LONG;
         BatchBuilder builder = new BatchBuilder(types, memory);
         for (List<Literal> bound : bounds) {
             @Nullable Object[] values = new Object[types.size()];
@@ -59,9 +55,9 @@ public final class RangePartitioner {
         }
         boundRows = builder.build(Batch.NO_SOURCE);
         boundWords = new long[bounds.size()];
-        this.order.computeFirstWords(boundRows, boundWords);
+        packer = new BoundPacker(order, boundRows);
         secondBoundWords = new long[bounds.size()];
-        this.order.computeSecondWords(boundRows, boundWords, secondBoundWords);
+        computeWords(boundRows, boundWords, secondBoundWords);
         LongSummaryStatistics range = Arrays.stream(boundWords)
                 .filter(word -> !KeyWords.isExtreme(word))
                 .summaryStatistics();
@@ -85,13 +81,22 @@ public final class RangePartitioner {
             rowWords = new long[rowCount];
             secondRowWords = new long[rowCount];
         }
-        order.computeFirstWords(batch, rowWords);
-        order.computeSecondWords(batch, rowWords, secondRowWords);
+        computeWords(batch, rowWords, secondRowWords);
         computeBuckets(rowCount, partitions);
         for (int row = 0; row < rowCount; row++) {
             int firstBound = bucketStarts[partitions[row]];
             int endBound = bucketStarts[partitions[row] + 1];
             partitions[row] = firstBound == endBound ? firstBound : searchBounds(batch, row, firstBound, endBound);
+        }
+    }
+
+    /** Packed keys leave the second words zero. */
+    private void computeWords(Batch batch, long[] words, long[] secondWords) {
+        if (packer.isExact() || packer.getKeyCount() > 1) {
+            packer.packKeys(batch, words);
+        } else {
+            order.computeFirstWords(batch, words);
+            order.computeSecondWords(batch, words, secondWords);
         }
     }
 
@@ -107,7 +112,7 @@ public final class RangePartitioner {
 
     private int searchBounds(Batch batch, int row, int firstBound, int endBound) {
         long word = rowWords[row];
-        boolean isKeyInWord = hasOneWord && !KeyWords.isExtreme(word);
+        boolean isKeyInWord = packer.isExact();
         int low = firstBound;
         int high = endBound;
         while (low < high) {

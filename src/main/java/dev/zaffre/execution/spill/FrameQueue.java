@@ -63,6 +63,10 @@ public final class FrameQueue implements AutoCloseable {
         entries.add(new Entry(bytes));
     }
 
+    public boolean isEmpty() {
+        return entries.isEmpty();
+    }
+
     public long getResidentBytes() {
         return residentBytes;
     }

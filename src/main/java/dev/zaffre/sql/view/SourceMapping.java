@@ -1,13 +1,11 @@
 package dev.zaffre.sql.view;
 
-import dev.zaffre.plan.Expressions;
-import java.util.Comparator;
-import java.util.IdentityHashMap;
 import static dev.zaffre.sql.logical.Relations.concatenate;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
@@ -19,6 +17,8 @@ import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relations;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -134,9 +134,11 @@ final class ViewMatch {
                         + scan.table().name());
             }
         }
-        if (advancesFallibleConjunct || (movesLocalConjunct
-                && block.conjuncts().stream()
-                        .anyMatch(conjunct -> Scalars.canFail(conjunct) || Scalars.readsCharacters(conjunct)))) {
+        if (advancesFallibleConjunct
+                || (movesLocalConjunct
+                        && block.conjuncts().stream()
+                                .anyMatch(
+                                        conjunct -> Scalars.canFail(conjunct) || Scalars.readsCharacters(conjunct)))) {
             return new Rejection("would evaluate a condition that can fail before the conditions that guard it");
         }
         Scan uncovered = findUncoveredRows();
@@ -245,7 +247,8 @@ final class ViewMatch {
             if (isLocal && Scalars.readsOnly(rewritten, storedIds)) {
                 baseConjuncts.add(conjunct);
                 stateFilters.addAll(Scalars.toConjuncts(rewritten));
-                advancesFallibleConjunct |= !upperOperands.isEmpty() && Scalars.canFail(conjunct) && readsSeveralSources(conjunct);
+                advancesFallibleConjunct |=
+                        !upperOperands.isEmpty() && Scalars.canFail(conjunct) && readsSeveralSources(conjunct);
             } else {
                 movesLocalConjunct |= isLocal;
                 upperConjuncts.add(rewritten);

@@ -2,9 +2,12 @@ package dev.zaffre.storage.conversion;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.LongBounds;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.execution.sort.RowOrder;
+import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.storage.statistics.Boundary;
@@ -86,20 +89,40 @@ public final class BoundaryCollector {
 
     private static ChunkStatistics computeWithin(
             Boundary boundary, Vector leading, Vector next, int rowCount, MemoryContext memory) {
-        int direction = boundary == Boundary.MINIMUM ? 1 : -1;
         int[] rows = new int[rowCount];
+        int count = leading.getLayout() == Layout.LONG && leading.nulls() == null
+                ? selectExtremeLongs(boundary, leading.values(), rowCount, rows)
+                : selectExtremeValues(boundary, leading, rowCount, rows);
+        try (MemoryContext scratch = memory.createChild()) {
+            return ColumnStatistics.compute(new ScratchVector(next.type(), scratch).gather(next, rows, count), count);
+        }
+    }
+
+    private static int selectExtremeLongs(Boundary boundary, Buffer values, int rowCount, int[] rows) {
+        LongBounds bounds = LongBounds.compute(values, rowCount);
+        long extreme = boundary == Boundary.MINIMUM ? bounds.minimum() : bounds.maximum();
         int count = 0;
         for (int row = 0; row < rowCount; row++) {
-            if (!leading.isNull(row)) {
-                int order = count == 0 ? 0 : direction * RowOrder.compareValues(leading, row, leading, rows[0]);
+            rows[count] = row;
+            long difference = values.getLong(row) ^ extreme;
+            count += (int) (~(difference | -difference) >>> 63);
+        }
+        return count;
+    }
+
+    /** Stores the rows that have the least or the greatest value in {@code rows}, and returns their number. */
+    private static int selectExtremeValues(Boundary boundary, Vector values, int rowCount, int[] rows) {
+        int direction = boundary == Boundary.MINIMUM ? 1 : -1;
+        int count = 0;
+        for (int row = 0; row < rowCount; row++) {
+            if (!values.isNull(row)) {
+                int order = count == 0 ? 0 : direction * RowOrder.compareValues(values, row, values, rows[0]);
                 if (order <= 0) {
                     count = order < 0 ? 0 : count;
                     rows[count++] = row;
                 }
             }
         }
-        try (MemoryContext scratch = memory.createChild()) {
-            return ColumnStatistics.compute(new ScratchVector(next.type(), scratch).gather(next, rows, count), count);
-        }
+        return count;
     }
 }

@@ -30,10 +30,9 @@ public final class SplitEncoder implements AutoCloseable {
     public void encodeNextColumn() {
         Vector vector = rows.getColumn(chunks.size());
         try (MemoryContext scratch = memory.createChild()) {
-            Vector flat = vector.dictionary() == null ? vector : decodeCodes(vector, scratch);
-            Chunk chunk = ChunkEncoder.encode(flat, rows.rowCount(), scratch).copyTo(memory);
+            Chunk chunk = ChunkEncoder.encode(vector, rows.rowCount(), scratch).copyTo(memory);
             chunks.add(chunk);
-            statistics.add(computeStatistics(flat, chunk, scratch));
+            statistics.add(computeStatistics(vector, chunk, scratch));
         }
     }
 
@@ -66,14 +65,5 @@ public final class SplitEncoder implements AutoCloseable {
             strings.setLong(2L * row + 1, bounds.get(row).size());
         }
         return ColumnStatistics.compute(new Vector(vector.type(), strings, null, null), bounds.size());
-    }
-
-    private Vector decodeCodes(Vector vector, MemoryContext scratch) {
-        Buffer strings = scratch.allocate(16L * rows.rowCount());
-        for (int row = 0; row < rows.rowCount(); row++) {
-            strings.setLong(2L * row, vector.getStringAddress(row));
-            strings.setLong(2L * row + 1, vector.getStringLength(row));
-        }
-        return new Vector(vector.type(), strings, vector.nulls(), null);
     }
 }

@@ -1,5 +1,7 @@
 package dev.zaffre.storage.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.columnar.Dictionary;
 import dev.zaffre.columnar.Gather;
 import dev.zaffre.columnar.Strings;
@@ -8,6 +10,7 @@ import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.storage.segment.ChunkHeader.Encoding;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
@@ -92,7 +95,9 @@ record IntegerForm(Encoding encoding, Buffer integers, Buffer wordPairs, int par
         // The empty string is always an entry, and a single row always gets a dictionary.
         int capacity = Math.min(MAX_ENTRY_COUNT, rowCount / MIN_ROWS_PER_ENTRY + 2);
         Dictionary dictionary = new Dictionary(memory, capacity, MAX_DICTIONARY_SIZE);
-        if (tryIntern(pairs, rowCount, dictionary, integers)) {
+        if (vector.dictionary() == null
+                ? tryIntern(pairs, rowCount, dictionary, integers)
+                : tryTranslate(vector, rowCount, dictionary, integers)) {
             Buffer entries = sortEntries(dictionary, integers, rowCount, memory);
             return new IntegerForm(Encoding.DICTIONARY, integers, entries, dictionary.getSize(), byteCount);
         }
@@ -109,6 +114,25 @@ record IntegerForm(Encoding encoding, Buffer integers, Buffer wordPairs, int par
                 return false;
             }
             codes.setLong(row, code);
+        }
+        return true;
+    }
+
+    /** Like {@link #tryIntern}, but it interns each code of the dictionary-encoded {@code vector} once. */
+    private static boolean tryTranslate(Vector vector, int rowCount, Dictionary dictionary, Buffer codes) {
+        Dictionary source = requireNonNull(vector.dictionary());
+        int[] translations = new int[source.getSize()];
+        Arrays.fill(translations, Dictionary.FULL);
+        for (int row = 0; row < rowCount; row++) {
+            int sourceCode = vector.isNull(row) ? 0 : (int) vector.getLong(row);
+            if (translations[sourceCode] == Dictionary.FULL) {
+                translations[sourceCode] =
+                        dictionary.intern(source.getAddress(sourceCode), source.getLength(sourceCode));
+                if (translations[sourceCode] == Dictionary.FULL) {
+                    return false;
+                }
+            }
+            codes.setLong(row, translations[sourceCode]);
         }
         return true;
     }

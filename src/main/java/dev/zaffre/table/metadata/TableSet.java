@@ -1,9 +1,9 @@
 package dev.zaffre.table.metadata;
 
-import com.google.common.collect.ImmutableMultiset;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -27,8 +27,8 @@ import org.pcollections.TreePMap;
 
 /** The table versions of one generation of the catalog. Immutable. */
 public final class TableSet {
-    static final TableSet EMPTY =
-            new TableSet(CatalogState.EMPTY, TreePMap.empty(), TreePMap.empty(), Set.of(), Set.of(), ImmutableMultiset.of());
+    static final TableSet EMPTY = new TableSet(
+            CatalogState.EMPTY, TreePMap.empty(), TreePMap.empty(), Set.of(), Set.of(), ImmutableMultiset.of());
 
     private final CatalogState state;
     private final PSortedMap<String, TableVersion> tablesByName;
@@ -38,6 +38,7 @@ public final class TableSet {
 
     /** Has the replica count of each table. */
     private final Multiset<Integer> replicaCounts;
+
     private final Supplier<List<TableSchema>> schemas = Suppliers.memoize(
             () -> listTables().stream().map(TableVersion::getPublicSchema).toList());
 
@@ -86,9 +87,11 @@ public final class TableSet {
         Multiset<Integer> nextReplicaCounts = HashMultiset.create(replicaCounts);
         for (String name : nextChangedNames) {
             Optional.ofNullable(tablesByName.get(name))
-                    .ifPresent(table -> nextReplicaCounts.remove(table.getManifest().replicaCount()));
+                    .ifPresent(table ->
+                            nextReplicaCounts.remove(table.getManifest().replicaCount()));
             Optional.ofNullable(tables.get(name))
-                    .ifPresent(table -> nextReplicaCounts.add(table.getManifest().replicaCount()));
+                    .ifPresent(
+                            table -> nextReplicaCounts.add(table.getManifest().replicaCount()));
         }
         PSortedMap<String, ViewCoverage> views = viewsByName;
         for (String name : next.listAffectedViewNames(nextChangedNames)) {

@@ -1,7 +1,5 @@
 package dev.zaffre.table.view;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.CopyOnWriteArrayList;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
@@ -20,6 +18,8 @@ import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -105,7 +105,8 @@ final class UnitBuilder {
                     layout.schema().name(),
                     PartSubset.countRows(files),
                     e.getMessage());
-            return addUnit(new BuiltUnit(new CoverageUnit(factFiles, List.of(), CoverageUnit.Status.FAILED), null, List.of()));
+            return addUnit(
+                    new BuiltUnit(new CoverageUnit(factFiles, List.of(), CoverageUnit.Status.FAILED), null, List.of()));
         }
     }
 
@@ -137,7 +138,7 @@ final class UnitBuilder {
             TableSchema input = scope.getManifest().schema();
             Manifest states = writer.writeStates(
                     layout,
-splitCount.get(),
+                    splitCount.get(),
                     plan,
                     input.rowCount(),
                     tables.getTables().getState().drainedWorkerIds());
@@ -160,7 +161,8 @@ splitCount.get(),
 
     private BuiltUnit addUnit(List<FileSet> factFiles, Manifest states, List<CoverageUnit> inputs) {
         List<Manifest.Entry> files = states.entries();
-        splitCount.addAndGet(files.stream().mapToInt(file -> file.splitRowCounts().size()).sum());
+        splitCount.addAndGet(
+                files.stream().mapToInt(file -> file.splitRowCounts().size()).sum());
         List<FileSet> stateFiles = FileSet.partitionIds(
                 files.stream().mapToLong(Manifest.Entry::fileId).toArray());
         return addUnit(new BuiltUnit(

@@ -1,6 +1,5 @@
 package dev.zaffre.table.write;
 
-import java.util.function.ToIntFunction;
 import com.google.common.primitives.Ints;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
@@ -17,6 +16,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The concurrency, the progress and the cancellation of the units of one write. Thread-safe. */
@@ -120,7 +120,7 @@ public final class WriteJob {
             };
             int threadCount = Ints.min(
                     indexes.size(),
-getLimit.applyAsInt(queueName),
+                    getLimit.applyAsInt(queueName),
                     Math.ceilDiv(MAX_RUNNING_UNIT_COUNT, indexesByQueue.size()));
             for (int thread = 0; thread < threadCount; thread++) {
                 threads.add(CompletableFuture.runAsync(runQueuedUnits, BlockingTasks::start)

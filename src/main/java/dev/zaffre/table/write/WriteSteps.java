@@ -39,7 +39,7 @@ record WriteSteps(
         return new WriteSteps(target, rows, rowCount, newDimension);
     }
 
-    /** Returns the chain that writes {@code slices} to one file, which has their splits unless the filter changes them. */
+    /** Returns the chain that writes {@code slices} to one file, or to several if they have twice the intended rows. Their splits stay unless the filter changes them. */
     PlanNode writeSlices(List<InputSlice> slices, boolean removesRows) {
         int minSplitRowCount = slices.size() == 1 ? 1 : MIN_SPLIT_ROW_COUNT;
         WriteSpec spec = new WriteSpec(
@@ -47,9 +47,7 @@ record WriteSteps(
                 rows.storedColumns(),
                 listRangeColumnIndexes(),
                 WriteSpec.FileKeys.NONE,
-                removesRows || slices.getFirst() instanceof InputSlice.External
-                        ? Long.MAX_VALUE
-                        : 2L * target.properties().fileRowCount(),
+                removesRows ? Long.MAX_VALUE : divideEvenly(InputSlice.sumRowCounts(slices)),
                 removesRows ? List.of() : planSplits(slices, minSplitRowCount),
                 minSplitRowCount,
                 computeSamplingRate(slices.getFirst().splitRowCounts().getFirst()));
@@ -88,8 +86,13 @@ record WriteSteps(
                 rows.findColumn(key.name()).ifPresent(column -> sortColumns.add(((ColumnReference) column).index()));
             }
         }
+        int rangeColumn = spec.fileKeys().rangeColumn();
+        sortColumns.remove(rangeColumn);
         List<SortKey> order = SortKey.listAscending(List.copyOf(sortColumns));
         PlanNode joined = dimension == null ? input : dimension.createStep(input);
+        if (rangeColumn != WriteSpec.NO_COLUMN) {
+            return new PlanNode.TableWrite(new PlanNode.GroupSort(joined, rangeColumn, order), spec);
+        }
         return new PlanNode.TableWrite(
                 order.isEmpty() ? input : new PlanNode.Sort(joined, order, Long.MAX_VALUE), spec);
     }
@@ -101,6 +104,12 @@ record WriteSteps(
                 .takeWhile(Optional::isPresent)
                 .map(column -> ((ColumnReference) column.orElseThrow()).index())
                 .toList();
+    }
+
+    /** Returns the rows of each of the files for {@code sliceRowCount} rows, which is below twice the intended rows. */
+    private long divideEvenly(long sliceRowCount) {
+        long fileCount = sliceRowCount / target.properties().fileRowCount();
+        return fileCount < 2 ? Long.MAX_VALUE : Math.ceilDiv(sliceRowCount, fileCount);
     }
 
     private double computeSamplingRate(int typicalSplitRowCount) {

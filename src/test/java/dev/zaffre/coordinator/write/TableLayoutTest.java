@@ -75,6 +75,14 @@ final class TableLayoutTest {
     }
 
     @Test
+    void fileRowsHoldsWithoutAnotherProperty() throws IOException {
+        cluster.addTable("sized", root.resolve("sales"), Map.of("file_rows", "7000"));
+
+        assertThat(cluster.fetchRows(CHECKSUM + "sized")).isEqualTo(cluster.fetchRows(CHECKSUM + "plain"));
+        assertThat(cluster.listFiles("sized")).hasSize(16).allMatch(file -> file.countRows() == 7_500);
+    }
+
+    @Test
     void equalKeysOfAllLoadsAreInOneBucket() throws IOException {
         Map<String, String> properties =
                 Map.of("distribute_by", "HASH(\"day\")", "bucket_count", "64", "file_rows", "20000");
