@@ -10,6 +10,8 @@ package dev.zaffre.common;
  * @param interactive whether the attempt may use the reserved interactive share
  * @param interactiveCpuNanos the CPU time on one worker after which the attempt is no longer interactive
  * @param submissionMicros the wall-clock time of the query's submission, which all its stages and attempts share
+ * @param clockId identifies the clock of {@code submissionMicros}; 0 for work that no client has submitted
+ * @param ageNanos the time from the submission to the creation of the attempt, or less
  */
 public record Workload(
         String user,
@@ -19,12 +21,41 @@ public record Workload(
         int application,
         boolean interactive,
         long interactiveCpuNanos,
-        long submissionMicros) {
+        long submissionMicros,
+        long clockId,
+        long ageNanos) {
     /** Work that belongs to no user. */
     public static final Workload SYSTEM = new Workload("", "default", 1, Long.MAX_VALUE, 0, true, 150_000_000, 0);
 
     /** The group of work that no query waits for. */
     public static final String BACKGROUND_GROUP = "(background)";
+
+    /** Creates the workload of a query whose age is unknown. */
+    public Workload(
+            String user,
+            String group,
+            int weight,
+            long memoryLimit,
+            int application,
+            boolean interactive,
+            long interactiveCpuNanos,
+            long submissionMicros) {
+        this(user, group, weight, memoryLimit, application, interactive, interactiveCpuNanos, submissionMicros, 0, 0);
+    }
+
+    public Workload withAge(long newClockId, long newAgeNanos) {
+        return new Workload(
+                user,
+                group,
+                weight,
+                memoryLimit,
+                application,
+                interactive,
+                interactiveCpuNanos,
+                submissionMicros,
+                newClockId,
+                newAgeNanos);
+    }
 
     public boolean isBackground() {
         return group.equals(BACKGROUND_GROUP);

@@ -83,7 +83,11 @@ public final class Coordinator implements Node {
         peers = new PeerCoordinators(transport, options.coordinators(), membership::hasWorkers);
         spool = new Spool(options.directory().resolve("spool"), configuration, metrics);
         registry = new QueryRegistry(
-                warmUp.stopOnFirstQuery(peers.refuseWithoutWorkers(statements)), spool, configuration, metrics);
+                warmUp.stopOnFirstQuery(
+                        peers.refuseWithoutWorkers(LookupPrefetch.prefetchBarriers(statements, membership))),
+                spool,
+                configuration,
+                metrics);
         api = new QueryApi(authenticator, registry, configuration);
         transport.start();
         ConnectionLimiter limiter = new ConnectionLimiter(configuration, metrics);

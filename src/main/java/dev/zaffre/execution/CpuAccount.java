@@ -1,6 +1,7 @@
 package dev.zaffre.execution;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.Ages;
 import dev.zaffre.common.Workload;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -11,8 +12,8 @@ public final class CpuAccount {
     private static final long TURN_NANOS = 5_000_000_000L;
 
     private final AtomicLong usedNanos = new AtomicLong();
-    private final long startNanos = System.nanoTime();
-    private volatile long turnStartNanos = startNanos;
+    private final long submissionNanos;
+    private volatile long turnStartNanos = System.nanoTime();
     private final Workload workload;
     private final WorkClass workClass;
     private final LookupWaits lookupWaits = new LookupWaits(System::nanoTime);
@@ -33,11 +34,12 @@ public final class CpuAccount {
     public CpuAccount(Workload workload, WorkClass workClass) {
         this.workload = workload;
         this.workClass = workClass;
+        submissionNanos = Ages.toLocalNanos(workload.ageNanos());
     }
 
-    /** Returns the System.nanoTime at which the query arrived on this node. */
-    public long getStartNanos() {
-        return startNanos;
+    /** Returns a System.nanoTime from the submission of the query to its arrival on this node. */
+    public long getSubmissionNanos() {
+        return submissionNanos;
     }
 
     /** Returns the System.nanoTime at which the query arrived on this node, or last used up a turn. */
@@ -78,7 +80,7 @@ public final class CpuAccount {
                 : workClass;
     }
 
-    Workload getWorkload() {
+    public Workload getWorkload() {
         return workload;
     }
 

@@ -2,11 +2,12 @@ package dev.zaffre.lookup;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.lookup.change.ChangeFeed;
+import dev.zaffre.lookup.change.Submission;
 import dev.zaffre.lookup.source.Projection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cache that the tasks of one join use on one worker. They probe it while their barrier is in flight, and emit nothing
@@ -17,13 +18,10 @@ final class CacheLease implements AutoCloseable {
     /** A cache, and the barrier after which it is fresh or must be replaced. */
     record Binding(RowCache cache, CompletableFuture<Boolean> barrier) {}
 
-    /** One Redis serves this many keys in about 20 ms. */
-    static final int MAX_INTERACTIVE_KEY_COUNT = 4_096;
-
-    private final AtomicLong requestedKeyCount = new AtomicLong();
     private final CacheRegistry registry;
     private final Projection projection;
     private final long freshNanos;
+    private final @Nullable Submission submission;
 
     /** Emitted batches refer to the dictionaries of these caches until the join closes. */
     @GuardedBy("this")
@@ -31,8 +29,9 @@ final class CacheLease implements AutoCloseable {
 
     private volatile Binding binding;
 
-    /** Requests the barrier. Rows must have been current at {@code freshNanos}, a System.nanoTime, or later. */
-    CacheLease(CacheRegistry registry, Projection projection, long freshNanos) {
+    /** Requests the barrier. Rows must have been current at {@code freshNanos}, a System.nanoTime, or at {@code submission}. */
+    CacheLease(CacheRegistry registry, Projection projection, long freshNanos, @Nullable Submission submission) {
+        this.submission = submission;
         this.registry = registry;
         this.projection = projection;
         this.freshNanos = freshNanos;
@@ -41,15 +40,6 @@ final class CacheLease implements AutoCloseable {
 
     long getFreshNanos() {
         return freshNanos;
-    }
-
-    void countRequestedKeys(int keyCount) {
-        requestedKeyCount.addAndGet(keyCount);
-    }
-
-    /** A query that waits for the store uses no CPU time, so its work class alone does not tell that it is large. */
-    boolean hasRequestedFewKeys() {
-        return requestedKeyCount.get() < MAX_INTERACTIVE_KEY_COUNT;
     }
 
     Binding getBinding() {
@@ -63,7 +53,11 @@ final class CacheLease implements AutoCloseable {
     }
 
     boolean isFresh(RowCache cache) {
-        return cache.getFreshness().isFreshAt(freshNanos);
+        Binding current = binding;
+        return cache.getFreshness().isFreshAt(freshNanos)
+                || (cache.equals(current.cache())
+                        && current.barrier().getNow(false)
+                        && cache.getFreshness().isTrackedAt(freshNanos));
     }
 
     @Override
@@ -85,8 +79,8 @@ final class CacheLease implements AutoCloseable {
         ChangeFeed feed = cache.getFeed();
         return new Binding(
                 cache,
-                feed == null || isFresh(cache)
+                feed == null || cache.getFreshness().isFreshAt(freshNanos)
                         ? CompletableFuture.completedFuture(true)
-                        : feed.requestBarrier(freshNanos));
+                        : feed.requestBarrier(freshNanos, submission));
     }
 }

@@ -33,6 +33,11 @@ final class Freshness {
         return creationNanos - nanos >= 0 || (confirmedNanos - nanos >= 0 && expiryNanos - nanos > 0);
     }
 
+    /** Returns whether the cache reflects every change that its feed has applied, and no row expires by {@code nanos}. */
+    boolean isTrackedAt(long nanos) {
+        return isTracked && expiryNanos - nanos > 0;
+    }
+
     /** Returns whether {@link #isFreshAt} will never be true. */
     boolean isStaleAt(long nanos) {
         return (!isTracked || expiryNanos - nanos <= 0) && !isFreshAt(nanos);

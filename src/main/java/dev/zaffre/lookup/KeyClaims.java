@@ -76,7 +76,7 @@ final class KeyClaims {
         }
     }
 
-    /** Returns the dependency index of a group. An interactive query does not wait for a bulk group, which may queue. */
+    /** Returns the dependency index of a group. A probe does not wait for a group of a lower priority, which may queue. */
     int joinGroup(long groupId, ProbeResult result) {
         int cacheIndex = (int) groupId & (dependencyIndexes.length - 1);
         if (result.hasDependency(dependencyIndexes[cacheIndex], groupId)) {
@@ -94,7 +94,7 @@ final class KeyClaims {
         if (group.getCompletion().isDone()) {
             return !group.getCompletion().isCompletedExceptionally() && !group.hasExpiredAt(options.freshNanos());
         }
-        return (group.isInteractive() || !options.isInteractive())
+        return group.getPriority().compareTo(options.priority()) <= 0
                 && group.getRoute().compareTo(options.route()) >= 0
                 && !group.hasExpiredAt(options.freshNanos());
     }

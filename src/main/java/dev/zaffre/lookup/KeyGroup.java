@@ -66,8 +66,8 @@ final class KeyGroup {
         return id;
     }
 
-    boolean isInteractive() {
-        return options.isInteractive();
+    KeyPriority getPriority() {
+        return options.priority();
     }
 
     ProbeOptions.Route getRoute() {

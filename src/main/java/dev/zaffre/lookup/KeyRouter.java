@@ -128,7 +128,7 @@ final class KeyRouter {
                 packer.addKeys(group, keyIndexes);
             } else {
                 OwnerQueue.Target target = new OwnerQueue.Target(
-                        address, topology.getFingerprint(), group.isInteractive(), destination >= addresses.size());
+                        address, topology.getFingerprint(), group.getPriority(), destination >= addresses.size());
                 queuesByTarget
                         .computeIfAbsent(target, _ -> new OwnerQueue(client, cache, target, owners.getLink(address)))
                         .addKeys(group, keyIndexes);

@@ -40,6 +40,7 @@ final class LookupJoinOperator implements Operator {
     private final long maxQueuedBytes;
     private final MemoryContext memory;
     private final CacheLease lease;
+    private final KeyDemand demand;
     private final CpuAccount cpuAccount;
     private final CacheProber prober;
     private final JoinOutput output;
@@ -65,6 +66,7 @@ final class LookupJoinOperator implements Operator {
     LookupJoinOperator(
             PlanNode.LookupJoin node,
             CacheLease lease,
+            KeyDemand demand,
             LookupMetrics metrics,
             long maxQueuedBytes,
             OperatorContext context) {
@@ -75,6 +77,7 @@ final class LookupJoinOperator implements Operator {
         this.maxQueuedBytes = maxQueuedBytes;
         this.memory = context.getMemory();
         this.lease = lease;
+        this.demand = demand;
         this.prober = new CacheProber(metrics);
         this.cpuAccount = context.getFragment().cpuAccount();
         this.output = new JoinOutput(node, memory);
@@ -92,7 +95,7 @@ final class LookupJoinOperator implements Operator {
         return !last.isBorrowed()
                 && queuedInputBytes + lookupBytes < maxQueuedBytes
                 && memory.canGrow(0)
-                && cache.canBufferMoreKeys(isInteractive());
+                && cache.canBufferMoreKeys(getPriority());
     }
 
     @Override
@@ -276,7 +279,7 @@ final class LookupJoinOperator implements Operator {
                 held.cancelProbe();
             } else if (!held.isProbed()
                     && 2 * byteCount < maxQueuedBytes
-                    && getCache().canBufferMoreKeys(isInteractive())) {
+                    && getCache().canBufferMoreKeys(getPriority())) {
                 probeBatch(held);
             }
             byteCount += held.getProbedRowCount() * rowBytes;
@@ -312,11 +315,11 @@ final class LookupJoinOperator implements Operator {
         held.selectRange(Math.clamp(RANGE_BYTE_COUNT / cache.estimateRowBytes(), 1, maxRangeRowCount));
         Batch input = held.getProbedInput();
         try {
-            ProbeOptions options = new ProbeOptions(lease.getFreshNanos(), isInteractive(), ProbeOptions.Route.OWNERS);
+            ProbeOptions options = new ProbeOptions(lease.getFreshNanos(), getPriority(), ProbeOptions.Route.OWNERS);
             prober.probeKeys(cache, input.getColumn(keyColumnIndex), input.rowCount(), options, held.getProbeResult());
             KeyGroup requestedKeys = held.getProbeResult().getOwnGroup();
             if (requestedKeys != null) {
-                lease.countRequestedKeys(requestedKeys.getRows().getRowCount());
+                demand.addKeys(requestedKeys.getRows().getRowCount());
             }
         } catch (ZaffreException e) {
             held.shrinkRange(e);
@@ -350,8 +353,8 @@ final class LookupJoinOperator implements Operator {
         return spareBatches.isEmpty() ? new HeldBatch(inputTypes, getCache(), memory) : spareBatches.pop();
     }
 
-    private boolean isInteractive() {
-        return cpuAccount.isInteractive() && lease.hasRequestedFewKeys();
+    private KeyPriority getPriority() {
+        return cpuAccount.isInteractive() ? demand.getPriority() : KeyPriority.BULK;
     }
 
     private void flushRequests() {

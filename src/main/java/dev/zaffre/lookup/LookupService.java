@@ -4,6 +4,7 @@ import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.Operator;
@@ -11,11 +12,13 @@ import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.lookup.change.FeedServices;
 import dev.zaffre.lookup.change.RelayLog;
+import dev.zaffre.lookup.change.Submission;
 import dev.zaffre.lookup.source.LookupSource;
 import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Response;
 import dev.zaffre.transport.Transport;
 import java.time.Duration;
@@ -48,6 +51,7 @@ public final class LookupService implements AutoCloseable {
     private final OwnerLinks owners;
     private final CacheRegistry registry;
     private final OwnerServer server;
+    private final KeyDemand.History demandHistory = new KeyDemand.History();
     private final int maxOwnerCount;
     private final Map<String, Duration> maxStalenessByTable;
     private final long taskWindowBytes;
@@ -148,17 +152,21 @@ public final class LookupService implements AutoCloseable {
         }
         Duration maxStaleness =
                 maxStalenessByTable.getOrDefault(node.tableName().toLowerCase(Locale.ROOT), Duration.ZERO);
-        long freshNanos = fragment.cpuAccount().getStartNanos() - maxStaleness.toNanos();
-        CacheLease lease = new CacheLease(registry, createProjection(node), freshNanos);
+        long freshNanos = fragment.cpuAccount().getSubmissionNanos() - maxStaleness.toNanos();
+        Projection projection = createProjection(node);
+        Workload workload = fragment.cpuAccount().getWorkload();
+        CacheLease lease = new CacheLease(registry, projection, freshNanos, Submission.from(workload));
+        KeyDemand demand = demandHistory.openDemand(workload, projection);
         return new OperatorFactory() {
             @Override
             public Operator createOperator(OperatorContext context) {
-                return new LookupJoinOperator(node, lease, client.metrics(), taskWindowBytes, context);
+                return new LookupJoinOperator(node, lease, demand, client.metrics(), taskWindowBytes, context);
             }
 
             @Override
             public void close() {
                 lease.close();
+                demand.close();
             }
         };
     }
@@ -183,9 +191,12 @@ public final class LookupService implements AutoCloseable {
                 OwnerProtocol.GET_ROWS,
                 (_, request, _) -> server.serveRows(request).thenApply(Response::of));
         transport.registerSyncHandler(OwnerProtocol.PING, (_, ping) -> {
-            server.checkProgress();
-            return ping;
+            server.checkProgress(ping.maxSilenceNanos());
+            return Empty.INSTANCE;
         });
+        transport.registerHandler(
+                BarrierPrefetcher.PREFETCH_BARRIER,
+                (_, prefetch, _) -> registry.openFeed(prefetch.id()).prefetchBarrier(prefetch.submission()));
         transport.registerHandler(
                 RelayLog.GET_CHANGES,
                 (_, request, _) ->
@@ -196,7 +207,7 @@ public final class LookupService implements AutoCloseable {
         return registry;
     }
 
-    private static Projection createProjection(PlanNode.LookupJoin node) {
+    static Projection createProjection(PlanNode.LookupJoin node) {
         return new Projection(node.tableName(), node.input().getOutputTypes().get(node.probeKey()), List.of())
                 .withColumns(node.lookupColumns());
     }

@@ -4,7 +4,6 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Timers;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.transport.Connection;
-import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Priority;
 import dev.zaffre.transport.TransportException;
 import java.time.Duration;
@@ -49,7 +48,10 @@ final class OwnerLink {
     private final Set<Call> calls = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean isChecking = new AtomicBoolean();
     private volatile boolean isAvailable = true;
-    private volatile long pingTimeoutNanos = MIN_PING_TIMEOUT_NANOS;
+
+    /** A response of a worker or of the store is late after this time. */
+    private volatile long lateNanos = MIN_PING_TIMEOUT_NANOS;
+
     private volatile long lastPingNanos = System.nanoTime();
 
     OwnerLink(Supplier<Connection> connection, ScheduledExecutorService scheduler, AtomicInteger pingCount) {
@@ -68,9 +70,8 @@ final class OwnerLink {
 
     /** {@code barrierLatencyNanos} shows how slow the workers or the store are in general, when a fallback would not help. */
     CompletableFuture<OwnerProtocol.Rows> fetchRows(OwnerProtocol.GetRows request, long barrierLatencyNanos) {
-        pingTimeoutNanos =
-                Math.clamp(LATENCY_FACTOR * barrierLatencyNanos, MIN_PING_TIMEOUT_NANOS, MAX_PING_TIMEOUT_NANOS);
-        Priority priority = request.isInteractive() ? Priority.INTERACTIVE : Priority.BULK;
+        lateNanos = Math.max(LATENCY_FACTOR * barrierLatencyNanos, MIN_PING_TIMEOUT_NANOS);
+        Priority priority = request.priority().isInteractive() ? Priority.INTERACTIVE : Priority.BULK;
         CompletableFuture<OwnerProtocol.Rows> response =
                 connection.get().call(OwnerProtocol.GET_ROWS, request, priority, CALL_TIMEOUT);
         Call call = new Call(response, System.nanoTime());
@@ -91,17 +92,19 @@ final class OwnerLink {
     }
 
     private void checkOwner() {
-        long lateNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(CHECK_INTERVAL_MILLIS);
-        if (isAvailable && calls.stream().allMatch(call -> call.sendNanos() - lateNanos > 0)) {
+        long lastCheckNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(CHECK_INTERVAL_MILLIS);
+        if (isAvailable && calls.stream().allMatch(call -> call.sendNanos() - lastCheckNanos > 0)) {
             finishCheck();
             return;
         }
         Connection current = connection.get();
         AtomicLong messageCount = new AtomicLong(current.getReceivedMessageCount());
-        long timeoutNanos = pingTimeoutNanos;
+        long timeoutNanos = Math.min(lateNanos, MAX_PING_TIMEOUT_NANOS);
         pingCount.incrementAndGet();
-        CompletableFuture<?> ping =
-                current.call(OwnerProtocol.PING, Empty.INSTANCE, Duration.ofNanos(timeoutNanos + MAX_OVERLOAD_NANOS));
+        CompletableFuture<?> ping = current.call(
+                OwnerProtocol.PING,
+                new OwnerProtocol.Ping(2 * lateNanos),
+                Duration.ofNanos(timeoutNanos + MAX_OVERLOAD_NANOS));
         Future<?> timer = Timers.scheduleRepeatedly(scheduler, Duration.ofNanos(timeoutNanos), () -> {
             long receivedCount = current.getReceivedMessageCount();
             if (messageCount.getAndSet(receivedCount) == receivedCount

@@ -11,7 +11,7 @@ final class OwnerProtocol {
     static final RequestType<GetRows, Rows> GET_ROWS =
             new RequestType<>("lookup.get_owned_rows", GetRows.class, Rows.class);
 
-    static final RequestType<Empty, Empty> PING = new RequestType<>("lookup.ping_owner", Empty.class, Empty.class);
+    static final RequestType<Ping, Empty> PING = new RequestType<>("lookup.ping_owner", Ping.class, Empty.class);
 
     static final int MAX_KEY_COUNT = 4096;
 
@@ -29,7 +29,7 @@ final class OwnerProtocol {
     record GetRows(
             Projection projection,
             byte[] keyFrame,
-            boolean isInteractive,
+            KeyPriority priority,
             String serverSetId,
             long fingerprint,
             long minCacheAgeNanos) {}
@@ -44,6 +44,9 @@ final class OwnerProtocol {
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record Rows(byte[] rowFrame, int hitCount, long cacheTtlNanos, List<Integer> expiringRows, long expiringTtlNanos) {}
+
+    /** It fails if the store has left all requests of the owner unanswered for {@code maxSilenceNanos}. */
+    record Ping(long maxSilenceNanos) {}
 
     private OwnerProtocol() {}
 }

@@ -32,7 +32,7 @@ final class OwnerQueue {
     private static final long MIN_AGE_DIFFERENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** With {@code isRefill}, this worker owns the keys, and {@code address} is their successor. */
-    record Target(NodeAddress address, long fingerprint, boolean isInteractive, boolean isRefill) {}
+    record Target(NodeAddress address, long fingerprint, KeyPriority priority, boolean isRefill) {}
 
     private final StoreClient client;
     private final RowCache cache;
@@ -146,7 +146,7 @@ final class OwnerQueue {
                             new OwnerProtocol.GetRows(
                                     cache.getProjection(),
                                     Frames.encodeBatch(new Batch(keys.getRowCount(), List.of(keys.build())), memory),
-                                    target.isInteractive(),
+                                    target.priority(),
                                     requireNonNull(cache.getServerSetId()),
                                     target.fingerprint(),
                                     target.isRefill() ? ageNanos + MIN_AGE_DIFFERENCE_NANOS : 0),

@@ -38,10 +38,7 @@ final class OwnerServer implements AutoCloseable {
     private final ThreadLocal<CacheProber> probers =
             ThreadLocal.withInitial(() -> new CacheProber(LookupMetrics.register(new Metrics())));
 
-    /** A ping fails if the store has answered no request for this long. */
-    private final long maxSilenceNanos;
-
-    private final List<ShardQueue> shardQueues;
+    private final RetryingCall.Policy retryPolicy;
 
     OwnerServer(
             CacheRegistry registry,
@@ -52,26 +49,26 @@ final class OwnerServer implements AutoCloseable {
         this.registry = registry;
         this.owners = owners;
         memory = client.bufferMemory();
-        shardQueues = client.shardQueues();
+        retryPolicy = client.retryPolicy();
         servedKeyCount = metrics.registerCounter("zaffre_lookup_served_keys_total", "Keys served to other workers.");
         int threadCount = Math.ceilDiv(configuration.get(NodeSettings.CPU_COUNT), 2);
         ThreadFactory threads =
                 Thread.ofPlatform().name("zaffre-lookup-owner-", 0).daemon().factory();
         interactiveExecutor = Executors.newFixedThreadPool(threadCount, threads);
         bulkExecutor = Executors.newFixedThreadPool(threadCount, threads);
-        maxSilenceNanos = configuration.get(LookupSettings.TIMEOUT).toNanos() * 2 / 5;
     }
 
     CompletableFuture<OwnerProtocol.Rows> serveRows(OwnerProtocol.GetRows request) {
         long arrivalNanos = System.nanoTime();
-        Executor executor = request.isInteractive() ? interactiveExecutor : bulkExecutor;
+        Executor executor = request.priority().isInteractive() ? interactiveExecutor : bulkExecutor;
         return CompletableFuture.completedFuture(request)
                 .thenComposeAsync(_ -> startCall(request, arrivalNanos, executor), executor);
     }
 
     /** Throws if this worker may be cut off from the store, which the caller may still reach. */
-    void checkProgress() {
-        if (shardQueues.stream().anyMatch(queue -> queue.getSilenceNanos() > maxSilenceNanos)) {
+    void checkProgress(long maxSilenceNanos) {
+        if (retryPolicy.outageTimers().asMap().values().stream()
+                .anyMatch(timer -> timer.getElapsedNanos() > maxSilenceNanos)) {
             throw new ZaffreException(ErrorCode.BUSY, "The lookup store does not answer the owner");
         }
     }
@@ -91,9 +88,9 @@ final class OwnerServer implements AutoCloseable {
         boolean isOwner = request.minCacheAgeNanos() == 0
                 && request.fingerprint() == owners.getTopology().getFingerprint();
         ProbeOptions options = new ProbeOptions(
-                arrivalNanos, request.isInteractive(), isOwner ? ProbeOptions.Route.REFILL : ProbeOptions.Route.STORE);
+                arrivalNanos, request.priority(), isOwner ? ProbeOptions.Route.REFILL : ProbeOptions.Route.STORE);
         MemoryContext callMemory = memory.createChild();
-        CacheLease lease = new CacheLease(registry, request.projection(), arrivalNanos);
+        CacheLease lease = new CacheLease(registry, request.projection(), arrivalNanos, /* submission= */ null);
         CompletableFuture<OwnerProtocol.Rows> response;
         try {
             Call call = new Call(request, options, lease, callMemory);

@@ -35,7 +35,7 @@ public final class PeerTopology {
     private final int[] successorIndexes = new int[SLOT_COUNT];
 
     PeerTopology(List<String> workerIds, List<NodeAddress> addresses, int workerIndex, int maxOwnerCount) {
-        long[] hashes = workerIds.stream().mapToLong(Hashing::hashText).toArray();
+        long[] hashes = workerIds.stream().mapToLong(PeerTopology::computeRank).toArray();
         List<Integer> ranking = IntStream.range(0, hashes.length)
                 .boxed()
                 .sorted(Comparator.comparingLong(index -> hashes[index]))
@@ -59,6 +59,11 @@ public final class PeerTopology {
             ownerIndexes[slot] = ownerWorkers.indexOf(workers.getFirst());
             successorIndexes[slot] = ownerWorkers.indexOf(workers.get(Math.min(1, workers.size() - 1)));
         }
+    }
+
+    /** The worker with the lowest result follows the store, and the others follow it. */
+    public static long computeRank(String workerId) {
+        return Hashing.hashText(workerId);
     }
 
     /** Returns whom this worker asks for changes, in order of preference. An empty address stands for the store. */

@@ -4,9 +4,8 @@ package dev.zaffre.lookup;
  * What the caller of a probe requires.
  *
  * @param freshNanos the rows must have been current at this System.nanoTime or later
- * @param isInteractive whether a query that has used little CPU waits for them
  */
-record ProbeOptions(long freshNanos, boolean isInteractive, Route route) {
+record ProbeOptions(long freshNanos, KeyPriority priority, Route route) {
     /**
      * Where missing keys are requested. A group waits for probes of other workers that have a later route, so a probe that
      * waited for a group with an earlier route than its own could deadlock.

@@ -23,7 +23,7 @@ final class ProbeResult {
     private @Nullable KeyGroup ownGroup;
     private int completeDependencyCount;
     private boolean isPacked;
-    private ProbeOptions options = new ProbeOptions(0, /* isInteractive= */ false, ProbeOptions.Route.STORE);
+    private ProbeOptions options = new ProbeOptions(0, KeyPriority.BULK, ProbeOptions.Route.STORE);
     private long changeSequence;
     private boolean isSpeculative;
 

@@ -21,7 +21,7 @@ final class RequestPacker {
     private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int SMALL_REQUEST_DIVISOR = 8;
 
-    /** The unsent keys of one class for one shard. The packer's lock guards the fields. */
+    /** The unsent keys of one priority for one shard. The packer's lock guards the fields. */
     private static final class OpenRequest {
         final int shardIndex;
         List<Part> parts = new ArrayList<>();
@@ -41,7 +41,7 @@ final class RequestPacker {
     private final RowCache cache;
     private final int maxKeyCount;
 
-    /** The bulk requests, then the interactive ones, with which bulk keys must not pass the queue. */
+    /** The requests of each shard, for each priority in turn. Keys must not pass the queue with those of another priority. */
     private final List<OpenRequest> openRequests;
 
     @GuardedBy("this")
@@ -52,15 +52,16 @@ final class RequestPacker {
         this.cache = cache;
         maxKeyCount = client.source().getMaxKeyCount();
         int shardCount = client.source().getShardCount();
-        openRequests = IntStream.range(0, 2 * shardCount)
+        openRequests = IntStream.range(0, KeyPriority.values().length * shardCount)
                 .mapToObj(index -> new OpenRequest(index % shardCount))
                 .toList();
     }
 
     /** Requests some keys of {@code group}, to which the caller has a reference. */
+    @SuppressWarnings("EnumOrdinal") // An index that is never stored.
     void addKeys(KeyGroup group, int[] keyIndexes) {
-        int shardCount = openRequests.size() / 2;
-        int firstIndex = group.isInteractive() ? shardCount : 0;
+        int shardCount = client.source().getShardCount();
+        int firstIndex = group.getPriority().ordinal() * shardCount;
         int[][] indexesByShard = splitByShard(group, keyIndexes, shardCount);
         List<StoreRequest> fullRequests = new ArrayList<>();
         synchronized (this) {

@@ -191,8 +191,8 @@ final class RowCache {
     }
 
     /** Returns whether the groups of all queries leave room for a task to probe ahead of the batch that it waits for. */
-    boolean canBufferMoreKeys(boolean isInteractive) {
-        return (isInteractive || awaitedGroupCount.get() < MAX_AWAITED_GROUP_COUNT)
+    boolean canBufferMoreKeys(KeyPriority priority) {
+        return (priority != KeyPriority.BULK || awaitedGroupCount.get() < MAX_AWAITED_GROUP_COUNT)
                 && client.bufferMemory().canGrow(0);
     }
 

@@ -50,7 +50,14 @@ final class ShardQueue {
     private final Queue<Entry> interactiveEntries = new ArrayDeque<>();
 
     @GuardedBy("this")
+    private final Queue<Entry> mediumEntries = new ArrayDeque<>();
+
+    @GuardedBy("this")
     private final Queue<Entry> bulkEntries = new ArrayDeque<>();
+
+    /** Medium and bulk requests take turns, and share the limits of bulk requests. */
+    @GuardedBy("this")
+    private boolean isMediumTurn;
 
     @GuardedBy("this")
     private int requestCount;
@@ -66,9 +73,6 @@ final class ShardQueue {
 
     @GuardedBy("this")
     private long bulkByteCount;
-
-    @GuardedBy("this")
-    private long busyStartNanos;
 
     @GuardedBy("this")
     private final AdaptiveLimit bulkLimit;
@@ -92,7 +96,12 @@ final class ShardQueue {
     void submitRequest(StoreRequest request) {
         Entry entry = new Entry(request, System.nanoTime(), request.findServerIds());
         synchronized (this) {
-            (request.isInteractive() ? interactiveEntries : bulkEntries).add(entry);
+            Queue<Entry> entries = switch (request.getPriority()) {
+                case INTERACTIVE -> interactiveEntries;
+                case MEDIUM -> mediumEntries;
+                case BULK -> bulkEntries;
+            };
+            entries.add(entry);
         }
         startRequests();
     }
@@ -124,12 +133,6 @@ final class ShardQueue {
 
     synchronized int getInFlightRequestCount() {
         return requestCount;
-    }
-
-    /** Returns for how long requests have been in flight without any response. */
-    synchronized long getSilenceNanos() {
-        long nowNanos = System.nanoTime();
-        return requestCount == 0 ? 0 : Math.min(nowNanos - lastResponseNanos, nowNanos - busyStartNanos);
     }
 
     synchronized int getBulkLimit() {
@@ -205,9 +208,11 @@ final class ShardQueue {
     /** Prefers interactive requests, but keeps a quarter of the permits in use for bulk requests that wait. */
     private synchronized @Nullable Permit acquirePermit() {
         boolean isBulkLimited = isBulkLimited();
-        boolean isBulkStarved = !bulkEntries.isEmpty() && !isBulkLimited && bulkRequestCount < maxRequestCount / 4;
+        Queue<Entry> nextBulkEntries =
+                bulkEntries.isEmpty() || (isMediumTurn && !mediumEntries.isEmpty()) ? mediumEntries : bulkEntries;
+        boolean isBulkStarved = !nextBulkEntries.isEmpty() && !isBulkLimited && bulkRequestCount < maxRequestCount / 4;
         boolean isBulk = interactiveEntries.isEmpty() || isBulkStarved;
-        Queue<Entry> entries = isBulk ? bulkEntries : interactiveEntries;
+        Queue<Entry> entries = isBulk ? nextBulkEntries : interactiveEntries;
         if (entries.isEmpty()) {
             return null;
         }
@@ -237,7 +242,8 @@ final class ShardQueue {
         if (requestCount - maxRequestCount >= reservedRequestCount) {
             return null;
         }
-        Iterator<Entry> entries = Iterators.concat(interactiveEntries.iterator(), bulkEntries.iterator());
+        Iterator<Entry> entries =
+                Iterators.concat(interactiveEntries.iterator(), mediumEntries.iterator(), bulkEntries.iterator());
         while (entries.hasNext()) {
             Entry entry = entries.next();
             if (inFlightServerIds.elementSet().stream().noneMatch(entry.serverIds()::containsAll)) {
@@ -250,9 +256,9 @@ final class ShardQueue {
 
     private synchronized Permit createPermit(Entry entry) {
         long requestBytes = entry.request().estimateResponseBytes();
-        if (requestCount++ == 0) {
-            busyStartNanos = System.nanoTime();
-        }
+        requestCount++;
+        isMediumTurn =
+                entry.request().isInteractive() ? isMediumTurn : entry.request().getPriority() == KeyPriority.BULK;
         bulkRequestCount += entry.request().isInteractive() ? 0 : 1;
         byteCount += requestBytes;
         bulkByteCount += entry.request().isInteractive() ? 0 : requestBytes;

@@ -24,7 +24,7 @@ final class StoreRequest {
     private final RowCache cache;
     private final int shardIndex;
     private final List<Part> parts;
-    private final boolean isInteractive;
+    private final KeyPriority priority;
     private final int keyCount;
     /** Of an attempt and its duplicate, only one delivers rows. */
     private final AtomicBoolean isAnswered = new AtomicBoolean();
@@ -38,13 +38,17 @@ final class StoreRequest {
         this.cache = cache;
         this.shardIndex = shardIndex;
         this.parts = parts;
-        this.isInteractive = parts.stream().anyMatch(part -> part.group().isInteractive());
+        this.priority = parts.getFirst().group().getPriority();
         this.keyCount =
                 parts.stream().mapToInt(part -> part.keyIndexes().length).sum();
     }
 
+    KeyPriority getPriority() {
+        return priority;
+    }
+
     boolean isInteractive() {
-        return isInteractive;
+        return priority.isInteractive();
     }
 
     long estimateResponseBytes() {
@@ -74,7 +78,7 @@ final class StoreRequest {
         OutageTimer outageTimer = client.retryPolicy().getOutageTimer(shardIndex, findServerIds());
         var _ = client.shardQueues()
                 .get(shardIndex)
-                .startCall(isInteractive, outageTimer, startNanos, timeout -> sendAttempt(outageTimer, timeout))
+                .startCall(isInteractive(), outageTimer, startNanos, timeout -> sendAttempt(outageTimer, timeout))
                 .whenComplete((unprocessedParts, failure) -> {
                     if (failure instanceof RefusedLookupException && parts.size() > 1) {
                         // The cause may be a key of one group, which must not fail the others.
@@ -139,7 +143,7 @@ final class StoreRequest {
             LookupRequest request = new LookupRequest(
                     cache.getProjection(),
                     shardIndex,
-                    isInteractive,
+                    isInteractive(),
                     cache.getFreshness().getCreationNanos(),
                     cache.getServerSetId());
             long sendNanos = System.nanoTime();

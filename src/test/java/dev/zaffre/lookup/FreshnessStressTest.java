@@ -8,6 +8,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.lookup.change.Submission;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
 import java.util.List;
@@ -56,8 +57,7 @@ class FreshnessStressTest {
             // Worker 0 and 1 are restarted, so they run no queries.
             CompletableFuture<Void> queries = Futures.whenAllSucceed(IntStream.range(0, 6)
                     .mapToObj(index -> CompletableFuture.runAsync(
-                            () -> runQueries(workers.getWorker(2 + index % 3), keyType, new Random(100 * seed + index)),
-                            clients))
+                            () -> runQueries(workers, 2 + index % 3, keyType, new Random(100 * seed + index)), clients))
                     .toList());
             while (!queries.isDone()) {
                 changeRow(keyType, random);
@@ -98,7 +98,7 @@ class FreshnessStressTest {
         confirmedCounts.set(keyIndex, count);
     }
 
-    private void runQueries(LookupFixture worker, Type keyType, Random random) {
+    private void runQueries(LookupWorkers workers, int workerIndex, Type keyType, Random random) {
         for (int run = 0; run < QUERY_COUNT; run++) {
             List<Object> keys = Stream.generate(() -> toKey(drawKeyIndex(random), keyType))
                     .limit(1 + random.nextInt(200))
@@ -109,7 +109,15 @@ class FreshnessStressTest {
             int[] minCounts =
                     IntStream.range(0, KEY_COUNT).map(confirmedCounts::get).toArray();
 
-            List<List<Object>> rows = worker.runJoin(join, keys, 32);
+            long submissionNanos = System.nanoTime();
+            Submission submission = new Submission(/* clockId= */ 1 + random.nextInt(2), submissionNanos / 1000);
+            if (random.nextInt(4) > 0) {
+                workers.prefetchBarrier(keyType, submission);
+            }
+            LockSupport.parkNanos(random.nextInt(3_000_000));
+            long ageNanos = random.nextBoolean() ? 0 : System.nanoTime() - submissionNanos;
+            List<List<Object>> rows = workers.getWorker(workerIndex)
+                    .runJoin(join, keys, 32, LookupFixture.createWorkload(submission, ageNanos));
 
             assertThat(rows).map(List::getFirst).isEqualTo(keys);
             for (List<Object> row : rows) {

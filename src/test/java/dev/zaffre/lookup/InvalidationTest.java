@@ -133,7 +133,7 @@ class InvalidationTest {
         CompletableFuture<Boolean> gate = store.holdBarriers();
 
         Set<CompletableFuture<Boolean>> barriers = IntStream.range(0, 100)
-                .mapToObj(_ -> feed.requestBarrier(startNanos))
+                .mapToObj(_ -> feed.requestBarrier(startNanos, null))
                 .collect(Collectors.toSet());
         gate.complete(true);
 

@@ -149,7 +149,7 @@ class LookupFaultTest {
         try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.max_in_flight_requests", "4"));
                 Query large = fixture.startQuery(256);
                 Query dashboard = fixture.startQuery(16)) {
-            for (long key = 1000; key < 1000 + CacheLease.MAX_INTERACTIVE_KEY_COUNT; key += 256) {
+            for (long key = 1000; key < 1000 + KeyPriority.MAX_INTERACTIVE_KEY_COUNT; key += 256) {
                 large.addKeys(createKeys(key, key + 256));
                 assertThat(large.readRows()).hasSize(256);
             }

@@ -8,10 +8,15 @@ import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Metrics;
+import dev.zaffre.common.Workload;
+import dev.zaffre.execution.CpuAccount;
+import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.execution.WorkClass;
 import dev.zaffre.lookup.change.FeedId;
+import dev.zaffre.lookup.change.Submission;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
@@ -88,8 +93,12 @@ final class LookupFixture implements AutoCloseable {
 
     /** Runs a new query. */
     List<List<Object>> runJoin(PlanNode.LookupJoin join, List<?> keys, int batchSize) {
+        return runJoin(join, keys, batchSize, Workload.SYSTEM);
+    }
+
+    List<List<Object>> runJoin(PlanNode.LookupJoin join, List<?> keys, int batchSize, Workload workload) {
         try (OperatorHarness harness = new OperatorHarness(batchSize)) {
-            OperatorFactory factory = service.createJoinFactory(join, harness.getFragment());
+            OperatorFactory factory = service.createJoinFactory(join, createFragment(harness, workload));
             try {
                 return harness.run(OperatorHarness.createSource(join.input().getOutputTypes(), toRows(keys)), factory);
             } finally {
@@ -105,7 +114,42 @@ final class LookupFixture implements AutoCloseable {
 
     /** Starts the same query, whose only task the test drives. */
     Query startQuery(int batchSize) {
-        return new Query(new OperatorHarness(batchSize));
+        return startQuery(batchSize, Workload.SYSTEM);
+    }
+
+    Query startQuery(int batchSize, Workload workload) {
+        return new Query(new OperatorHarness(batchSize), workload);
+    }
+
+    static Workload createWorkload(int application, boolean isInteractive) {
+        return new Workload("ann", "default", 1, Long.MAX_VALUE, application, isInteractive, Long.MAX_VALUE, 0);
+    }
+
+    /** Returns the workload of a query with {@code submission} that is {@code ageNanos} old. */
+    static Workload createWorkload(Submission submission, long ageNanos) {
+        return new Workload(
+                "ann",
+                "default",
+                1,
+                Long.MAX_VALUE,
+                0,
+                true,
+                Long.MAX_VALUE,
+                submission.micros(),
+                submission.clockId(),
+                ageNanos);
+    }
+
+    private static FragmentContext createFragment(OperatorHarness harness, Workload workload) {
+        FragmentContext fragment = harness.getFragment();
+        CpuAccount account = new CpuAccount(workload, workload.interactive() ? WorkClass.INTERACTIVE : WorkClass.BATCH);
+        return new FragmentContext(
+                fragment.queryId(),
+                fragment.batchSize(),
+                fragment.queryMemory(),
+                account,
+                fragment.ioExecutor(),
+                fragment.spillAccount());
     }
 
     @Override
@@ -124,11 +168,12 @@ final class LookupFixture implements AutoCloseable {
         final Operator operator;
         private final OperatorFactory factory;
 
-        Query(OperatorHarness harness) {
+        Query(OperatorHarness harness, Workload workload) {
             this.harness = harness;
-            factory = service.createJoinFactory(
-                    createJoin(JoinType.LEFT, Type.BIGINT, NAME_COLUMN), harness.getFragment());
-            operator = factory.createOperator(new OperatorContext(harness.getFragment()));
+            FragmentContext fragment =
+                    workload.equals(Workload.SYSTEM) ? harness.getFragment() : createFragment(harness, workload);
+            factory = service.createJoinFactory(createJoin(JoinType.LEFT, Type.BIGINT, NAME_COLUMN), fragment);
+            operator = factory.createOperator(new OperatorContext(fragment));
         }
 
         void addKeys(List<Long> keys) {

@@ -1,8 +1,11 @@
 package dev.zaffre.lookup;
 
 import dev.zaffre.columnar.Hashing;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.lookup.change.FeedId;
+import dev.zaffre.lookup.change.Submission;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
 import java.util.Comparator;
@@ -35,6 +38,16 @@ final class LookupWorkers implements AutoCloseable {
 
     LookupFixture getWorker(int workerIndex) {
         return members.get(workerIndex).fixture();
+    }
+
+    /** Sends a coordinator's message to worker 0, from the last worker. */
+    void prefetchBarrier(Type keyType, Submission submission) {
+        members.getLast()
+                .transport()
+                .connect(members.getFirst().transport().getAddress())
+                .send(
+                        BarrierPrefetcher.PREFETCH_BARRIER,
+                        new BarrierPrefetcher.Prefetch(new FeedId("profiles", keyType), submission));
     }
 
     /** Closes the sockets of a worker, without telling the others. */

@@ -4,7 +4,9 @@ import static dev.zaffre.lookup.LookupFixture.createExpectedRows;
 import static dev.zaffre.lookup.LookupFixture.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.columnar.Type;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.lookup.change.Submission;
 import dev.zaffre.lookup.table.PartitionedKeys;
 import dev.zaffre.testing.Polling;
 import java.time.Duration;
@@ -18,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OwnerTest {
@@ -108,7 +111,8 @@ class OwnerTest {
     void aWorkerReadsTheStoreItselfIfTheOwnerIsCutOffFromIt() {
         // The owner's requests come first, and stay unanswered.
         store.holdRequests();
-        Map<String, String> settings = Map.of("lookup.owner_count", "1", "lookup.timeout", "2s");
+        Map<String, String> settings =
+                Map.of("lookup.owner_count", "1", "lookup.timeout", "10m", "lookup.hedge_delay", "10m");
         try (LookupWorkers workers = new LookupWorkers(store, 2, settings);
                 LookupFixture.Query query = workers.getWorker(1).startQuery(1)) {
             query.addKeys(List.of(1L));
@@ -118,6 +122,65 @@ class OwnerTest {
             assertThat(query.readRows()).isEqualTo(createExpectedRows("v1", List.of(1L)));
             assertThat(workers.getWorker(1).readCounter("zaffre_lookup_fallback_keys_total"))
                     .isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aBarrierThatTheRootTookAfterTheSubmissionSuffices() {
+        try (LookupWorkers workers = new LookupWorkers(store, 3, Map.of())) {
+            workers.getWorker(2).runJoin(KEYS);
+            awaitPolls();
+            store.isPresent = key -> !key.equals(7L);
+            store.pushesRows = true;
+            store.changeLog.appendKey(7L);
+            long submissionNanos = System.nanoTime();
+            // The margin for the drift of the clocks is a fraction of the age.
+            awaitPolls();
+            workers.getWorker(0).runJoin(KEYS);
+            CompletableFuture<Boolean> gate = store.holdBarriers();
+            store.requests.clear();
+
+            try (LookupFixture.Query query = workers.getWorker(2)
+                    .startQuery(
+                            4096,
+                            LookupFixture.createWorkload(new Submission(1, 1), System.nanoTime() - submissionNanos))) {
+                query.addKeys(KEYS);
+
+                assertThat(query.readRows())
+                        .filteredOn(row -> row.get(1) == null)
+                        .containsExactly(Arrays.asList(7L, null));
+                assertThat(store.listRequestedKeys()).isSubsetOf(7L);
+            } finally {
+                gate.complete(true);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 100, true", "1, 101, false", "2, 100, false"})
+    void aPrefetchedBarrierServesOnlyTheEarlierQueriesOfItsCoordinator(long clockId, long micros, boolean isServed) {
+        try (LookupWorkers workers = new LookupWorkers(store, 3, Map.of("lookup.timeout", "10m"))) {
+            workers.getWorker(2).runJoin(KEYS);
+            awaitPolls();
+            workers.prefetchBarrier(Type.BIGINT, new Submission(1, 100));
+            awaitPolls();
+            CompletableFuture<Boolean> gate = store.holdBarriers();
+            store.isPresent = key -> !key.equals(7L);
+            store.changeLog.appendKey(7L);
+
+            try (LookupFixture.Query query = workers.getWorker(2)
+                    .startQuery(4096, LookupFixture.createWorkload(new Submission(clockId, micros), 0))) {
+                query.addKeys(KEYS);
+                if (!isServed) {
+                    var _ = gate.completeOnTimeout(true, 30, TimeUnit.MILLISECONDS);
+                }
+
+                assertThat(query.readRows())
+                        .filteredOn(row -> row.get(1) == null)
+                        .hasSize(isServed ? 0 : 1);
+            } finally {
+                gate.complete(true);
+            }
         }
     }
 

@@ -161,7 +161,7 @@ class PackedCacheTest {
                             /* mayTrack= */ true);
             while (cache.getLastGroupId() < 4096) {
                 cache.createGroup(
-                                new ProbeOptions(0, /* isInteractive= */ true, ProbeOptions.Route.STORE),
+                                new ProbeOptions(0, KeyPriority.INTERACTIVE, ProbeOptions.Route.STORE),
                                 /* isPacked= */ true)
                         .release();
             }

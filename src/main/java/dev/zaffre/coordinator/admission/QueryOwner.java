@@ -2,6 +2,7 @@ package dev.zaffre.coordinator.admission;
 
 import dev.zaffre.common.UsageLedger;
 import dev.zaffre.common.Workload;
+import java.util.UUID;
 
 /**
  * The keys by which resources are divided: first among users, then among a user's applications, then among the connections
@@ -29,8 +30,24 @@ public record QueryOwner(String user, ResourceGroup group, int application, int 
             0,
             Long.MAX_VALUE);
 
+    /** Identifies the clock of {@link #submissionMicros}, which never goes back. */
+    public static final long CLOCK_ID = UUID.randomUUID().getLeastSignificantBits();
+
+    private static final long CLOCK_OFFSET_MICROS = 1000 * System.currentTimeMillis() - System.nanoTime() / 1000;
+
     /** Bounds the cost of {@link #hashStatement}, which runs on event loops. */
     private static final int MAX_HASHED_LENGTH = 4096;
+
+    /** Returns the wall-clock time without the steps of the clock since this process has started. */
+    static long readClockMicros() {
+        return CLOCK_OFFSET_MICROS + System.nanoTime() / 1000;
+    }
+
+    /** Returns {@code workload} with the current age of the query, if a client has submitted it. */
+    public Workload addAge(Workload workload) {
+        long ageMicros = readClockMicros() - submissionMicros;
+        return submissionMicros == 0 || ageMicros < 0 ? workload : workload.withAge(CLOCK_ID, 1000 * ageMicros);
+    }
 
     /** Returns the shape of a SQL text: a hash that ignores strings, numbers and the lengths of their lists. */
     public static int hashStatement(String sql) {

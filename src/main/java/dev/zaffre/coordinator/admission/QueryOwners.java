@@ -4,8 +4,6 @@ import com.google.common.cache.CacheBuilder;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ReloadedValue;
 import dev.zaffre.coordinator.access.AccessSettings;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -35,10 +33,6 @@ public final class QueryOwners {
         int shape = QueryOwner.hashStatement(sql);
         boolean isNewShape = knownShapes.add(new UserShape(user, shape));
         return new QueryOwner(
-                user,
-                groups.get().getGroup(user),
-                isNewShape ? 0 : shape,
-                connection,
-                ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+                user, groups.get().getGroup(user), isNewShape ? 0 : shape, connection, QueryOwner.readClockMicros());
     }
 }

@@ -51,8 +51,9 @@ final class PlanAdmission {
         this.workerCount = workerCount;
     }
 
+    /** Returns the workload with the current age of the query. */
     Workload getWorkload() {
-        return workload;
+        return owner.addAge(workload);
     }
 
     /** Sets the rows that the next attempts scan, which decide their cost. */

@@ -10,12 +10,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The barriers that queries wait for. The queries that arrive before a round is sent share it, and rounds are paced, so
- * their rate is bounded whatever the rate of queries. Times are values of System.nanoTime. Thread-safe.
+ * their rate is bounded whatever the rate of queries. A round to another worker asks only for the changes before the last
+ * submission of its queries, which that worker may already have. Times are values of System.nanoTime. Thread-safe.
  */
 final class BarrierRounds {
     private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -27,16 +29,41 @@ final class BarrierRounds {
     /** Covers the first connection to the store. */
     private static final long INITIAL_LATENCY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private record Round(long sendNanos, CompletableFuture<Boolean> result) {}
+    /**
+     * {@code result} is true once every change before {@code barrierNanos} has been applied, or else every change before
+     * {@code submission}, which precedes that time. It is false on a failure.
+     */
+    record Round(long barrierNanos, @Nullable Submission submission, CompletableFuture<Boolean> result) {
+        Round withoutSubmission() {
+            return new Round(barrierNanos, null, result);
+        }
+
+        private boolean coversQuery(long queryNanos, @Nullable Submission querySubmission) {
+            return submission == null ? barrierNanos - queryNanos >= 0 : submission.coversSubmission(querySubmission);
+        }
+
+        private Round addQuery(long queryNanos, @Nullable Submission querySubmission) {
+            Submission lastSubmission = querySubmission != null && querySubmission.coversSubmission(submission)
+                    ? querySubmission
+                    : submission != null && submission.coversSubmission(querySubmission) ? submission : null;
+            return new Round(getLaterNanos(barrierNanos, queryNanos), lastSubmission, result);
+        }
+    }
 
     private final ScheduledExecutorService executor;
-    private final Consumer<CompletableFuture<Boolean>> sender;
+    private final BooleanSupplier followsStore;
+    private final Consumer<Round> sender;
+
+    /** No barrier counts as older, so the first round is always sent. */
+    private final long creationNanos = System.nanoTime();
+
+    private volatile long confirmedNanos = creationNanos - 1;
 
     @GuardedBy("this")
     private final Deque<Round> sentRounds = new ArrayDeque<>();
 
     @GuardedBy("this")
-    private @Nullable CompletableFuture<Boolean> nextResult;
+    private @Nullable Round nextRound;
 
     @GuardedBy("this")
     private long nextSendNanos = System.nanoTime();
@@ -44,33 +71,44 @@ final class BarrierRounds {
     /** The moving average of the round trips, or 0 before the first. */
     private volatile long latencyNanos;
 
-    /** {@code sender} runs on {@code executor}, and completes its argument with false if the round fails. */
-    BarrierRounds(ScheduledExecutorService executor, Consumer<CompletableFuture<Boolean>> sender) {
+    /** {@code followsStore} and {@code sender} run on {@code executor}. The latter completes a round that fails. */
+    BarrierRounds(ScheduledExecutorService executor, BooleanSupplier followsStore, Consumer<Round> sender) {
         this.executor = executor;
+        this.followsStore = followsStore;
         this.sender = sender;
     }
 
-    /** Returns the result of a round that is sent at {@code nanos} or later. */
-    synchronized CompletableFuture<Boolean> joinRound(long nanos) {
+    /** Returns the time of the last barrier, or one before the creation. */
+    long getConfirmedNanos() {
+        return confirmedNanos;
+    }
+
+    /** Returns the result of a round whose barrier follows {@code nanos}, or {@code submission}, which precedes that time. */
+    synchronized CompletableFuture<Boolean> joinRound(long nanos, @Nullable Submission submission) {
+        long barrierNanos = getLaterNanos(nanos, creationNanos);
+        if (confirmedNanos - barrierNanos >= 0) {
+            return CompletableFuture.completedFuture(true);
+        }
         for (Round round : sentRounds) {
-            if (round.sendNanos() - nanos >= 0 && !round.result().isDone()) {
+            if (round.coversQuery(barrierNanos, submission) && !round.result().isDone()) {
                 return round.result();
             }
         }
-        if (nextResult == null) {
+        if (nextRound == null) {
             var _ = executor.schedule(this::sendRound, nextSendNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-            nextResult = new CompletableFuture<>();
+            nextRound = new Round(barrierNanos, submission, new CompletableFuture<>());
+        } else {
+            nextRound = nextRound.addQuery(barrierNanos, submission);
         }
-        return nextResult;
+        return nextRound.result();
     }
 
-    /** Completes the rounds that were sent by {@code barrierNanos}. */
+    /** Records a barrier after the last one, and completes the rounds that it covers. */
     void completeRounds(long barrierNanos) {
         List<Round> completedRounds = new ArrayList<>();
         synchronized (this) {
-            while (!sentRounds.isEmpty() && barrierNanos - sentRounds.element().sendNanos() >= 0) {
-                completedRounds.add(sentRounds.remove());
-            }
+            confirmedNanos = barrierNanos;
+            sentRounds.removeIf(round -> barrierNanos - round.barrierNanos() >= 0 && completedRounds.add(round));
         }
         completedRounds.forEach(round -> round.result().complete(true));
     }
@@ -87,20 +125,30 @@ final class BarrierRounds {
         return averageNanos == 0 ? INITIAL_LATENCY_NANOS : averageNanos;
     }
 
+    private static long getLaterNanos(long firstNanos, long secondNanos) {
+        return firstNanos - secondNanos > 0 ? firstNanos : secondNanos;
+    }
+
     private void sendRound() {
-        CompletableFuture<Boolean> result;
+        boolean isToStore = followsStore.getAsBoolean();
+        Round round;
         synchronized (this) {
             long nowNanos = System.nanoTime();
-            result = requireNonNull(nextResult);
-            nextResult = null;
+            Round requested = requireNonNull(nextRound);
+            round = isToStore ? new Round(nowNanos, null, requested.result()) : requested;
+            nextRound = null;
             long intervalNanos =
                     Math.clamp(latencyNanos / ROUNDS_PER_ROUND_TRIP, MIN_INTERVAL_NANOS, 5 * MIN_INTERVAL_NANOS);
             nextSendNanos = nowNanos
                     + intervalNanos
                     - Math.min(nowNanos - nextSendNanos, MAX_BURST_ROUND_COUNT * intervalNanos);
-            sentRounds.removeIf(round -> round.result().isDone());
-            sentRounds.add(new Round(nowNanos, result));
+            sentRounds.removeIf(sent -> sent.result().isDone());
+            sentRounds.add(round);
         }
-        sender.accept(result);
+        if (confirmedNanos - round.barrierNanos() >= 0) {
+            round.result().complete(true);
+        } else {
+            sender.accept(round);
+        }
     }
 }

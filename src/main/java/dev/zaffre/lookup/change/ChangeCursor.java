@@ -29,10 +29,11 @@ abstract class ChangeCursor {
         this.sink = sink;
     }
 
-    /** Returns a future that completes when the sink has every change that the store confirmed before this call. */
-    final CompletableFuture<Void> fetchChanges(List<Column> columns) {
+    /** Returns a future that completes when the sink has every change that the store confirmed before {@code barrierNanos}, or else before {@code submission}. */
+    final CompletableFuture<Void> fetchChanges(
+            List<Column> columns, long barrierNanos, @Nullable Submission submission) {
         try {
-            return sendRequest(position, columns);
+            return sendRequest(position, columns, barrierNanos, submission);
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -44,7 +45,8 @@ abstract class ChangeCursor {
     }
 
     /** Returns the result of {@link #acceptResponse}. */
-    abstract CompletableFuture<Void> sendRequest(@Nullable StreamPosition start, List<Column> columns);
+    abstract CompletableFuture<Void> sendRequest(
+            @Nullable StreamPosition start, List<Column> columns, long barrierNanos, @Nullable Submission submission);
 
     /** {@code reader} is null for a gap. */
     final CompletableFuture<Void> acceptResponse(
@@ -60,7 +62,7 @@ abstract class ChangeCursor {
             }
             if (start == null || !start.epoch().equals(current.epoch())) {
                 // Another response has started an epoch, and this one may be from an earlier epoch.
-                return fetchChanges(columns);
+                return fetchChanges(columns, System.nanoTime(), null);
             }
         }
         CompletableFuture<List<ChangeSet>> sets = reader == null || start == null || current == null

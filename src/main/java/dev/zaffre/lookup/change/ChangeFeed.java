@@ -2,10 +2,12 @@ package dev.zaffre.lookup.change;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.common.Ages;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.Timers;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.lookup.change.BarrierRounds.Round;
 import dev.zaffre.memory.MemoryContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,13 +55,13 @@ public final class ChangeFeed {
     private final ChangeListener listener;
     private final BarrierRounds rounds;
     private final RecentChanges recentChanges = new RecentChanges();
+    private final SubmissionNotices notices = new SubmissionNotices();
     private final RelayLog log = new RelayLog();
     private final CompletableFuture<Boolean> start = new CompletableFuture<>();
     private final Map<Optional<NodeAddress>, Upstream> upstreamsByAddress = new LinkedHashMap<>();
     private final Map<Column, Long> requestNanosByColumn = new ConcurrentHashMap<>();
     private @Nullable Upstream active;
     private long tickCount;
-    private long confirmedNanos = System.nanoTime();
     private volatile boolean isAvailable = true;
     private volatile String serverSetId = "";
 
@@ -67,7 +69,8 @@ public final class ChangeFeed {
         this.id = id;
         this.services = services;
         this.listener = listener;
-        rounds = new BarrierRounds(services.executor(), this::sendRound);
+        rounds = new BarrierRounds(
+                services.executor(), () -> chooseUpstream(listUpstreams()).isStore(), this::sendRound);
         var _ = Timers.scheduleRepeatedly(services.executor(), Duration.ZERO, POLL_INTERVAL, this::pollParents);
     }
 
@@ -95,23 +98,35 @@ public final class ChangeFeed {
         return start;
     }
 
-    /** Returns whether a barrier from {@code nanos} or later was confirmed to the listener. The future never fails. */
-    public CompletableFuture<Boolean> requestBarrier(long nanos) {
-        return isAvailable ? rounds.joinRound(nanos) : CompletableFuture.completedFuture(false);
+    /**
+     * Returns whether every change before {@code nanos} has been applied, or else every change before {@code submission}, which
+     * precedes that time. The future never fails.
+     */
+    public CompletableFuture<Boolean> requestBarrier(long nanos, @Nullable Submission submission) {
+        return isAvailable
+                ? rounds.joinRound(notices.findEarliestNanos(submission, nanos), submission)
+                : CompletableFuture.completedFuture(false);
+    }
+
+    /** Starts the barrier for which the workers of a query that has just been submitted will ask. */
+    public void prefetchBarrier(Submission submission) {
+        long nowNanos = System.nanoTime();
+        notices.addNotice(submission, nowNanos);
+        var _ = requestBarrier(nowNanos, null);
     }
 
     /** Answers a worker that follows this one. */
     public CompletableFuture<RelayLog.Suffix> relayChanges(RelayLog.GetChanges request) {
         long arrivalNanos = System.nanoTime();
         request.columns().forEach(column -> requestNanosByColumn.put(column, arrivalNanos));
-        return requestBarrier(arrivalNanos)
+        return requestBarrier(Ages.toLocalNanos(request.ageNanos()), request.submission())
                 .thenApplyAsync(
                         isConfirmed -> {
                             if (!isConfirmed) {
                                 throw new ZaffreException(
                                         ErrorCode.UNSUPPORTED, "The worker has no change stream for " + id.tableName());
                             }
-                            return log.readSuffix(request.start(), serverSetId);
+                            return log.readSuffix(request.start(), serverSetId, getLatencyNanos());
                         },
                         services.executor());
     }
@@ -127,7 +142,7 @@ public final class ChangeFeed {
         for (Upstream upstream : upstreams) {
             if (!upstream.equals(preferred)) {
                 services.counters().barriers().increment();
-                var _ = upstream.fetchChanges(List.of())
+                var _ = upstream.fetchChanges(List.of(), System.nanoTime(), null)
                         .whenCompleteAsync(
                                 (_, failure) -> {
                                     if (failure == null) {
@@ -139,8 +154,8 @@ public final class ChangeFeed {
                                 services.executor());
             }
         }
-        if (!isSettled || System.nanoTime() - confirmedNanos > POLL_INTERVAL.toNanos() / 2) {
-            var _ = rounds.joinRound(System.nanoTime());
+        if (!isSettled || System.nanoTime() - rounds.getConfirmedNanos() > POLL_INTERVAL.toNanos() / 2) {
+            var _ = rounds.joinRound(System.nanoTime(), null);
         }
     }
 
@@ -169,7 +184,8 @@ public final class ChangeFeed {
                         .thenComparing(upstream -> !upstream.equals(active) && !upstream.isContinuous()));
     }
 
-    private void sendRound(CompletableFuture<Boolean> result) {
+    private void sendRound(Round round) {
+        CompletableFuture<Boolean> result = round.result();
         long lateNanos = LATENCY_FACTOR * rounds.getLatencyNanos();
         runUnlessDone(result, services.timeout().toNanos() / 2, () -> failRound(result));
         List<Upstream> upstreams = listUpstreams();
@@ -179,11 +195,11 @@ public final class ChangeFeed {
                 upstream.recordSuspicion();
                 Upstream alternative = chooseUpstream(listUpstreams());
                 if (!alternative.equals(upstream)) {
-                    sendAttempt(alternative, result, 1);
+                    sendAttempt(alternative, round, 1);
                 }
             });
         }
-        sendAttempt(upstream, result, 1);
+        sendAttempt(upstream, round, 1);
     }
 
     private void runUnlessDone(CompletableFuture<Boolean> result, long delayNanos, Runnable action) {
@@ -191,38 +207,40 @@ public final class ChangeFeed {
         var _ = result.thenRun(() -> timer.cancel(false));
     }
 
-    private void sendAttempt(Upstream upstream, CompletableFuture<Boolean> result, int attemptCount) {
+    private void sendAttempt(Upstream upstream, Round round, int attemptCount) {
         long sendNanos = System.nanoTime();
         services.counters().barriers().increment();
-        var _ = upstream.fetchChanges(listColumns(sendNanos))
+        var _ = upstream.fetchChanges(listColumns(sendNanos), round.barrierNanos(), round.submission())
                 .whenCompleteAsync(
                         (_, failure) -> {
                             if (failure == null) {
                                 upstream.recordResponse();
-                                rounds.recordLatency(System.nanoTime() - sendNanos);
-                                acceptBarrier(upstream, sendNanos, result);
+                                rounds.recordLatency(
+                                        Math.max(System.nanoTime() - sendNanos, upstream.getParentLatencyNanos()));
+                                acceptBarrier(upstream, round);
                             } else {
                                 upstream.recordSuspicion();
-                                retryRound(ZaffreException.from(failure), result, attemptCount);
+                                retryRound(ZaffreException.from(failure), round, attemptCount);
                             }
                         },
                         services.executor());
     }
 
-    private void retryRound(ZaffreException failure, CompletableFuture<Boolean> result, int attemptCount) {
+    private void retryRound(ZaffreException failure, Round round, int attemptCount) {
+        CompletableFuture<Boolean> result = round.result();
         Upstream next = chooseUpstream(listUpstreams());
         if (result.isDone()) {
             return;
         }
         if (attemptCount < MAX_ATTEMPT_COUNT && !next.isSuspected()) {
-            sendAttempt(next, result, attemptCount + 1);
+            sendAttempt(next, round, attemptCount + 1);
         } else if (attemptCount < MAX_ATTEMPT_COUNT
                 && isAvailable
                 && failure.getCode().isRetryable()) {
             runUnlessDone(
                     result,
                     TimeUnit.MILLISECONDS.toNanos(1L << attemptCount),
-                    () -> sendAttempt(next, result, attemptCount + 1));
+                    () -> sendAttempt(next, round, attemptCount + 1));
         } else {
             LOGGER.debug("A barrier of lookup table {} failed: {}", id.tableName(), failure.getMessage());
             failRound(result);
@@ -255,8 +273,18 @@ public final class ChangeFeed {
         }
     }
 
-    private void acceptBarrier(Upstream upstream, long sendNanos, CompletableFuture<Boolean> result) {
-        if (sendNanos - confirmedNanos <= 0) {
+    private void acceptBarrier(Upstream upstream, Round round) {
+        if (round.submission() != null) {
+            // The response may not reach the time of the round, which a change of the parent needs.
+            if (upstream.equals(active)) {
+                round.result().complete(true);
+            } else if (!round.result().isDone()) {
+                sendAttempt(upstream, round.withoutSubmission(), 1);
+            }
+            return;
+        }
+        long barrierNanos = round.barrierNanos();
+        if (barrierNanos - rounds.getConfirmedNanos() <= 0) {
             return;
         }
         if (!upstream.equals(active)) {
@@ -268,7 +296,7 @@ public final class ChangeFeed {
                     && (alternative.equals(active) || alternative.isContinuous());
             // The backlog of a former parent is no longer complete.
             if (avoidsGap || !upstreams.contains(upstream)) {
-                sendAttempt(alternative, result, 1);
+                sendAttempt(alternative, round, 1);
                 return;
             }
             // No row has been read before the start. Later, rows of the backlog could be older than the cached ones.
@@ -280,12 +308,11 @@ public final class ChangeFeed {
             serverSetId = upstream.getServerSetId();
             active = upstream;
         }
-        confirmedNanos = sendNanos;
-        upstreamsByAddress.values().forEach(parent -> parent.trimBacklog(sendNanos));
-        listener.confirmBarrier(sendNanos);
+        upstreamsByAddress.values().forEach(parent -> parent.trimBacklog(barrierNanos));
+        listener.confirmBarrier(barrierNanos);
         isAvailable = true;
         start.complete(true);
-        rounds.completeRounds(sendNanos);
+        rounds.completeRounds(barrierNanos);
     }
 
     private void applySet(ChangeSet set) {

@@ -13,6 +13,7 @@ final class PeerCursor extends ChangeCursor {
     private final FeedServices services;
     private final FeedId id;
     private final NodeAddress address;
+    private long parentLatencyNanos;
 
     PeerCursor(FeedServices services, FeedId id, NodeAddress address, Consumer<ChangeSet> sink) {
         super(sink);
@@ -21,23 +22,27 @@ final class PeerCursor extends ChangeCursor {
         this.address = address;
     }
 
+    long getParentLatencyNanos() {
+        return parentLatencyNanos;
+    }
+
     @Override
-    CompletableFuture<Void> sendRequest(@Nullable StreamPosition start, List<Column> columns) {
+    CompletableFuture<Void> sendRequest(
+            @Nullable StreamPosition start, List<Column> columns, long barrierNanos, @Nullable Submission submission) {
+        RelayLog.GetChanges request =
+                new RelayLog.GetChanges(id, start, columns, System.nanoTime() - barrierNanos, submission);
         return services.connections()
                 .apply(address)
-                .call(RelayLog.GET_CHANGES, new RelayLog.GetChanges(id, start, columns), services.timeout())
-                .thenComposeAsync(
-                        suffix -> acceptResponse(
-                                start,
-                                columns,
-                                suffix.end(),
-                                suffix.serverSetId(),
-                                suffix.isGap()
-                                        ? null
-                                        : skippedCount -> CompletableFuture.completedFuture(suffix.sets()
-                                                .subList(
-                                                        skippedCount,
-                                                        suffix.sets().size()))),
-                        services.executor());
+                .call(RelayLog.GET_CHANGES, request, services.timeout())
+                .thenComposeAsync(suffix -> acceptSuffix(request, suffix), services.executor());
+    }
+
+    private CompletableFuture<Void> acceptSuffix(RelayLog.GetChanges request, RelayLog.Suffix suffix) {
+        parentLatencyNanos = suffix.latencyNanos();
+        List<ChangeSet> sets = suffix.sets();
+        ChangeReader reader =
+                skippedCount -> CompletableFuture.completedFuture(sets.subList(skippedCount, sets.size()));
+        return acceptResponse(
+                request.start(), request.columns(), suffix.end(), suffix.serverSetId(), suffix.isGap() ? null : reader);
     }
 }

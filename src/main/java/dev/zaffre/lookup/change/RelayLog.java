@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The sets that a worker has applied most recently, for the workers that follow it. A position counts sets. Not thread-safe. */
 public final class RelayLog {
-    /** The response has every change that the store confirmed before the request arrived. */
+    /** The response has every change that the store confirmed at least {@link GetChanges#ageNanos} before the request, or else before its submission. */
     public static final RequestType<GetChanges, Suffix> GET_CHANGES =
             new RequestType<>("lookup.relay_changes", GetChanges.class, Suffix.class);
 
@@ -19,9 +19,16 @@ public final class RelayLog {
     private static final int SET_OVERHEAD_BYTES = 80;
 
     /** The caller would like the changed rows with {@code columns}. */
-    public record GetChanges(FeedId id, @Nullable StreamPosition start, List<Column> columns) {}
+    public record GetChanges(
+            FeedId id,
+            @Nullable StreamPosition start,
+            List<Column> columns,
+            long ageNanos,
+            @Nullable Submission submission) {}
 
-    public record Suffix(StreamPosition end, String serverSetId, boolean isGap, List<ChangeSet> sets) {}
+    /** {@code latencyNanos} is the average duration of the barriers of the worker that responds. */
+    public record Suffix(
+            StreamPosition end, String serverSetId, boolean isGap, List<ChangeSet> sets, long latencyNanos) {}
 
     private final Deque<ChangeSet> sets = new ArrayDeque<>();
     private final String epoch = UUID.randomUUID().toString();
@@ -42,14 +49,14 @@ public final class RelayLog {
         }
     }
 
-    Suffix readSuffix(@Nullable StreamPosition start, String serverSetId) {
+    Suffix readSuffix(@Nullable StreamPosition start, String serverSetId, long latencyNanos) {
         hasReaders = true;
         StreamPosition end = new StreamPosition(epoch, setCount);
         if (start == null || !start.epoch().equals(epoch) || setCount - start.changeCount() > sets.size()) {
-            return new Suffix(end, serverSetId, /* isGap= */ true, List.of());
+            return new Suffix(end, serverSetId, /* isGap= */ true, List.of(), latencyNanos);
         }
         List<ChangeSet> suffix =
                 sets.reversed().stream().limit(setCount - start.changeCount()).toList();
-        return new Suffix(end, serverSetId, /* isGap= */ false, suffix.reversed());
+        return new Suffix(end, serverSetId, /* isGap= */ false, suffix.reversed(), latencyNanos);
     }
 }

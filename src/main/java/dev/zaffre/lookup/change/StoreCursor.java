@@ -50,7 +50,8 @@ final class StoreCursor extends ChangeCursor {
     }
 
     @Override
-    CompletableFuture<Void> sendRequest(@Nullable StreamPosition start, List<Column> columns) {
+    CompletableFuture<Void> sendRequest(
+            @Nullable StreamPosition start, List<Column> columns, long barrierNanos, @Nullable Submission submission) {
         MemoryContext memory = services.memory().createChild();
         ChangeRequest request =
                 new ChangeRequest(id.tableName(), id.keyType(), shardIndex, start, columns, subscriberId);

@@ -12,13 +12,14 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One parent of a feed: the store or a worker. Its backlog has every change before its position that the feed's last barrier
  * may not cover, so the feed can continue from here without a gap. Confined to the executor of the feed.
  */
 final class Upstream {
-    private static final int MAX_BACKLOG_SET_COUNT = 1024;
+    private static final int MAX_BACKLOG_SET_COUNT = 4096;
 
     private record Entry(ChangeSet set, long arrivalNanos) {}
 
@@ -44,9 +45,19 @@ final class Upstream {
     }
 
     /** See {@link ChangeCursor#fetchChanges}. */
-    CompletableFuture<Void> fetchChanges(List<Column> columns) {
-        return Futures.whenAllSucceed(
-                cursors.stream().map(cursor -> cursor.fetchChanges(columns)).toList());
+    CompletableFuture<Void> fetchChanges(List<Column> columns, long barrierNanos, @Nullable Submission submission) {
+        return Futures.whenAllSucceed(cursors.stream()
+                .map(cursor -> cursor.fetchChanges(columns, barrierNanos, submission))
+                .toList());
+    }
+
+    boolean isStore() {
+        return !(cursors.getFirst() instanceof PeerCursor);
+    }
+
+    /** Returns the average duration of the parent's own barriers, which the response to an old barrier does not show. */
+    long getParentLatencyNanos() {
+        return cursors.getFirst() instanceof PeerCursor peer ? peer.getParentLatencyNanos() : 0;
     }
 
     String getServerSetId() {
