@@ -168,10 +168,10 @@ final class PipelineAssembler {
             case PlanNode.AssignRange range ->
                 context -> new PartitionColumnOperator(
                         new RangePartitioner(
-                                        range.input().getOutputTypes(),
-                                        range.order(),
-                                        range.bounds(),
-                                        context.getMemory())::assignPartitions,
+                                range.input().getOutputTypes(),
+                                range.order(),
+                                range.bounds().decompress(),
+                                context.getMemory())::assignPartitions,
                         context);
             default -> bindings.createDataStep(step, fragment);
         };
@@ -216,7 +216,7 @@ final class PipelineAssembler {
         }
         return switch (group.route().output()) {
             case Output.Hash hash -> group.route().createHashPartitioner(hash);
-            case Output.Modulo modulo -> createModuloPartitioner(modulo.column(), sinkCount);
+            case Output.Modulo modulo -> createModuloPartitioner(modulo, sinkCount);
             case Output.Range range ->
                 new RangePartitioner(
                         group.root().getOutputTypes(),
@@ -227,12 +227,9 @@ final class PipelineAssembler {
         };
     }
 
-    /** The values that reach one relay have equal remainders, so the second hop of a shuffle hashes them. */
-    private Partitioner createModuloPartitioner(int column, int sinkCount) {
+    private Partitioner createModuloPartitioner(Output.Modulo modulo, int sinkCount) {
         int workerCount = group.route().destinations().size();
-        return group.route().hashSeed() != 0
-                ? Partitioner.byHash(List.of(column), group.route().hashSeed(), sinkCount)
-                : Partitioner.byModulo(column, fragment.queryId().hashCode(), workerCount, sinkCount / workerCount);
+        return Partitioner.byModulo(modulo, fragment.queryId().hashCode(), workerCount, sinkCount / workerCount);
     }
 
     private boolean hasScanEnded() {

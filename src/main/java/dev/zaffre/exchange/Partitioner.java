@@ -4,6 +4,7 @@ import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.execution.rows.ScratchArrays;
+import dev.zaffre.plan.Output;
 import java.util.Arrays;
 import java.util.List;
 
@@ -18,18 +19,18 @@ public interface Partitioner {
     }
 
     /**
-     * Returns a partitioner that deals the values of the BIGINT {@code column} to {@code workerCount} workers in turn, from
+     * Returns a partitioner that deals the quotients of {@code output} to {@code workerCount} workers in turn, from
      * {@code offset} on. Each worker has {@code taskCount} consecutive partitions.
      */
-    static Partitioner byModulo(int column, int offset, int workerCount, int taskCount) {
+    static Partitioner byModulo(Output.Modulo output, int offset, int workerCount, int taskCount) {
         int[] partitionsByRemainder = new int[workerCount * taskCount];
         Arrays.setAll(
                 partitionsByRemainder, remainder -> remainder % workerCount * taskCount + remainder / workerCount);
         return (batch, partitions) -> {
-            Vector values = batch.getColumn(column);
+            Vector values = batch.getColumn(output.column());
             for (int row = 0; row < batch.rowCount(); row++) {
-                partitions[row] = partitionsByRemainder[
-                        Math.floorMod(values.getLong(row) + offset, partitionsByRemainder.length)];
+                long quotient = output.divisor() == 1 ? values.getLong(row) : values.getLong(row) / output.divisor();
+                partitions[row] = partitionsByRemainder[Math.floorMod(quotient + offset, partitionsByRemainder.length)];
             }
         };
     }

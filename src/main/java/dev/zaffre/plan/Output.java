@@ -55,8 +55,8 @@ public sealed interface Output {
      */
     record Range(List<SortKey> order) implements Output {}
 
-    /** To a PARTITIONED fragment. Equal values of the BIGINT {@code column} meet, and consecutive ones reach different workers. */
-    record Modulo(int column) implements Output {}
+    /** To a PARTITIONED fragment. Equal quotients of the BIGINT {@code column} by {@code divisor} meet, and consecutive ones reach different workers. */
+    record Modulo(int column, int divisor) implements Output {}
 
     /** From the tasks of range partitions to one task, which reads them one after the other. */
     record Concatenate() implements Output {}

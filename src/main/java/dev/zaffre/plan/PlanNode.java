@@ -314,7 +314,7 @@ public sealed interface PlanNode {
     }
 
     /** Adds the BIGINT number of {@code bounds} that sort before the row in {@code order}. */
-    record AssignRange(PlanNode input, List<SortKey> order, List<List<Literal>> bounds) implements PlanNode {
+    record AssignRange(PlanNode input, List<SortKey> order, RangeBounds bounds) implements PlanNode {
         @Override
         public List<Type> getOutputTypes() {
             return concatenate(input.getOutputTypes(), List.of(Type.BIGINT));

@@ -119,7 +119,7 @@ public final class PlanPrinter {
                 "AssignBucket keys=" + bucket.keys() + " buckets=" + bucket.bucketCount();
             case PlanNode.AssignRange range ->
                 "AssignRange " + formatOrder(range.order()) + " bounds="
-                        + range.bounds().size();
+                        + range.bounds().count();
             case PlanNode.TableWrite write ->
                 "TableWrite " + format(write.spec().columns(), Column::name);
         };

@@ -111,13 +111,17 @@ record Shuffle(TaskLayout layout, List<TaskGroupBuilder> producers, Fragment fra
                     addGroups(relayIndexes, rowCount / rows.size(), maxTaskCount, getProducer(), createRelayChain()));
             new Hop(getProducer().output(), relaysByRow.getLast(), 0, 0, columnTaskCount).connect(rowProducers);
         });
+        // The values that reach one column have equal remainders, and consecutive quotients.
+        Output secondOutput = getProducer().output() instanceof Output.Modulo modulo
+                ? new Output.Modulo(modulo.column(), columnCount)
+                : getProducer().output();
         for (int column = 0; column < columnCount; column++) {
             List<TaskGroupBuilder> relays = new ArrayList<>();
             for (List<TaskGroupBuilder> rowRelays : relaysByRow) {
                 relays.add(rowRelays.get(column));
             }
             List<TaskGroupBuilder> consumers = reducers.subList(column * reducerCount, (column + 1) * reducerCount);
-            new Hop(getProducer().output(), consumers, SECOND_HOP_SEED, column * columnTaskCount, 1).connect(relays);
+            new Hop(secondOutput, consumers, SECOND_HOP_SEED, column * columnTaskCount, 1).connect(relays);
         }
         return reducers;
     }

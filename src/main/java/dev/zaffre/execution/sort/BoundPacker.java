@@ -71,10 +71,17 @@ final class BoundPacker {
         boolean isDescending = field.key().descending();
         int shift = field.bitCount() - field.droppedBitCount();
         Buffer values = column.values();
+        Buffer nulls = column.nulls();
+        long lowest = field.lowest();
+        long highest = field.highest();
+        int droppedBitCount = field.droppedBitCount();
         for (int row = 0; row < rowCount; row++) {
-            long code = Math.min(Math.max(values.getLong(row), field.lowest()), field.highest()) - field.lowest() + 1;
-            code = column.isNull(row) ? nullCode : isDescending ? lastCode - code : code;
-            words[row] = words[row] << shift | code >>> field.droppedBitCount();
+            long value = Math.min(Math.max(values.getLong(row), lowest), highest);
+            long code = isDescending ? highest - value + 1 : value - lowest + 1;
+            if (nulls != null) {
+                code ^= (code ^ nullCode) & -(long) nulls.getByte(row);
+            }
+            words[row] = words[row] << shift | code >>> droppedBitCount;
         }
     }
 }

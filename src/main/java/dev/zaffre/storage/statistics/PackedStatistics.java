@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.common.CompressedRecords;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -17,6 +17,7 @@ import dev.zaffre.table.metadata.TableProperties;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,7 +31,10 @@ final class DistributedWrite {
     /** The rows that each worker sorts in one shuffle, in files. A lost worker makes the cluster repeat that much. */
     private static final int SHUFFLED_FILES_PER_WORKER = 16;
     /** Every worker receives the whole plan of a shuffle, in which each reader has all range bounds. */
-    private static final int MAX_SHUFFLED_FILE_COUNT = 1_024;
+    private static final int MAX_SHUFFLED_FILE_COUNT = 4_096;
+
+    /** A further one would only hold more memory. */
+    private static final int MAX_RUNNING_SHUFFLE_COUNT = 2;
     /** Each unit of a batch reads all of its rows. With more units, a second pass costs less. */
     private static final int MAX_BATCH_UNIT_COUNT = 3;
 
@@ -98,21 +102,43 @@ final class DistributedWrite {
                                 workerIds.get(Math.floorMod(slice.name().hashCode(), workerIds.size()))),
                         slice -> new LayoutSweep.Input<>(slice, slice.countRows(), readRange(slice, key), 0))
                 .forEach(sweep::addInput);
+        Semaphore shufflePermits = new Semaphore(
+                workerIds.stream().mapToInt(job::getTaskLimit).reduce(MAX_RUNNING_SHUFFLE_COUNT, Math::min), true);
         List<Manifest.Entry> files = new ArrayList<>();
         while (!sweep.isEmpty()) {
-            List<LayoutSweep.Input<InputSlice>> batch = sweep.takeBatch(limits);
-            List<Manifest.Entry> outputs = distributeBatch(Lists.transform(batch, LayoutSweep.Input::value));
-            List<Manifest.Entry> finalFiles = sweep.repeatOverlappingFiles(
-                    batch, outputs, file -> InputSlice.ofEntries(List.of(file)).getFirst());
-            job.addPendingRows(Manifest.countRows(outputs) - Manifest.countRows(finalFiles));
-            files.addAll(finalFiles);
+            files.addAll(distributeIndependentBatches(sweep, limits, shufflePermits));
         }
         return files;
     }
 
+    /**
+     * Writes the next batches of {@code sweep}, up to one whose outputs may be inputs again. They overlap, so that workers shuffle one
+     * while another is sampled or replicated, or waits for its slowest worker.
+     */
+    private List<Manifest.Entry> distributeIndependentBatches(
+            LayoutSweep<InputSlice> sweep, LayoutSweep.BatchLimits limits, Semaphore shufflePermits) {
+        List<List<LayoutSweep.Input<InputSlice>>> batches = new ArrayList<>();
+        do {
+            batches.add(sweep.takeBatch(limits));
+        } while (!sweep.isEmpty() && !sweep.mayRepeatOutputs(batches.getLast()));
+        List<List<Manifest.Entry>> outputs = job.runConcurrently(
+                batches,
+                shufflePermits.availablePermits() + 1,
+                batch -> new ShuffleBatch(
+                                runner, steps, Lists.transform(batch, LayoutSweep.Input::value), shufflePermits)
+                        .writeFiles(getUnitRowCount()));
+        List<Manifest.Entry> finalFiles = sweep.repeatOverlappingFiles(
+                batches.getLast(),
+                outputs.getLast(),
+                file -> InputSlice.ofEntries(List.of(file)).getFirst());
+        job.addPendingRows(Manifest.countRows(outputs.getLast()) - Manifest.countRows(finalFiles));
+        return ImmutableList.copyOf(
+                Iterables.concat(Iterables.concat(outputs.subList(0, outputs.size() - 1)), finalFiles));
+    }
+
     /** Writes {@code slices}, which are within the {@link #getBatchLimits}, in the table's layout. */
     List<Manifest.Entry> distributeBatch(List<InputSlice> slices) {
-        return new ShuffleBatch(runner, steps, slices).writeFiles(getUnitRowCount());
+        return new ShuffleBatch(runner, steps, slices, new Semaphore(1)).writeFiles(getUnitRowCount());
     }
 
     /** The smallest batch has about one file for each task, which sorts it without spilling. Only ranges gain from a whole partition. */

@@ -77,31 +77,40 @@ final class LayoutSweep<T> {
         return batch;
     }
 
+    /** Returns whether the next batch depends on the outputs of {@code batch}, which is the last one taken. */
+    boolean mayRepeatOutputs(List<Input<T>> batch) {
+        if (queue.isEmpty() || key.column() == null || countPasses(batch) == MAX_PASS_COUNT) {
+            return false;
+        }
+        KeyRange range =
+                batch.stream().map(Input::range).reduce(KeyRange::include).orElseThrow();
+        // A partition that exceeds a batch would be written again without end.
+        return KeyRange.compareValues(range.maximum(), getFrontier()) >= 0
+                && KeyRange.compareValues(range.minimum(), range.maximum()) != 0;
+    }
+
     /** Adds those {@code outputs} of {@code batch} that a later batch must write again, and returns the others. */
     List<Manifest.Entry> repeatOverlappingFiles(
             List<Input<T>> batch, List<Manifest.Entry> outputs, Function<Manifest.Entry, T> createValue) {
-        int passCount = 1 + batch.stream().mapToInt(Input::passCount).min().orElseThrow();
-        if (queue.isEmpty() || key.column() == null || passCount == MAX_PASS_COUNT) {
+        if (!mayRepeatOutputs(batch)) {
             return outputs;
         }
         Object frontier = getFrontier();
-        // A partition that exceeds a batch would be written again without end.
-        boolean isOnePartition = batch.stream()
-                .map(Input::range)
-                .allMatch(range -> KeyRange.compareValues(range.minimum(), frontier) == 0
-                        && KeyRange.compareValues(range.maximum(), frontier) == 0);
         List<Manifest.Entry> finalFiles = new ArrayList<>();
         for (Manifest.Entry file : outputs) {
             KeyRange range = key.getRange(file.statistics());
-            if (!isOnePartition
-                    && KeyRange.compareValues(range.maximum(), frontier) >= 0
+            if (KeyRange.compareValues(range.maximum(), frontier) >= 0
                     && (properties.usesRanges() || file.countRows() < properties.fileRowCount() / 2)) {
-                addInput(new Input<>(createValue.apply(file), file.countRows(), range, passCount));
+                addInput(new Input<>(createValue.apply(file), file.countRows(), range, countPasses(batch)));
             } else {
                 finalFiles.add(file);
             }
         }
         return finalFiles;
+    }
+
+    private int countPasses(List<Input<T>> batch) {
+        return 1 + batch.stream().mapToInt(Input::passCount).min().orElseThrow();
     }
 
     private Object getFrontier() {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +30,13 @@ final class ShuffleBatch {
 
     private final UnitRunner runner;
     private final WriteSteps steps;
+    private final Semaphore shufflePermits;
     private final List<InputSlice> slices;
     private final List<InputGroup> inputGroups = new ArrayList<>();
 
-    ShuffleBatch(UnitRunner runner, WriteSteps steps, List<InputSlice> slices) {
+    /** The plan that shuffles and writes a unit holds one of {@code shufflePermits}. */
+    ShuffleBatch(UnitRunner runner, WriteSteps steps, List<InputSlice> slices, Semaphore shufflePermits) {
+        this.shufflePermits = shufflePermits;
         this.runner = runner;
         this.steps = steps;
         this.slices = slices;
@@ -96,12 +100,8 @@ final class ShuffleBatch {
     private List<Manifest.Entry> writeUnit(LayoutRanges layout, List<LayoutRanges.Range> ranges, int start, int end) {
         UnitRetries retries = runner.createRetries();
         List<Manifest.Entry> files = retries.runAttempts(() -> {
-            List<ShufflePlanner.Reader> readers = assignReaders(retries);
             return runner.storeFiles(
-                    runner.runJoinedPlan(
-                            steps,
-                            slices,
-                            joined -> new ShufflePlanner(joined, readers).planWrite(layout, ranges, start, end)),
+                    runShuffle(retries, planner -> planner.planWrite(layout, ranges, start, end)),
                     rangeIndex -> ranges.get(ShufflePlanner.getFirstBoundIndex(start) + rangeIndex)
                             .distribution(),
                     runner::placeFiles,
@@ -109,6 +109,18 @@ final class ShuffleBatch {
         });
         runner.job().addCompletedRows(Manifest.countRows(files));
         return InputSlice.inheritLineage(slices, files);
+    }
+
+    private List<List<@Nullable Object>> runShuffle(
+            UnitRetries retries, Function<ShufflePlanner, QueryPlan> createPlan) {
+        // A cancellation ends the plans that hold the permits.
+        shufflePermits.acquireUninterruptibly();
+        try {
+            List<ShufflePlanner.Reader> readers = assignReaders(retries);
+            return runner.runJoinedPlan(steps, slices, joined -> createPlan.apply(new ShufflePlanner(joined, readers)));
+        } finally {
+            shufflePermits.release();
+        }
     }
 
     /** Gives each slice to the least loaded of its preferred workers, and divides each worker's slices among a few tasks. */

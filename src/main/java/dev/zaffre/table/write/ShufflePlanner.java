@@ -11,6 +11,7 @@ import dev.zaffre.plan.Fragment.Placement;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.RangeBounds;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.SortKey;
 import dev.zaffre.plan.WriteSpec;
@@ -51,6 +52,7 @@ record ShufflePlanner(WriteSteps steps, List<Reader> readers) {
     /** Returns a plan whose result is a sorted random sample of the layout keys. It reads only their columns. */
     QueryPlan planSample(LayoutRanges layout) {
         List<Integer> keyColumns = listKeyColumns(0);
+        RangeBounds groupBounds = RangeBounds.compress(layout.listGroupBounds());
         double rate = (double) SAMPLES_PER_FILE / steps.target().properties().fileRowCount();
         FragmentList fragments = new FragmentList();
         addReaders(fragments, FragmentList.GATHER, reader -> {
@@ -59,7 +61,7 @@ record ShufflePlanner(WriteSteps steps, List<Reader> readers) {
             int valueCount = rows.getOutputTypes().size() - 1;
             Expression isSampled = compareColumn(ScalarFunction.LESS_THAN, valueCount, Literal.of(Type.DOUBLE, rate));
             return selectColumns(
-                    completeKey(selectColumns(rows, isSampled, listIndexes(0, valueCount)), 0, layout),
+                    completeKey(selectColumns(rows, isSampled, listIndexes(0, valueCount)), 0, groupBounds),
                     null,
                     keyColumns);
         });
@@ -89,6 +91,8 @@ record ShufflePlanner(WriteSteps steps, List<Reader> readers) {
                 ranges.subList(getFirstBoundIndex(start), Math.min(end, ranges.size() - 1)).stream()
                         .map(LayoutRanges.Range::upperBound)
                         .toList();
+        RangeBounds groupBounds = RangeBounds.compress(layout.listGroupBounds());
+        RangeBounds compressedBounds = RangeBounds.compress(bounds);
         List<Expression> conditions = new ArrayList<>();
         if (start > 0) {
             conditions.add(compareColumn(ScalarFunction.GREATER_THAN, rangeIndexColumn, Literal.of(Type.BIGINT, 0)));
@@ -98,14 +102,16 @@ record ShufflePlanner(WriteSteps steps, List<Reader> readers) {
                     compareColumn(ScalarFunction.LESS_THAN, rangeIndexColumn, Literal.of(Type.BIGINT, bounds.size())));
         }
         FragmentList fragments = new FragmentList();
-        addReaders(fragments, new Output.Modulo(storedCount), reader -> {
+        addReaders(fragments, new Output.Modulo(storedCount, 1), reader -> {
             PlanNode rows = steps.rows()
                     .createStep(
                             InputSlice.createScan(reader.slices(), steps.rows().readColumns()),
                             listKeyValues(reader.inputGroupIndex()));
             return selectColumns(
                     new PlanNode.AssignRange(
-                            completeKey(rows, storedCount, layout), SortKey.listAscending(keyColumns), bounds),
+                            completeKey(rows, storedCount, groupBounds),
+                            SortKey.listAscending(keyColumns),
+                            compressedBounds),
                     Expressions.combineConjuncts(conditions),
                     shuffledColumns);
         });
@@ -162,9 +168,8 @@ record ShufflePlanner(WriteSteps steps, List<Reader> readers) {
     }
 
     /** Adds the group index, and any bucket, to {@code input}, which ends with {@link #listKeyValues} from {@code firstColumn} on. */
-    private PlanNode completeKey(PlanNode input, int firstColumn, LayoutRanges layout) {
-        PlanNode grouped =
-                new PlanNode.AssignRange(input, SortKey.listAscending(List.of(firstColumn)), layout.listGroupBounds());
+    private PlanNode completeKey(PlanNode input, int firstColumn, RangeBounds groupBounds) {
+        PlanNode grouped = new PlanNode.AssignRange(input, SortKey.listAscending(List.of(firstColumn)), groupBounds);
         int bucketCount = steps.target().properties().getBucketCount();
         return bucketCount == 0
                 ? grouped

@@ -12,6 +12,7 @@ import dev.zaffre.table.metadata.LeadingKey;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TestManifests;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -66,6 +67,20 @@ final class LayoutSweepTest {
                 .toList();
 
         assertThat(runSweep(files)).isEqualTo(finalRowCount).isEqualTo(Manifest.countRows(files));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, true"})
+    void theNextBatchWaitsOnlyForOneThatSharesAPartitionWithIt(long spannedDayCount, boolean expected) {
+        LayoutSweep<Long> sweep = new LayoutSweep<>(LAYOUT, KEY);
+        for (long day = 0; day < 40; day++) {
+            List<Long> rows = new ArrayList<>(Collections.nCopies(FILE_ROW_COUNT - 1, day));
+            rows.add(day + spannedDayCount);
+            Manifest.Entry file = createFile(rows);
+            sweep.addFile(file.fileId(), file);
+        }
+
+        assertThat(sweep.mayRepeatOutputs(sweep.takeBatch(LIMITS))).isEqualTo(expected);
     }
 
     /** Returns the rows of all batches. */

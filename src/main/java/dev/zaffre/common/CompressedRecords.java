@@ -1,6 +1,5 @@
-package dev.zaffre.storage.statistics;
+package dev.zaffre.common;
 
-import dev.zaffre.common.Json;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -10,7 +9,7 @@ import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
-/** Deflated Smile, for the sections of a metadata file that stay compressed on the heap. The file's checksum covers them. */
+/** Deflated Smile, for records that stay compressed on the heap. The checksum of their file or message covers them. */
 public final class CompressedRecords {
     private CompressedRecords() {}
 

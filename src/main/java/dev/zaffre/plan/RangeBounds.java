@@ -1,0 +1,41 @@
+package dev.zaffre.plan;
+
+import com.google.common.collect.Lists;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.CompressedRecords;
+import dev.zaffre.plan.Expression.Literal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The bounds of {@link PlanNode.AssignRange}. Every reader of a shuffle has them in its fragment, and a worker decodes only its own. */
+@SuppressWarnings("ArrayRecordComponent") // The bytes never change; instances are not compared.
+public record RangeBounds(int count, byte[] compressedTexts) {
+    /** The text of each literal, key by key, because the values of one key resemble each other. */
+    private record Texts(List<Type> types, List<List<@Nullable String>> textsByKey) {}
+
+    /** The literals of one key have one type. */
+    public static RangeBounds compress(List<List<Literal>> bounds) {
+        List<Type> types = bounds.isEmpty() ? List.of() : Lists.transform(bounds.getFirst(), Literal::type);
+        List<List<@Nullable String>> texts = new ArrayList<>();
+        for (int key = 0; key < types.size(); key++) {
+            texts.add(new ArrayList<>());
+            for (List<Literal> bound : bounds) {
+                texts.getLast().add(bound.get(key).text());
+            }
+        }
+        return new RangeBounds(bounds.size(), CompressedRecords.compressRecord(new Texts(types, texts)));
+    }
+
+    public List<List<Literal>> decompress() {
+        Texts texts = CompressedRecords.decompressRecord(compressedTexts, Texts.class);
+        return IntStream.range(0, count)
+                .mapToObj(index -> IntStream.range(0, texts.types().size())
+                        .mapToObj(key -> new Literal(
+                                texts.types().get(key),
+                                texts.textsByKey().get(key).get(index)))
+                        .toList())
+                .toList();
+    }
+}
