@@ -25,6 +25,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.arrow.flight.FlightClient;
 import org.apache.arrow.flight.FlightRuntimeException;
 import org.apache.arrow.flight.FlightStatusCode;
@@ -41,6 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A small spool keeps the export running until its client reads on. */
 @Tag("slow")
@@ -126,19 +129,19 @@ class ShutdownTest {
         }
     }
 
-    @Test
-    void aWorkerFinishesItsAttemptsAndGetsNoNewOne() throws IOException {
-        try (Query export = client.submit(QueryRequest.of(EXPORT))) {
+    @ParameterizedTest
+    @ValueSource(strings = {"", " ORDER BY amount, sale_id", " ORDER BY md5(CAST(sale_id AS VARCHAR))"})
+    void aStoppingWorkerWaitsForNoIdleClientAndGetsNoNewAttempt(String orderBy) throws IOException {
+        try (Query export = client.submit(QueryRequest.of(EXPORT + orderBy))) {
             List<String> rows = new ArrayList<>();
             QueryRows.appendPage(export, rows, 100);
-            CompletableFuture<?> shutdown = cluster.getNode("worker-0").beginShutdown();
-            Polling.waitUntil(
-                    "the coordinator knows of the stop",
-                    () -> NodeEndpoints.fetchText(cluster.getUrl() + "/v1/cluster")
-                            .contains("STOPPING"));
-            assertThat(shutdown).isNotDone();
+
+            assertThat(cluster.getNode("worker-0").beginShutdown()).succeedsWithin(TIMEOUT);
+
             QueryRows.appendRemainingPages(export, rows);
-            assertCompletedWithoutRetry(export);
+            assertThat(rows.stream().distinct().count()).isEqualTo(rows.size()).isEqualTo(SALE_COUNT);
+            assertThat(export.fetchStatus().statistics().get("retry_count").asInt())
+                    .isLessThanOrEqualTo(1);
         }
 
         try (Query laterExport = client.submit(QueryRequest.of(EXPORT))) {
@@ -148,6 +151,22 @@ class ShutdownTest {
             cluster.stopNode("worker-0");
             QueryRows.appendRemainingPages(laterExport, rows);
             assertCompletedWithoutRetry(laterExport);
+        }
+    }
+
+    @Test
+    void aStoppingWorkerFinishesAnAttemptThatCannotMove() throws IOException {
+        String deferred = "SELECT *, row_number() OVER (PARTITION BY store_id ORDER BY sale_id) FROM sales";
+        try (Query export = client.submit(QueryRequest.of(deferred))) {
+            List<String> rows = new ArrayList<>();
+            QueryRows.appendPage(export, rows, 100);
+            CompletableFuture<?> shutdown = cluster.getNode("worker-0").beginShutdown();
+
+            assertThatThrownBy(() -> shutdown.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+
+            QueryRows.appendRemainingPages(export, rows);
+            assertCompletedWithoutRetry(export);
+            assertThat(shutdown).succeedsWithin(TIMEOUT);
         }
     }
 

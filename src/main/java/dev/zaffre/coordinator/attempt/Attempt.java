@@ -138,6 +138,11 @@ final class Attempt {
         return rootTask.start();
     }
 
+    /** Returns a future that completes when the root task has ended in any way, and its memory is free. */
+    CompletableFuture<Void> whenRootEnded() {
+        return rootTask.getEnd();
+    }
+
     /** Requests the usage so far from the workers. */
     CompletableFuture<Usage> collectUsage() {
         isObserved = true;
@@ -147,7 +152,7 @@ final class Attempt {
     }
 
     /**
-     * Ends the attempt everywhere, and waits for the root task alone. It is idempotent.
+     * Ends the attempt everywhere. It is idempotent.
      *
      * @param finishRecorder tries to add an attempt number to the coordinator's {@link FinishedAttempts}
      * @return the usage of the workers, once each has released the attempt or is lost
@@ -162,8 +167,7 @@ final class Attempt {
                             tree.getChildren().stream().map(this::releaseRange).toList());
             releasedUsage = usage;
             rootTask.cancel();
-            rootTask.getEnd().join();
-            finalUsage = addRootStatistics(usage, rootTask.getUsage());
+            finalUsage = rootTask.getEnd().thenCompose(_ -> addRootStatistics(usage, rootTask.getUsage()));
         }
         return finalUsage;
     }

@@ -2,17 +2,18 @@ package dev.zaffre.coordinator.attempt;
 
 import com.google.common.collect.Comparators;
 import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.Timeouts;
+import dev.zaffre.common.EventClock;
+import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.coordinator.result.ResultTarget;
+import dev.zaffre.coordinator.retry.RetryBudget;
 import dev.zaffre.coordinator.scheduling.AttemptPlacement;
 import dev.zaffre.coordinator.scheduling.HedgingMode;
 import dev.zaffre.coordinator.stage.ExecutionServices;
 import dev.zaffre.coordinator.stage.PlanMonitor;
 import dev.zaffre.coordinator.stage.QueryScope;
-import dev.zaffre.coordinator.stage.RetryPolicy;
 import dev.zaffre.dispatch.ControlMessages.AttemptSpec;
 import dev.zaffre.dispatch.ControlMessages.Failure;
 import dev.zaffre.dispatch.DispatchTree;
@@ -29,26 +30,23 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * A primary attempt and its backups on the cluster. The thread that calls {@link #run} drives their {@link AttemptRace};
- * other threads only add events.
+ * A primary attempt and its backups on the cluster. The query's event queue drives their {@link AttemptRace};
+ * other threads only add events to it.
  */
 public final class AttemptGroup implements AttemptRace.Cluster {
     /** A hedged attempt with a result of up to this size commits only when that result is complete. */
     private static final long COMMIT_BUFFER_SIZE = 256 << 10;
 
     /** With {@link HedgingMode#ALWAYS}, half of the primary root tasks start this late, so that their backups commit. */
-    private static final Executor FORCED_DELAY = CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
+    private static final Duration FORCED_DELAY = Duration.ofMillis(500);
 
     private static final Duration MIN_WAIT_SEARCH_TIMEOUT = Duration.ofMillis(10);
 
@@ -65,73 +63,123 @@ public final class AttemptGroup implements AttemptRace.Cluster {
      * @param target takes the rows of the attempt that commits
      * @param permit is released when that attempt first waits for {@code target}, or a worker waits for a slow lookup store
      * @param acknowledgement is completed when all workers have acknowledged an attempt
-     * @param canReschedule see {@link AttemptRace.Cluster#canReschedule}
+     * @param canAvoidWorkers tells whether a new attempt can do without the workers that its argument accepts
      */
     public record Owner(
             ResultTarget target,
             Permit permit,
             CompletableFuture<Void> acknowledgement,
-
-            BooleanSupplier canReschedule) {}
+            Predicate<Predicate<WorkerSession>> canAvoidWorkers) {}
 
     private final ExecutionServices services;
+    private final EventClock clock;
+    private final QueryScope scope;
     private final AttemptPlacement placement;
     private final AttemptSpec spec;
     private final Owner owner;
-    private final long startNanos = System.nanoTime();
+    private final long startNanos;
+    private final boolean isHedged;
+    private final AttemptRace race;
+    private final ShutdownHandover handover;
     private final List<Attempt> attempts = new ArrayList<>();
-    private final BlockingQueue<AttemptEvent> events = new LinkedBlockingQueue<>();
     private final AtomicBoolean isCommitted = new AtomicBoolean();
+    private final CompletableFuture<AttemptOutcome> outcome = new CompletableFuture<>();
+    private Runnable timerCancellation = () -> {};
 
-    public AttemptGroup(ExecutionServices services, AttemptPlacement placement, AttemptSpec spec, Owner owner) {
+    public AttemptGroup(
+            ExecutionServices services, QueryScope scope, AttemptPlacement placement, AttemptSpec spec, Owner owner) {
         this.services = services;
+        this.scope = scope;
         this.placement = placement;
         this.spec = spec;
         this.owner = owner;
-    }
-
-    /** Runs and releases the attempts. */
-    public AttemptOutcome run(RetryPolicy retries, QueryScope scope, PlanMonitor monitor) {
+        clock = services.clock();
+        startNanos = clock.getNanos();
+        handover = new ShutdownHandover(clock, owner.target(), spec.layout().fragments());
+        isHedged = spec.retainsOutputs() && scope.allowsBackups();
         int shapeKey = Objects.hash(
                 spec.workload().application(), spec.layout().fragments().size());
-        HedgePolicy.Shape shape = spec.retainsOutputs() && scope.allowsBackups()
-                ? services.hedging().policy().recordAttempt(shapeKey)
-                : null;
-        AttemptRace race = new AttemptRace(this, retries, shape, System::nanoTime);
-        scope.addCancellationListener(() -> events.add(new AttemptEvent.Cancelled()));
-        try {
-            startPrimary(race, monitor, shape != null);
-            while (race.getOutcome() == null) {
-                AttemptEvent event = events.poll(race.getTimeoutNanos(), TimeUnit.NANOSECONDS);
+        HedgePolicy.Shape shape = isHedged ? services.hedging().policy().recordAttempt(shapeKey) : null;
+        race = new AttemptRace(this, scope.getRetries(), shape, clock::getNanos);
+    }
 
-                if (event == null) {
-                    race.handleTimeout();
-                } else {
-                    race.handleEvent(event);
-                }
-            }
-            if (race.getOutcome() instanceof AttemptOutcome.Failed failed
-                    && failed.failure().getCode() == ErrorCode.BUSY) {
-                // A backup competes with its primary attempt for the memory or spill space that is short.
-                scope.disableBackups();
-            }
-            return race.getOutcome();
-        } catch (InterruptedException e) {
-            throw ZaffreException.from(e);
-        } finally {
-            attempts.forEach(attempt -> scope.addRelease(services.attempts().releaseAttempt(attempt)));
-            attempts.stream()
-                    .findFirst()
-                    .map(services.attempts()::releaseAttempt)
-                    .ifPresent(usage -> monitor.setSource(() -> usage));
+    /** Runs and releases the attempts. The outcome arrives in the event queue, once no root task can write any more. */
+    public CompletableFuture<AttemptOutcome> run(PlanMonitor monitor) {
+        scope.setCancellationHandler(() -> advanceRace(() -> race.handleEvent(new AttemptEvent.Cancelled())));
+        advanceRace(() -> startPrimary(monitor));
+        return outcome.thenCompose(_ -> {
+            CompletableFuture<?> rootEnds = releaseAttempts(monitor);
+            return rootEnds.isDone()
+                    ? outcome
+                    : rootEnds.handleAsync((_, _) -> true, scope.getEvents()).thenCompose(_ -> outcome);
+        });
+    }
+
+    RetryBudget getRetries() {
+        return scope.getRetries();
+    }
+
+    private void addEvent(AttemptEvent event) {
+        scope.getEvents().execute(() -> advanceRace(() -> race.handleEvent(event)));
+    }
+
+    /** Saves a thread's wake-up for an event of every query, whose handling is short and never blocks. */
+    private void addShortEvent(AttemptEvent event) {
+        scope.getEvents().executeInline(() -> advanceRace(() -> race.handleEvent(event)));
+    }
+
+    private void advanceRace(Runnable step) {
+        if (outcome.isDone()) {
+            return;
+        }
+        timerCancellation.run();
+        try {
+            step.run();
+        } catch (RuntimeException | Error e) {
+            outcome.complete(new AttemptOutcome.Failed(ZaffreException.from(e), WorkerStates.NO_WORKER));
+            return;
+        }
+        AttemptOutcome result = race.getOutcome();
+        if (result != null) {
+            recordOutcome(result);
+            outcome.complete(result);
+        } else if (race.getTimeoutNanos() != Long.MAX_VALUE) {
+            timerCancellation = clock.schedule(
+                    Duration.ofNanos(race.getTimeoutNanos()),
+                    () -> scope.getEvents().execute(() -> advanceRace(race::handleTimeout)));
         }
     }
 
-    /** Handles a worker that is dropped or suspected. */
+    private void recordOutcome(AttemptOutcome result) {
+        if (result instanceof AttemptOutcome.Failed failed && failed.failure().getCode() == ErrorCode.BUSY) {
+            // A backup competes with its primary attempt for the memory or spill space that is short.
+            scope.disableBackups();
+        } else if (result instanceof AttemptOutcome.Completed && hasLookups()) {
+            services.health().recordLookupSuccess();
+        }
+    }
+
+    /** Returns a future that completes when every root task has ended. */
+    private CompletableFuture<?> releaseAttempts(PlanMonitor monitor) {
+        scope.setCancellationHandler(null);
+        attempts.forEach(attempt -> scope.addRelease(services.attempts().releaseAttempt(attempt)));
+        attempts.stream()
+                .findFirst()
+                .map(services.attempts()::releaseAttempt)
+                .ifPresent(usage -> monitor.setSource(() -> usage));
+        return Futures.whenAllEnd(attempts.stream().map(Attempt::whenRootEnded).toList());
+    }
+
+    /** Handles a worker that is dropped, suspected or stopping. */
     void handleLoss(int attemptIndex, WorkerSession worker) {
         int workerIndex = placement.view().findIndex(worker);
-        if (workerIndex != WorkerStates.NO_WORKER) {
-            events.add(
+        if (workerIndex == WorkerStates.NO_WORKER) {
+            return;
+        }
+        if (!worker.isLost()) {
+            scope.getEvents().execute(() -> advanceRace(() -> handleStoppingWorker(workerIndex)));
+        } else {
+            addEvent(
                     worker.getConnection().isOpen()
                             ? new AttemptEvent.WorkerUnresponsive(workerIndex)
                             : new AttemptEvent.WorkerLost(
@@ -139,6 +187,22 @@ public final class AttemptGroup implements AttemptRace.Cluster {
                                     workerIndex,
                                     worker.getConnection().createCloseException()));
         }
+    }
+
+    private void handleStoppingWorker(int workerIndex) {
+        if (getWorkers(AttemptRace.PRIMARY).get(workerIndex)) {
+            AttemptOutcome move = handover.checkAttempt();
+            if (move != null
+                    && owner.canAvoidWorkers().test(worker -> worker.isStopping() || worker.isLost())
+                    && tryAbandonAttempts()) {
+                race.abandonAttempts(move);
+            }
+        }
+    }
+
+    /** Taking the commit keeps the attempts from writing rows while they are abandoned. */
+    private boolean tryAbandonAttempts() {
+        return isCommitted.compareAndSet(false, true) || owner.target().tryAbandonAttempt();
     }
 
     void handleReport(int attemptIndex, Connection reporter, Failure failure) {
@@ -154,9 +218,9 @@ public final class AttemptGroup implements AttemptRace.Cluster {
         AttemptEvent.Failed failed = new AttemptEvent.Failed(
                 attemptIndex, failure.workerIndex(), new ZaffreException(failure.code(), failure.message()));
         if (failure.isSuspicion()) {
-            var _ = diagnosis.whenComplete((_, _) -> events.add(new AttemptEvent.PeerUnresponsive(failed)));
+            var _ = diagnosis.whenComplete((_, _) -> addEvent(new AttemptEvent.PeerUnresponsive(failed)));
         } else {
-            events.add(failed);
+            addEvent(failed);
         }
     }
 
@@ -202,20 +266,20 @@ public final class AttemptGroup implements AttemptRace.Cluster {
                                 .map(attempt -> attempt.findLookupWaits(waitSearchTimeout, Duration.ZERO))
                                 .toList()),
                         (stragglers, waitingWorkers) ->
-                                events.add(new AttemptEvent.StragglersFound(stragglers, waitingWorkers)));
+                                addEvent(new AttemptEvent.StragglersFound(stragglers, waitingWorkers)));
     }
 
     @Override
     public boolean canReschedule() {
-        // Taking the commit keeps the attempts from writing rows while they are abandoned.
-        return owner.canReschedule().getAsBoolean()
-                && (isCommitted.compareAndSet(false, true) || owner.target().tryAbandonAttempt());
+        return scope.getRetries().allowsRescheduling(clock.getTimeSince(startNanos))
+                && owner.canAvoidWorkers().test(WorkerSession::isLost)
+                && tryAbandonAttempts();
     }
 
     @Override
     public void handleCommit(int attemptIndex, Set<Integer> replacedWorkers) {
         for (int workerIndex : services.hedging().mode() == HedgingMode.ALWAYS ? Set.<Integer>of() : replacedWorkers) {
-            services.hedging().penalties().recordStraggler(getWorkerId(workerIndex), startNanos, System.nanoTime());
+            services.hedging().penalties().recordStraggler(getWorkerId(workerIndex), startNanos, clock.getNanos());
         }
         if (attemptIndex != AttemptRace.PRIMARY) {
             services.hedging().backupCommitCount().increment();
@@ -227,17 +291,19 @@ public final class AttemptGroup implements AttemptRace.Cluster {
         }
     }
 
-    private void startPrimary(AttemptRace race, PlanMonitor monitor, boolean isHedged) {
+    private void startPrimary(PlanMonitor monitor) {
         boolean isForced = isHedged && services.hedging().mode() == HedgingMode.ALWAYS;
         ThreadLocalRandom random = ThreadLocalRandom.current();
-        Attempt primary =
-                startAttempt(placement, spec, isForced && random.nextBoolean() ? FORCED_DELAY : Runnable::run);
+        Attempt primary = startAttempt(
+                placement,
+                spec,
+                isForced && random.nextBoolean() ? task -> clock.schedule(FORCED_DELAY, task) : Runnable::run);
         monitor.setSource(primary::collectUsage);
         if (hasLookups()) {
             scheduleStoreCheck(primary, FIRST_STORE_CHECK_DELAY);
         }
         if (isHedged) {
-            var _ = primary.whenHalfAcknowledged().thenRun(() -> events.add(new AttemptEvent.QuorumReached()));
+            var _ = primary.whenHalfAcknowledged().thenRun(() -> addShortEvent(new AttemptEvent.QuorumReached()));
         }
         if (isForced) {
             int[] workerIndexes = primary.getWorkerIndexes().stream().toArray();
@@ -253,7 +319,7 @@ public final class AttemptGroup implements AttemptRace.Cluster {
 
     /** An attempt that waits for the store costs no CPU, so it must neither keep others waiting nor time out as congestion. */
     private void scheduleStoreCheck(Attempt attempt, Duration delay) {
-        Timeouts.runOnTimeout(owner.permit().whenReleased(), delay, () -> {
+        clock.runOnTimeout(owner.permit().whenReleased(), delay, () -> {
             var _ = attempt.findLookupWaits(MAX_STORE_CHECK_DELAY, SLOW_STORE_WAIT)
                     .thenAccept(waitingWorkers -> {
                         if (waitingWorkers.isEmpty()) {
@@ -278,16 +344,20 @@ public final class AttemptGroup implements AttemptRace.Cluster {
         // A worker that was dropped before this attempt was registered is reported to no listener.
         attemptPlacement.workers().stream().filter(WorkerSession::isLost).forEach(worker -> handleLoss(index, worker));
         var _ = attempt.startWorkers(
-                        (workerIndex, failure) -> events.add(new AttemptEvent.Failed(index, workerIndex, failure)))
+                        (workerIndex, failure) -> addEvent(new AttemptEvent.Failed(index, workerIndex, failure)))
                 .thenRun(() -> owner.acknowledgement().complete(null));
         services.attempts().getStartFlusher().handleStart();
         rootStarter.execute(() -> {
             var _ = attempt.startRoot()
-                    .whenComplete((_, failure) -> events.add(
-                            failure == null
-                                    ? new AttemptEvent.RootEnded(index)
-                                    : new AttemptEvent.Failed(
-                                            index, WorkerStates.NO_WORKER, ZaffreException.from(failure))));
+                    .thenCompose(_ -> attempt.whenRootEnded())
+                    .whenComplete((_, failure) -> {
+                        if (failure == null) {
+                            addShortEvent(new AttemptEvent.RootEnded(index));
+                        } else {
+                            addEvent(new AttemptEvent.Failed(
+                                    index, WorkerStates.NO_WORKER, ZaffreException.from(failure)));
+                        }
+                    });
         });
         return attempt;
     }
@@ -298,7 +368,7 @@ public final class AttemptGroup implements AttemptRace.Cluster {
                     if (!isCommitted.compareAndSet(false, true)) {
                         return Optional.empty();
                     }
-                    events.add(new AttemptEvent.Committed(attemptIndex));
+                    addShortEvent(new AttemptEvent.Committed(attemptIndex));
                     return Optional.of(new PermitReleasingSink(
                             owner.target().openSink(context, attempt::markDelivering), owner.permit()));
                 });

@@ -6,10 +6,10 @@ import dev.zaffre.common.ZaffreException;
 public sealed interface AttemptOutcome {
     record Completed() implements AttemptOutcome {}
 
-    /** The client is idle and other queries need the workers' memory. A later attempt resumes the result. */
+    /** The client is idle and other queries need the workers' memory or one of them is stopping. A later attempt resumes the result. */
     record Suspended() implements AttemptOutcome {}
 
-    /** The attempts were abandoned because a worker is unresponsive, and replicas can do its work. */
+    /** The attempts were abandoned because a worker is unresponsive or stopping, and replicas can do its work. */
     record Rescheduled() implements AttemptOutcome {}
 
     /** {@code workerIndex} is the worker that failed, or NO_WORKER. */

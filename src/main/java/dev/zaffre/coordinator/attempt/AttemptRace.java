@@ -5,8 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.retry.FailureRule;
+import dev.zaffre.coordinator.retry.RetryBudget;
 import dev.zaffre.coordinator.stage.QueryScope;
-import dev.zaffre.coordinator.stage.RetryPolicy;
 import dev.zaffre.coordinator.stage.SuspensionException;
 import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.layout.WorkerStates;
@@ -76,7 +77,7 @@ final class AttemptRace {
     }
 
     private final Cluster cluster;
-    private final RetryPolicy retries;
+    private final RetryBudget retries;
     private final HedgePolicy.@Nullable Shape hedging;
     private final LongSupplier clock;
     private final long startNanos;
@@ -95,7 +96,7 @@ final class AttemptRace {
     private @Nullable AttemptOutcome outcome;
 
     /** {@code hedging} is absent if the primary attempt retains no output, and so has no backups. */
-    AttemptRace(Cluster cluster, RetryPolicy retries, HedgePolicy.@Nullable Shape hedging, LongSupplier clock) {
+    AttemptRace(Cluster cluster, RetryBudget retries, HedgePolicy.@Nullable Shape hedging, LongSupplier clock) {
         this.cluster = cluster;
         this.retries = retries;
         this.hedging = hedging;
@@ -116,7 +117,11 @@ final class AttemptRace {
         return state == State.AWAITING_DEADLINE ? Math.max(0, deadlineNanos - clock.getAsLong()) : Long.MAX_VALUE;
     }
 
+    /** It does nothing unless the timeout is due, because a timer may expire just as it is cancelled. */
     void handleTimeout() {
+        if (getTimeoutNanos() > 0) {
+            return;
+        }
         if (!mayStartBackup()) {
             state = State.AWAITING_COMMIT;
         } else if (requireNonNull(hedging).hasBudget()) {
@@ -154,6 +159,10 @@ final class AttemptRace {
                 }
             }
         }
+    }
+
+    void abandonAttempts(AttemptOutcome reason) {
+        outcome = reason;
     }
 
     /** Starts a backup outside the budget: without {@code workerIndex} if possible, or else with moved consumers. */
@@ -248,7 +257,7 @@ final class AttemptRace {
         lastFailure = failure instanceof SuspensionException
                 ? new AttemptOutcome.Suspended()
                 : new AttemptOutcome.Failed(convertFailure(failure), event.workerIndex());
-        boolean isWorkerFault = event.workerIndex() != WorkerStates.NO_WORKER && RetryPolicy.isWorkerFault(failure);
+        boolean isWorkerFault = event.workerIndex() != WorkerStates.NO_WORKER && FailureRule.isWorkerFault(failure);
         // A backup needs memory beside the primary attempt, which may succeed alone.
         boolean isBackupFault = attemptIndex != PRIMARY && failure.getCode() == ErrorCode.MEMORY_LIMIT_EXCEEDED;
         if (state == State.COMMITTED || !(isWorkerFault || isBackupFault)) {
@@ -256,15 +265,13 @@ final class AttemptRace {
             return;
         }
         failedAttempts.set(attemptIndex);
-        if (isWorkerFault) {
-            failedWorkers.add(event.workerIndex());
-        }
+        boolean isNewFault = isWorkerFault && failedWorkers.add(event.workerIndex());
         if (attemptIndex == PRIMARY) {
             streamLiveAttempts()
                     .filter(index -> !replacedByAttempt.get(index).contains(event.workerIndex()))
                     .forEach(failedAttempts::set);
-            if (streamLiveAttempts().findAny().isPresent()) {
-                retries.recordReplacedWorker(cluster.getWorkerId(event.workerIndex()), failure.getCode());
+            if (isNewFault && streamLiveAttempts().findAny().isPresent()) {
+                retries.recordBackup(failure, cluster.getWorkerId(event.workerIndex()), startNanos);
             }
         }
         if (streamLiveAttempts().findAny().isEmpty() && !(isWorkerFault && tryRecover(failure, event.workerIndex()))) {
@@ -285,12 +292,11 @@ final class AttemptRace {
     private boolean tryRecover(ZaffreException failure, int workerIndex) {
         if (hedging == null
                 || !hedging.hasBudget()
-                || !retries.allowsBackup(failure)
+                || !retries.allowsBackup(failure, cluster.getWorkerId(workerIndex))
                 || !(tryStartBackup(replacedByAttempt.getLast()) || tryStartBackup(Set.of()))) {
             return false;
         }
-        retries.recordBackup(failure);
-        retries.recordReplacedWorker(cluster.getWorkerId(workerIndex), failure.getCode());
+        retries.recordBackup(failure, cluster.getWorkerId(workerIndex), startNanos);
         hedging.chargeHedge();
         return true;
     }

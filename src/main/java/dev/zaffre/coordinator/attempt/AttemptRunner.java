@@ -2,7 +2,6 @@ package dev.zaffre.coordinator.attempt;
 
 import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.coordinator.scheduling.AttemptPlacement;
-import dev.zaffre.coordinator.stage.CrashIsolation;
 import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.AttemptIds;
 import dev.zaffre.dispatch.ControlMessages.AttemptSpec;
@@ -19,7 +18,6 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class AttemptRunner {
     private record Registration(AttemptGroup group, int attemptIndex) {}
 
-    private final CrashIsolation crashIsolation = new CrashIsolation(System::nanoTime);
     private final TaskHost host;
     private final long incarnation;
     private final AtomicLong attemptCount = new AtomicLong();
@@ -32,7 +30,6 @@ public final class AttemptRunner {
         incarnation = transport.getSelf().incarnation();
         startFlusher = new StartFlusher(transport::flushBatches, System::nanoTime);
         membership.setFinishedAttempts(() -> finishedAttempts);
-        membership.addLossListener(crashIsolation::recordLoss);
         membership.addLossListener(worker -> registrationsById
                 .values()
                 .forEach(registration -> registration.group().handleLoss(registration.attemptIndex(), worker)));
@@ -47,10 +44,6 @@ public final class AttemptRunner {
 
     public StartFlusher getStartFlusher() {
         return startFlusher;
-    }
-
-    public CrashIsolation getCrashIsolation() {
-        return crashIsolation;
     }
 
     /** Creates the attempt {@code attemptIndex} of {@code group}. The caller passes it to {@link #releaseAttempt}. */

@@ -1,10 +1,10 @@
 package dev.zaffre.coordinator.cluster;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.retry.WorkerHealth;
 import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.Heartbeat;
 import dev.zaffre.dispatch.ControlMessages.HeartbeatResponse;
@@ -17,7 +17,6 @@ import dev.zaffre.transport.IdleTimeout;
 import dev.zaffre.transport.Transport;
 import dev.zaffre.transport.TransportSettings;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentNavigableMap;
@@ -27,6 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,22 +42,11 @@ public final class Membership {
     /** Heartbeats are one interval further apart for each this many workers, up to the suspicion timeout. */
     private static final int WORKERS_PER_INTERVAL = 128;
 
-    /** How long a dropped worker counts as absent, because it may be restarting. */
-    private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(16);
-
     private final ConcurrentNavigableMap<String, WorkerSession> sessionsById = new ConcurrentSkipListMap<>();
-    private final List<Consumer<WorkerSession>> lossListeners = new CopyOnWriteArrayList<>();
+    private final List<Consumer<WorkerSession>> stateListeners = new CopyOnWriteArrayList<>();
     private final AtomicLong version = new AtomicLong();
 
-    /** The System.nanoTime until which a worker was or counts as absent. */
-    private final AtomicLong absenceEndNanos = new AtomicLong(Long.MIN_VALUE);
-
-    @GuardedBy("this")
-    private final Set<WorkerSession> responsiveSessions = new HashSet<>();
-
-    @GuardedBy("this")
-    private DowntimeHistory downtimeHistory = new DowntimeHistory(System.nanoTime(), System.nanoTime());
-
+    private final List<Consumer<WorkerSession>> joinListeners = new CopyOnWriteArrayList<>();
     private final Predicate<String> isDrained;
     private final Predicate<String> hasDiskFailed;
     private final Duration interval;
@@ -99,26 +88,10 @@ public final class Membership {
         return !sessionsById.values().stream().allMatch(WorkerSession::isLost);
     }
 
-    /** Returns whether a worker is cut off from its peers, or was suspected or possibly restarting during the last {@code period}. */
-    public boolean hasAbsenceWithin(Duration period) {
-        return absenceEndNanos.get() > System.nanoTime() - period.toNanos()
-                || !listUnresponsiveWorkerIds().isEmpty();
-    }
-
-    public synchronized DowntimeHistory getDowntimeHistory() {
-        // A link may have broken since the last check for silence.
-        sessionsById.values().forEach(this::updateAbsenceTimes);
-        return downtimeHistory;
-    }
-
-    private synchronized void updateAbsenceTimes(WorkerSession session) {
-        if (session.isResponsive()) {
-            if (responsiveSessions.add(session)) {
-                downtimeHistory = new DowntimeHistory(downtimeHistory.lastStartNanos(), System.nanoTime());
-            }
-        } else if (responsiveSessions.remove(session)) {
-            downtimeHistory = new DowntimeHistory(System.nanoTime(), downtimeHistory.lastEndNanos());
-        }
+    /** Reports each join, absence and return to {@code health}. {@code getRack} takes the id of a worker that has just joined. */
+    public void trackHealth(WorkerHealth health, UnaryOperator<String> getRack) {
+        joinListeners.add(worker -> health.recordJoin(worker.getId(), getRack.apply(worker.getId())));
+        stateListeners.addFirst(worker -> health.recordState(worker.getId(), worker.isResponsive()));
     }
 
     /** Returns the healthy workers, or all if none is. */
@@ -137,9 +110,13 @@ public final class Membership {
         return version.get();
     }
 
-    /** Runs {@code listener} when a worker is dropped, and repeatedly while one is suspected. */
+    /** Runs {@code listener} when a worker is dropped, and repeatedly while one is suspected or stopping. */
     public void addLossListener(Consumer<WorkerSession> listener) {
-        lossListeners.add(listener);
+        stateListeners.add(worker -> {
+            if (worker.isLost() || worker.isStopping()) {
+                listener.accept(worker);
+            }
+        });
     }
 
     /** Sets what each response to a heartbeat reports. */
@@ -147,13 +124,8 @@ public final class Membership {
         finishedAttempts = source;
     }
 
-    private void reportIfLost(WorkerSession session) {
-        updateAbsenceTimes(session);
-        if (session.isLost()) {
-            Duration absenceTime = session.getConnection().isOpen() ? interval : RESTART_TIMEOUT;
-            absenceEndNanos.accumulateAndGet(System.nanoTime() + absenceTime.toNanos(), Math::max);
-            lossListeners.forEach(listener -> listener.accept(session));
-        }
+    private void reportState(WorkerSession session) {
+        stateListeners.forEach(listener -> listener.accept(session));
     }
 
     private Empty addWorker(Connection connection, Join join) {
@@ -169,15 +141,16 @@ public final class Membership {
         }
         sessionsById.put(session.getId(), session);
         version.incrementAndGet();
+        joinListeners.forEach(listener -> listener.accept(session));
         LOGGER.info("Worker {} joined", connection);
         IdleTimeout.start(connection, interval.dividedBy(2), leaseTimeout, silence -> {
             session.checkSilence(silence, suspicionTimeout);
-            reportIfLost(session);
+            reportState(session);
         });
         connection.addCloseListener(() -> {
             sessionsById.remove(session.getId(), session);
             version.incrementAndGet();
-            reportIfLost(session);
+            reportState(session);
             LOGGER.warn(connection.createCloseException().getMessage());
         });
         return Empty.INSTANCE;

@@ -154,9 +154,9 @@ public final class WorkerSession {
                 });
     }
 
-    /** Returns whether the worker was dropped without having announced a shutdown. */
-    public boolean hasEndedAbruptly() {
-        return !connection.isOpen() && !heartbeat.stopping();
+    /** Returns whether the worker has announced its shutdown. */
+    public boolean isStopping() {
+        return heartbeat.stopping();
     }
 
     public long getScanLatencyNanos() {

@@ -1,7 +1,6 @@
 package dev.zaffre.coordinator.stage;
 
 import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.Timeouts;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
@@ -9,6 +8,7 @@ import dev.zaffre.coordinator.attempt.AttemptGroup;
 import dev.zaffre.coordinator.attempt.AttemptOutcome;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.coordinator.result.ResultTarget;
+import dev.zaffre.coordinator.retry.RetryBudget;
 import dev.zaffre.coordinator.routing.RangeSample;
 import dev.zaffre.coordinator.scheduling.AttemptPlacement;
 import dev.zaffre.coordinator.scheduling.LayoutRequest;
@@ -16,23 +16,23 @@ import dev.zaffre.dispatch.ControlMessages.AttemptSpec;
 import dev.zaffre.dispatch.layout.TaskLayout;
 import dev.zaffre.dispatch.layout.WorkerStates;
 import dev.zaffre.plan.QueryPlan;
-import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one primary attempt of a stage, with its backups, from the request for its permit to its outcome. Not thread-safe. */
 final class AttemptLauncher {
-    /** {@code failedWorkerId} is present if a worker has caused the outcome's failure. */
-    record Result(AttemptOutcome outcome, @Nullable String failedWorkerId) {}
+    /**
+     * @param failedWorkerId present if a worker has caused the outcome's failure
+     * @param startNanos when the attempt got its permit
+     */
+    record Result(AttemptOutcome outcome, @Nullable String failedWorkerId, long startNanos) {}
 
     private final Stage stage;
     private final ExecutionServices services;
-    private final RetryPolicy retries;
+    private final RetryBudget retries;
     private final AttemptPlacer placer;
     private final PlanImages images;
     private final RangeSample samples;
-    private long startNanos;
 
     AttemptLauncher(Stage stage, AttemptPlacer placer, PlanImages images, RangeSample samples) {
         this.samples = samples;
@@ -40,100 +40,74 @@ final class AttemptLauncher {
         this.placer = placer;
         this.images = images;
         services = stage.services();
-        retries = stage.retries();
+        retries = stage.scope().getRetries();
     }
 
-    /** Returns the time since the last attempt got its permit. */
-    Duration getRunTime() {
-        return Duration.ofNanos(System.nanoTime() - startNanos);
-    }
-
-    /** Completes {@code acknowledgement} once the workers have accepted an attempt. */
-    Result runAttempts(
+    /** Completes {@code acknowledgement} once the workers have accepted an attempt. The result fails if the wait for a permit does. */
+    CompletableFuture<Result> runAttempts(
             LayoutRequest request, ResultTarget target, PlanMonitor monitor, CompletableFuture<Void> acknowledgement) {
-        QueryScope scope = stage.scope();
-        AttemptPlacement placement;
-        AttemptOutcome outcome;
-
-        List<WorkerSession> responsiveWorkers;
-        Duration isolationTime = retries.getCrashHistory()
-                .checkNextAttempt(() -> services.views().getView(true).getMembers());
-        CompletableFuture<Void> turnEnd = new CompletableFuture<>();
-        try (Permit permit = requestPermit(request, isolationTime, turnEnd)) {
-            scope.await(permit.whenGranted(), placer::checkOutage);
-            startNanos = System.nanoTime();
-            placement = placer.placeAttempt(request, permit);
-            retries.recordAttempt(placement.workers());
-            images.recordAttempt(placement);
-            responsiveWorkers = placement.workers().stream()
-                    .filter(WorkerSession::isResponsive)
-                    .toList();
-
-            AttemptSpec spec = createSpec(request.plan(), placement.layout(), monitor.isTimed());
-            AttemptGroup.Owner owner = new AttemptGroup.Owner(
-                    target,
-                    permit,
-                    acknowledgement,
-                    () -> retries.allowsRescheduling(getRunTime())
-                            && placer.canAvoidWorkers(request, WorkerSession::isLost));
-            outcome = new AttemptGroup(services, placement, spec, owner).run(retries, scope, monitor);
-        } catch (ZaffreException failure) {
-            return new Result(new AttemptOutcome.Failed(failure, WorkerStates.NO_WORKER), null);
-        } finally {
-            turnEnd.complete(null);
-        }
-        recordCrash(outcome, target, responsiveWorkers);
-        // A worker may be lost between the last row and the release.
-        if (target.isComplete()) {
-            return new Result(new AttemptOutcome.Completed(), null);
-        }
-        if (!(outcome instanceof AttemptOutcome.Failed(ZaffreException failure, int workerIndex))) {
-            return new Result(outcome, null);
-        }
-        String workerId = workerIndex == WorkerStates.NO_WORKER
-                ? null
-                : placement.view().getMembers().get(workerIndex).getId();
-
-        return new Result(outcome, workerId);
-    }
-
-    /** With a positive {@code isolationTime}, it first waits for a turn, which {@code turnEnd} or that time of running ends. */
-    private Permit requestPermit(LayoutRequest request, Duration isolationTime, CompletableFuture<Void> turnEnd) {
-        placer.checkOutage();
-        if (isolationTime.isZero()) {
-            return stage.admission().requestPermit();
-        }
-        services.attempts().getCrashIsolation().acquireIsolationPermit(stage.scope(), turnEnd, () -> {
-            placer.checkPlacement(request);
-            placer.checkOutage();
-        });
+        placer.checkPartition();
         Permit permit = stage.admission().requestPermit();
-        var _ = permit.whenGranted()
-                .thenRun(() -> Timeouts.runOnTimeout(turnEnd, isolationTime, () -> turnEnd.complete(null)));
-        return permit;
+        AttemptGroup.Owner owner = new AttemptGroup.Owner(
+                target, permit, acknowledgement, isUnusable -> placer.canAvoidWorkers(request, isUnusable));
+        return stage.scope()
+                .await(permit.whenGranted(), placer::checkOutage)
+                .thenCompose(_ -> startGroup(request, owner, monitor))
+                .whenComplete((_, _) -> permit.close());
     }
 
-    private void recordCrash(AttemptOutcome outcome, ResultTarget target, List<WorkerSession> workers) {
-        if (outcome instanceof AttemptOutcome.Completed || target.isComplete() || target.hasProgressed()) {
-            retries.getCrashHistory().clear();
-            retries.recordProgress();
-        } else if (outcome instanceof AttemptOutcome.Rescheduled
-                || (outcome instanceof AttemptOutcome.Failed failed
-                        && failed.failure().getCode() == ErrorCode.WORKER_LOST)) {
-            retries.getCrashHistory().recordLoss(workers, getRunTime());
+    private CompletableFuture<Result> startGroup(LayoutRequest request, AttemptGroup.Owner owner, PlanMonitor monitor) {
+        long startNanos = services.clock().getNanos();
+        try {
+            AttemptPlacement placement = placer.placeAttempt(request, owner.permit());
+            if (stage.kind() != StageKind.IMAGE_BUILD) {
+                retries.recordPlacement();
+            }
+            images.recordAttempt(placement);
+            AttemptSpec spec = createSpec(request.plan(), placement.layout(), monitor.isTimed());
+            return new AttemptGroup(services, stage.scope(), placement, spec, owner)
+                    .run(monitor)
+                    .thenApply(outcome -> createResult(outcome, owner.target(), placement, startNanos));
+        } catch (ZaffreException failure) {
+            return CompletableFuture.completedFuture(
+                    new Result(new AttemptOutcome.Failed(failure, WorkerStates.NO_WORKER), null, startNanos));
         }
+    }
+
+    private Result createResult(
+            AttemptOutcome outcome, ResultTarget target, AttemptPlacement placement, long startNanos) {
+        // A worker may be lost between the last row and the release.
+        boolean isComplete = outcome instanceof AttemptOutcome.Completed || target.isComplete();
+        // A subquery shares its query's budget, and may complete before each of that query's failures.
+        if ((isComplete || target.hasProgressed()) && stage.kind() != StageKind.IMAGE_BUILD) {
+            retries.recordProgress();
+        }
+        if (isComplete) {
+            return new Result(new AttemptOutcome.Completed(), null, startNanos);
+        }
+        if (!(outcome instanceof AttemptOutcome.Failed(ZaffreException failure, int workerIndex))
+                || workerIndex == WorkerStates.NO_WORKER) {
+            return new Result(outcome, null, startNanos);
+        }
+        WorkerSession worker = placement.view().getMembers().get(workerIndex);
+        // A rolling restart ends any number of workers, and says nothing about the query.
+        return failure.getCode() == ErrorCode.WORKER_LOST
+                        && worker.isStopping()
+                        && worker.isLost()
+                        && !stage.kind().hasRequiredWorker()
+                ? new Result(new AttemptOutcome.Rescheduled(), null, startNanos)
+                : new Result(outcome, worker.getId(), startNanos);
     }
 
     private AttemptSpec createSpec(QueryPlan plan, TaskLayout layout, boolean isTimed) {
         Workload workload = stage.admission().getWorkload();
         boolean isHedged = !isTimed
                 && stage.kind() == StageKind.QUERY
-                && !retries.getCrashHistory().isQuarantined()
                 && services.hedging().isHedged(plan, workload);
         return new AttemptSpec(
                 layout.getSpec(),
                 samples.chooseBounds(layout),
-                images.acquireDescriptors(),
+                images.getDescriptors(),
                 workload,
                 isTimed,
                 isHedged,

@@ -1,8 +1,12 @@
 package dev.zaffre.coordinator.stage;
 
+import com.google.common.collect.Iterables;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import dev.zaffre.coordinator.cluster.WorkerSession;
+import dev.zaffre.coordinator.retry.RetryBudget;
 import dev.zaffre.coordinator.scheduling.AttemptPlacement;
 import dev.zaffre.coordinator.scheduling.ClusterView;
 import dev.zaffre.coordinator.scheduling.LayoutRequest;
@@ -20,19 +24,26 @@ import java.util.function.Predicate;
 
 /** Chooses the workers of a stage's attempts, and detects that no choice is left. Not thread-safe. */
 final class AttemptPlacer {
+    /** More faulty workers than this have a common cause, so avoiding the others does not help. */
+    private static final int MAX_FAULTY_COUNT = 8;
+
     private final Stage stage;
     private final ExecutionServices services;
-    private final RetryPolicy retries;
+    private final RetryBudget retries;
     private final boolean isInteractive;
     /** The work that is left, without the narrowing by subqueries. */
     private LayoutRequest remainingWork;
 
+    private final long startNanos;
     private boolean needsCurrentView;
+    private boolean wasChecked;
+    private boolean hasLostWorker;
 
     AttemptPlacer(Stage stage) {
         this.stage = stage;
         services = stage.services();
-        retries = stage.retries();
+        retries = stage.scope().getRetries();
+        startNanos = services.clock().getNanos();
         isInteractive = stage.admission().getWorkload().interactive();
         remainingWork = createRequest(stage.plan(), Map.of());
     }
@@ -57,9 +68,15 @@ final class AttemptPlacer {
         remainingWork = createRequest(stage.plan(), completeSplitsByFragment);
     }
 
-    /** Sets whether the next attempts must not use a cached view, because copies of files have changed. */
-    void setNeedsCurrentView(boolean isNeeded) {
-        needsCurrentView = isNeeded;
+    /** Makes the next attempts use no cached view, because copies of files have changed. */
+    void requireCurrentView() {
+        needsCurrentView = true;
+    }
+
+    /** Records the error of the last attempt, or of its images. */
+    void recordFailure(ErrorCode code) {
+        needsCurrentView = code == ErrorCode.DATA_UNAVAILABLE || code == ErrorCode.DATA_CORRUPT;
+        hasLostWorker = code == ErrorCode.WORKER_LOST;
     }
 
     /** {@code permit} is the granted permit of the attempt. */
@@ -67,40 +84,57 @@ final class AttemptPlacer {
         // A required worker may have joined after the last view was made.
         ClusterView view =
                 services.views().getView(needsCurrentView || stage.kind().hasRequiredWorker());
-        Set<String> faultyIds = new HashSet<>(retries.getFaultyWorkerIds());
-        Set<String> avoidedIds = new HashSet<>();
         // A penalty must not leave work on a faulty worker, so only a first attempt observes it.
-        if (isInteractive && stage.scope().getRetryCount() == 0) {
+        Set<String> avoidedIds = new HashSet<>();
+        if (stage.scope().getRetryCount() > 0) {
+            avoidedIds.addAll(services.health().listWorkersOfFailingRacks());
+        } else if (isInteractive) {
             avoidedIds.addAll(services.hedging()
                     .penalties()
-                    .selectAvoidedWorkers(view.getMembers().size(), System.nanoTime()));
+                    .selectAvoidedWorkers(
+                            view.getMembers().size(), services.clock().getNanos()));
         }
-        faultyIds.removeIf(stage::requiresWorker);
         avoidedIds.removeIf(stage::requiresWorker);
+        Set<String> faultyIds = selectFaultyWorkers(request, view);
         int concurrentCount = isInteractive && stage.kind() == StageKind.QUERY ? permit.countGrantedPermits() : 1;
         return services.planner().placeAttempt(request, view, faultyIds, avoidedIds, isInteractive, concurrentCount);
     }
 
-    /** Starts the timer of {@link #checkOutage} if the plan cannot run, however long ago its workers were lost. */
-    void checkPlacement() {
-        checkPlacement(remainingWork);
-    }
-
-    void checkPlacement(LayoutRequest request) {
-        retries.checkPlacement(() -> predictPlacement(request, services.views().getView(true), Set.of()));
-    }
-
-    /** Throws if the plan has been unable to run for too long. */
+    /**
+     * Throws if the plan has been unable to run for too long. A stage calls it while it waits, because a long wait alone, in a
+     * queue or for a large image, must not fail it.
+     */
     void checkOutage() {
-        // A build would fail at once, although its subqueries may still exclude the missing files.
+        // The subqueries of a build may still exclude the missing files, and its caller checks for itself.
         if (!stage.kind().hasRequiredWorker()
-                && services.attempts().getCrashIsolation().hasRecentLoss()) {
-            checkPlacement();
+                && (!wasChecked || retries.isBlocked() || services.health().hasAbsentWorker())) {
+            wasChecked = true;
+            try {
+                var _ = predictPlacement(remainingWork, services.views().getView(true), Set.of());
+            } catch (ZaffreException failure) {
+                retries.recordBlockage(failure);
+            }
         }
-        retries.checkOutage(() -> canAvoidWorkers(remainingWork, worker -> !worker.isResponsive()));
-        retries.checkPartition(() -> services.views().getView(false).getMembers(), this::listExchangingWorkers);
+        checkPartition();
     }
 
+    /**
+     * Throws if the plan needs a link that has long been broken. It may never have run, because the attempts that wait on that
+     * link hold the permits and the memory.
+     */
+    void checkPartition() {
+        long limitNanos = services.clock().getNanos() - RetryBudget.OUTAGE_TIMEOUT.toNanos();
+        if (limitNanos - startNanos > 0
+                && isPartitioned(services.views().getView(false).getMembers(), limitNanos)
+                && isPartitioned(listExchangingWorkers(), limitNanos)) {
+            throw new FinalFailure(
+                    ErrorCode.WORKER_LOST,
+                    "The workers that this query needs have not reached each other for %d s"
+                            .formatted(RetryBudget.OUTAGE_TIMEOUT.toSeconds()));
+        }
+    }
+
+    /** Returns whether a new attempt would use no worker that {@code isUnusable}, or can have another required worker. */
     boolean canAvoidWorkers(LayoutRequest request, Predicate<WorkerSession> isUnusable) {
         try {
             return predictPlacement(request).workers().stream().noneMatch(isUnusable);
@@ -109,18 +143,48 @@ final class AttemptPlacer {
         }
     }
 
-    /** Returns the workers of the next attempt if they send rows to each other. */
+    private static boolean isPartitioned(List<WorkerSession> workers, long sinceNanos) {
+        return workers.stream().anyMatch(worker -> worker.hasBrokenLink(workers, sinceNanos));
+    }
+
+    /** Returns the workers of the next attempt if they send rows to each other, or have failed to fetch an image. */
     private List<WorkerSession> listExchangingWorkers() {
         try {
             AttemptPlacement placement = predictPlacement(remainingWork);
-            return placement.layout().hasConsumerOnWorker() ? placement.workers() : List.of();
+            return hasLostWorker || placement.layout().hasConsumerOnWorker() ? placement.workers() : List.of();
         } catch (ZaffreException _) {
             return List.of();
         }
     }
 
+    /**
+     * Returns the faulty workers that an attempt avoids. An older fault may have ended, so it counts only if the attempt then
+     * needs neither the worker of a newer one nor one that it would wait for.
+     */
+    private Set<String> selectFaultyWorkers(LayoutRequest request, ClusterView view) {
+        List<String> candidateIds = retries.listFaultyWorkers();
+        if (candidateIds.isEmpty()) {
+            return Set.of();
+        }
+        Set<String> faultyIds = new HashSet<>();
+        for (String workerId : Iterables.limit(candidateIds, MAX_FAULTY_COUNT)) {
+            boolean isUseful = !stage.requiresWorker(workerId) && faultyIds.add(workerId);
+            if (isUseful && (faultyIds.size() > 1 || services.health().hasAbsentWorker())) {
+                List<WorkerSession> workers =
+                        predictPlacement(request, view, faultyIds).workers();
+                if (workers.stream().anyMatch(worker -> !worker.isResponsive() && !worker.isLost())
+                        || (faultyIds.size() > 1
+                                && workers.stream().anyMatch(worker -> faultyIds.contains(worker.getId())))) {
+                    faultyIds.remove(workerId);
+                }
+            }
+        }
+        return faultyIds;
+    }
+
     private AttemptPlacement predictPlacement(LayoutRequest request) {
-        return predictPlacement(request, services.views().getView(false), retries.getFaultyWorkerIds());
+        ClusterView view = services.views().getView(false);
+        return predictPlacement(request, view, selectFaultyWorkers(request, view));
     }
 
     private AttemptPlacement predictPlacement(LayoutRequest request, ClusterView view, Set<String> faultyIds) {

@@ -4,7 +4,9 @@ import dev.zaffre.broadcast.BroadcastSettings;
 import dev.zaffre.broadcast.ImageDirectory;
 import dev.zaffre.broadcast.LiveWorker;
 import dev.zaffre.common.Configuration;
+import dev.zaffre.common.EventClock;
 import dev.zaffre.common.Metrics;
+import dev.zaffre.common.SystemClock;
 import dev.zaffre.coordinator.access.Authenticator;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.admission.BandwidthBudget;
@@ -15,6 +17,7 @@ import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.coordinator.query.PreparedQuery;
 import dev.zaffre.coordinator.query.QueryCatalog;
 import dev.zaffre.coordinator.query.QueryEngine;
+import dev.zaffre.coordinator.retry.WorkerHealth;
 import dev.zaffre.coordinator.scheduling.AttemptPlanner;
 import dev.zaffre.coordinator.scheduling.ViewRegistry;
 import dev.zaffre.coordinator.stage.DistributedQuery.PinnedPlan;
@@ -29,6 +32,7 @@ import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.StatementDescription;
 import dev.zaffre.table.metadata.CoordinatorStorage;
 import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.transport.Transport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,19 +56,23 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
             Metrics metrics) {
         ImageDirectory images = new ImageDirectory(
                 transport, configuration, metrics, this::runSharedBuild, () -> listLiveWorkers(membership));
-        MemoryPressure memoryPressure = new MemoryPressure(System::nanoTime);
+        EventClock clock = SystemClock.INSTANCE;
+        MemoryPressure memoryPressure = new MemoryPressure(clock::getNanos);
+        WorkerHealth health = new WorkerHealth(clock);
+        membership.trackHealth(health, workerId -> findRack(storage, workerId));
         services = new ExecutionServices(
+                clock,
                 storage,
                 images,
                 lookups.getTimeout(),
-                membership,
+                health,
                 new ViewRegistry(transport, membership),
                 new AttemptPlanner(storage, configuration),
                 new AttemptRunner(transport, host, membership),
                 new Hedging(configuration, metrics),
                 memoryPressure,
                 new AdmissionController(configuration, memoryPressure),
-                new BandwidthBudget(configuration.get(SpoolSettings.BACKGROUND_RATE), System::nanoTime));
+                new BandwidthBudget(configuration.get(SpoolSettings.BACKGROUND_RATE), clock::getNanos));
         storage.setVersionPreparer(this::prepareImages);
         storage.setLookupTables(lookups::hasTable);
         catalog = new ClusterCatalog(lookups, images, membership, storage.getReplicaLocations(), authenticator);
@@ -82,7 +90,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
     /** Prepares a plan that writes files. The caller keeps {@code tables} pinned until it has ended. */
     public InternalExecution prepareInternalPlan(QueryPlan plan, TableSnapshot tables, QueryOwner owner) {
         return new InternalExecution(
-                Stage.createOutermost(plan, /* isWrite= */ true, tables, services, new QueryScope(owner)));
+                Stage.createStage(plan, /* isWrite= */ true, tables, services, services.createScope(owner)));
     }
 
     /** Runs {@code planning} with a planner that sees {@code tables}, and authorizes {@code user}. */
@@ -135,6 +143,11 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
                 .prepareVersions(
                         proposed.listProposedVersions(),
                         new BuildRunner(services, QueryOwner.BACKGROUND, new PlanMonitor(false)));
+    }
+
+    private static String findRack(CoordinatorStorage storage, String workerId) {
+        ReplicaLocations.Worker worker = storage.getReplicaLocations().findWorker(workerId);
+        return worker == null ? "" : worker.rack();
     }
 
     private static List<LiveWorker> listLiveWorkers(Membership membership) {

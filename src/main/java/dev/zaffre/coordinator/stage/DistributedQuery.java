@@ -2,7 +2,7 @@ package dev.zaffre.coordinator.stage;
 
 import static dev.zaffre.common.Units.toMillis;
 
-import dev.zaffre.common.BlockingTasks;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
@@ -19,7 +19,6 @@ import dev.zaffre.plan.PlanOutline;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.ResultWriter;
 import dev.zaffre.sql.MetadataStatements;
-import dev.zaffre.sql.SubqueryBounds;
 import dev.zaffre.table.metadata.TableSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,8 +26,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,31 +46,34 @@ final class DistributedQuery implements PreparedQuery {
             TableSnapshot tables,
             Function<PlanFallback, CompletableFuture<QueryPlan>> fallbackPlanner) {}
 
+    /** Where the plans of one statement put their rows. */
+    private record Run(ResultWriter writer, Function<QueryPlan, ResultTarget> createTarget) {}
+
     private final ExecutionServices services;
     private volatile PlanMonitor monitor;
     private final QueryScope scope;
-    private final long submittedNanos = System.nanoTime();
+    private final long submittedNanos;
     private final double planningMillis;
     /** Whoever sets it, the start or an earlier cancellation, releases {@link #tables}. */
-    private final AtomicBoolean claimed = new AtomicBoolean();
+    @GuardedBy("this")
+    private boolean isClaimed;
 
-    /** Excludes {@link #checkOutage} while the query runs, because {@link #execution} is not thread-safe. */
-    private final Semaphore executionPermit = new Semaphore(1);
-
-    private volatile long lastOutageCheckNanos = submittedNanos;
-    private final CompletableFuture<Void> end = new CompletableFuture<>();
-
+    private volatile long lastOutageCheckNanos;
     private volatile @Nullable Double releasedAfterMillis;
 
+    private final QueryPlan firstPlan;
     private volatile QueryPlan plan;
     private final Function<PlanFallback, CompletableFuture<QueryPlan>> fallbackPlanner;
     private final TableSnapshot tables;
     private final PlanExecution execution;
 
     DistributedQuery(Supplier<PinnedPlan> planner, QueryOwner owner, ExecutionServices services) {
-        scope = new QueryScope(owner);
+        submittedNanos = services.clock().getNanos();
+        lastOutageCheckNanos = submittedNanos;
+        scope = services.createScope(owner);
         PinnedPlan pinned = planner.get();
-        plan = pinned.plan();
+        firstPlan = pinned.plan();
+        plan = firstPlan;
         tables = pinned.tables();
         fallbackPlanner = pinned.fallbackPlanner();
 
@@ -85,7 +85,7 @@ final class DistributedQuery implements PreparedQuery {
             tables.close();
             throw e;
         }
-        planningMillis = toMillis(System.nanoTime() - submittedNanos);
+        planningMillis = getElapsedMillis();
     }
 
     @Override
@@ -103,45 +103,31 @@ final class DistributedQuery implements PreparedQuery {
         execution.checkCapacity();
     }
 
+    /** Once the query has started, its stage does this check. */
     @Override
-    public void checkOutage() {
-        // The files that a plan needs are unknown until its subqueries have run.
-        if (claimed.get()
-                || SubqueryBounds.mayNarrowScans(plan)
-                || System.nanoTime() - lastOutageCheckNanos < OUTAGE_CHECK_INTERVAL.toNanos()
-                || !executionPermit.tryAcquire()) {
-            return;
-        }
-        try {
-            if (lastOutageCheckNanos == submittedNanos
-                    || services.membership().hasAbsenceWithin(OUTAGE_CHECK_INTERVAL)) {
-                execution.checkPlacement();
-            }
-            lastOutageCheckNanos = System.nanoTime();
-            execution.checkOutage();
-        } finally {
-            executionPermit.release();
+    public synchronized void checkOutage() {
+        if (!isClaimed && services.clock().getTimeSince(lastOutageCheckNanos).compareTo(OUTAGE_CHECK_INTERVAL) >= 0) {
+            lastOutageCheckNanos = services.clock().getNanos();
+            execution.checkQueuedOutage();
         }
     }
 
     @Override
     public void start(String queryId, ResultWriter writer) {
-        Permit permit = execution.requestStartPermit();
-        var _ = end.thenRun(permit::close);
-        var _ = permit.whenGranted().thenRun(() -> {
-            if (claimed.compareAndSet(false, true)) {
-                BlockingTasks.start(() -> run(queryId, writer));
-            }
-        });
+        if (tryClaim()) {
+            Permit permit = execution.requestStartPermit();
+            var _ = CompletableFuture.completedFuture(permit)
+                    .thenComposeAsync(_ -> runStatement(permit, writer), scope.getEvents()::executeInline)
+                    .whenComplete((_, failure) -> handleEnd(queryId, writer, failure));
+        }
     }
 
     @Override
     public void cancel() {
         scope.cancel();
-        if (claimed.compareAndSet(false, true)) {
+        if (tryClaim()) {
             tables.close();
-            releasedAfterMillis = toMillis(System.nanoTime() - submittedNanos);
-            end.complete(null);
+            releasedAfterMillis = getElapsedMillis();
         }
     }
 
@@ -156,110 +142,124 @@ final class DistributedQuery implements PreparedQuery {
         return monitor.fetchProgress();
     }
 
-    private void run(String queryId, ResultWriter writer) {
-        executionPermit.acquireUninterruptibly();
-        try {
-            if (plan.analyzedPlan() == null) {
-                runWithFallback(writer, current -> createSpoolTarget(current, writer));
-            } else {
-                QueryPlan report = MetadataStatements.createTextPlan(analyzePlan(writer));
-                createExecution(report, new PlanMonitor(false)).run(createSpoolTarget(report, writer));
-            }
-        } catch (RuntimeException | Error e) {
-            ZaffreException failure = ZaffreException.from(e);
-            if (failure.getCode() == ErrorCode.INTERNAL_ERROR) {
-                LOGGER.error("Query {} failed", queryId, failure);
-            }
-            writer.fail(failure);
-        } finally {
-            tables.close();
-            end.complete(null);
+    private synchronized boolean tryClaim() {
+        boolean wasClaimed = isClaimed;
+        isClaimed = true;
+        return !wasClaimed;
+    }
+
+    private double getElapsedMillis() {
+        return toMillis(services.clock().getNanos() - submittedNanos);
+    }
+
+    private CompletableFuture<Void> runStatement(Permit startPermit, ResultWriter writer) {
+        if (plan.analyzedPlan() == null) {
+            return runWithFallback(startPermit, new Run(writer, current -> createSpoolTarget(current, writer)));
         }
-        var _ = scope.getReleases().thenRun(() -> releasedAfterMillis = toMillis(System.nanoTime() - submittedNanos));
+        Run run = new Run(writer, _ -> new DiscardingTarget());
+        return runWithFallback(startPermit, run)
+                .thenCompose(_ -> analyzeRun(run, 1))
+                .thenCompose(text -> {
+                    QueryPlan report = MetadataStatements.createTextPlan(text);
+                    return createExecution(report, new PlanMonitor(false)).run(createSpoolTarget(report, writer));
+                });
+    }
+
+    private void handleEnd(String queryId, ResultWriter writer, @Nullable Throwable cause) {
+        try (tables) {
+            if (cause != null) {
+                ZaffreException failure = ZaffreException.from(cause);
+                if (failure.getCode() == ErrorCode.INTERNAL_ERROR) {
+                    LOGGER.error("Query {} failed", queryId, failure);
+                }
+                writer.fail(failure);
+            }
+        }
+        var _ = scope.getReleases().thenRun(() -> releasedAfterMillis = getElapsedMillis());
     }
 
     /** Runs the plan, and then each distinct {@link PlanFallback} while they fail and no row is delivered. */
-    private void runWithFallback(ResultWriter writer, Function<QueryPlan, ResultTarget> createTarget) {
-        List<QueryPlan> failedPlans = new ArrayList<>(List.of(plan));
-        ZaffreException failure;
-        try {
-            runExecution(execution, writer, createTarget);
-            return;
-        } catch (ZaffreException e) {
-            failure = e;
-        }
-        for (List<PlanFallback> sequence : PlanFallback.SEQUENCES) {
-            for (PlanFallback fallback : sequence) {
-                if (!fallback.handlesError(failure, plan) || !writer.tryReset()) {
-                    break;
-                }
-                QueryPlan nextPlan = awaitFallbackPlan(fallback);
-                if (!failedPlans.contains(nextPlan)) {
-                    try {
-                        runExecution(prepareRerun(nextPlan), writer, createTarget);
-                        return;
-                    } catch (ZaffreException e) {
-                        failure = e;
-                        failedPlans.add(nextPlan);
+    private CompletableFuture<Void> runWithFallback(Permit startPermit, Run run) {
+        return moveRootOnFailure(
+                        execution.runAfter(startPermit, run.createTarget().apply(plan)), run)
+                .exceptionallyCompose(failure -> {
+                    List<QueryPlan> failedPlans = new ArrayList<>(List.of(firstPlan));
+                    CompletableFuture<Void> result = CompletableFuture.failedFuture(failure);
+                    for (List<PlanFallback> sequence : PlanFallback.SEQUENCES) {
+                        result = result.exceptionallyCompose(last -> runFallbacks(sequence, last, failedPlans, run));
                     }
-                }
-            }
-        }
-        throw failure;
+                    return result;
+                });
     }
 
-    /** Runs {@code stage}, which executes {@link #plan}. If its root task cannot spill, a worker runs that task's steps. */
-    private void runExecution(
-            PlanExecution stage, ResultWriter writer, Function<QueryPlan, ResultTarget> createTarget) {
-        try {
-            stage.run(createTarget.apply(plan));
-        } catch (RootSpillFailure failure) {
-            if (!writer.tryReset()) {
-                throw failure;
-            }
-            QueryPlan nextPlan = plan.moveRootToWorker();
-            prepareRerun(nextPlan).run(createTarget.apply(nextPlan));
+    private CompletableFuture<Void> runFallbacks(
+            List<PlanFallback> sequence, Throwable cause, List<QueryPlan> failedPlans, Run run) {
+        ZaffreException failure = ZaffreException.from(cause);
+        if (sequence.isEmpty()
+                || !sequence.getFirst().handlesError(failure, plan)
+                || !run.writer().tryReset()) {
+            throw failure;
         }
+        CompletableFuture<QueryPlan> planning = fallbackPlanner.apply(sequence.getFirst());
+        return scope.await(planning)
+                .whenComplete((_, _) -> planning.cancel(false))
+                .thenCompose(nextPlan -> {
+                    if (failedPlans.contains(nextPlan)) {
+                        throw failure;
+                    }
+                    failedPlans.add(nextPlan);
+                    return moveRootOnFailure(rerunPlan(nextPlan, run), run);
+                })
+                .exceptionallyCompose(
+                        last -> runFallbacks(sequence.subList(1, sequence.size()), last, failedPlans, run));
+    }
+
+    /** If the root task of {@code result}, an execution of {@link #plan}, cannot spill, a worker runs that task's steps. */
+    private CompletableFuture<Void> moveRootOnFailure(CompletableFuture<Void> result, Run run) {
+        return result.exceptionallyCompose(failure -> ZaffreException.from(failure) instanceof RootSpillFailure
+                        && run.writer().tryReset()
+                ? rerunPlan(plan.moveRootToWorker(), run)
+                : CompletableFuture.failedFuture(failure));
     }
 
     private PlanExecution createExecution(QueryPlan stagePlan, PlanMonitor stageMonitor) {
         return new PlanExecution(
-                Stage.createOutermost(stagePlan, /* isWrite= */ false, tables, services, scope),
-                stageMonitor,
-                Map.of());
+                Stage.createStage(stagePlan, /* isWrite= */ false, tables, services, scope), stageMonitor, Map.of());
     }
 
     private ResultTarget createSpoolTarget(QueryPlan stagePlan, ResultWriter writer) {
-        return new SpoolTarget(stagePlan, writer, services.memoryPressure(), System::nanoTime);
+        return new SpoolTarget(stagePlan, writer, services.memoryPressure(), services.clock()::getNanos);
     }
 
-    private PlanExecution prepareRerun(QueryPlan nextPlan) {
+    private CompletableFuture<Void> rerunPlan(QueryPlan nextPlan, Run run) {
         scope.countRetry();
         monitor = new PlanMonitor(monitor.isTimed());
         plan = nextPlan;
-        return createExecution(plan.getExecutedPlan(), monitor);
+        return createExecution(plan.getExecutedPlan(), monitor)
+                .run(run.createTarget().apply(plan));
     }
 
-    private QueryPlan awaitFallbackPlan(PlanFallback fallback) {
-        CompletableFuture<QueryPlan> planning = fallbackPlanner.apply(fallback);
-        scope.addCancellationListener(() -> planning.cancel(false));
-        return scope.await(planning);
+    /** Returns the text of EXPLAIN ANALYZE. It repeats the plan if a worker has not reported its statistics of the last run. */
+    private CompletableFuture<String> analyzeRun(Run run, int runCount) {
+        double elapsedMillis = getElapsedMillis();
+        return scope.await(scope.getReleases())
+                .thenCompose(_ -> scope.await(monitor.countMissingReports()))
+                .thenCompose(missingCount -> {
+                    if (missingCount == 0) {
+                        return scope.await(monitor.fetchProgress())
+                                .thenApply(progress -> formatAnalysis(progress, elapsedMillis));
+                    }
+                    if (runCount == MAX_ANALYSIS_RUN_COUNT) {
+                        throw new ZaffreException(
+                                ErrorCode.WORKER_LOST,
+                                "In each of " + runCount
+                                        + " runs, a worker was lost before it reported its statistics");
+                    }
+                    return moveRootOnFailure(rerunPlan(plan, run), run).thenCompose(_ -> analyzeRun(run, runCount + 1));
+                });
     }
 
-    /** Runs the plan without keeping its rows, and returns the text of EXPLAIN ANALYZE. */
-    private String analyzePlan(ResultWriter writer) {
-        runWithFallback(writer, _ -> new DiscardingTarget());
-        double elapsedMillis = toMillis(System.nanoTime() - submittedNanos);
-        for (int runCount = 1; !awaitAllReports(); runCount++) {
-            if (runCount == MAX_ANALYSIS_RUN_COUNT) {
-                throw new ZaffreException(
-                        ErrorCode.WORKER_LOST,
-                        "In each of " + runCount + " runs, a worker was lost before it reported its statistics");
-            }
-            runExecution(prepareRerun(plan), writer, _ -> new DiscardingTarget());
-            elapsedMillis = toMillis(System.nanoTime() - submittedNanos);
-        }
-        QueryProgress progress = scope.await(monitor.fetchProgress());
+    private String formatAnalysis(QueryProgress progress, double elapsedMillis) {
         return PlanOutline.create(plan.getExecutedPlan(), progress.statisticsByPlan())
                         .formatText()
                 + String.format(
@@ -270,11 +270,5 @@ final class DistributedQuery implements PreparedQuery {
                         toMillis(monitor.getImageWaitNanos()),
                         progress.completedSplitCount(),
                         scope.getRetryCount());
-    }
-
-    /** Returns whether every worker has reported its statistics of the last run. */
-    private boolean awaitAllReports() {
-        scope.await(scope.getReleases());
-        return scope.await(monitor.countMissingReports()) == 0;
     }
 }

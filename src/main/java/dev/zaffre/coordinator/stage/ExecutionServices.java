@@ -1,10 +1,13 @@
 package dev.zaffre.coordinator.stage;
 
 import dev.zaffre.broadcast.ImageDirectory;
+import dev.zaffre.common.EventClock;
 import dev.zaffre.coordinator.admission.BandwidthBudget;
+import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.attempt.AttemptRunner;
 import dev.zaffre.coordinator.attempt.Hedging;
-import dev.zaffre.coordinator.cluster.Membership;
+import dev.zaffre.coordinator.retry.RetryBudget;
+import dev.zaffre.coordinator.retry.WorkerHealth;
 import dev.zaffre.coordinator.scheduling.AttemptPlanner;
 import dev.zaffre.coordinator.scheduling.ViewRegistry;
 import dev.zaffre.table.metadata.CoordinatorStorage;
@@ -12,14 +15,24 @@ import java.time.Duration;
 
 /** What all plan executions of a coordinator share. */
 public record ExecutionServices(
+        EventClock clock,
         CoordinatorStorage storage,
         ImageDirectory images,
         Duration lookupTimeout,
-        Membership membership,
+        WorkerHealth health,
         ViewRegistry views,
         AttemptPlanner planner,
         AttemptRunner attempts,
         Hedging hedging,
         MemoryPressure memoryPressure,
         AdmissionController admission,
-        BandwidthBudget rangeBudget) {}
+        BandwidthBudget rangeBudget) {
+    /** Creates the scope of a query or build with a retry budget of its own. */
+    QueryScope createScope(QueryOwner owner) {
+        return new QueryScope(owner, clock, createRetryBudget());
+    }
+
+    RetryBudget createRetryBudget() {
+        return new RetryBudget(health, lookupTimeout);
+    }
+}

@@ -1,8 +1,8 @@
 package dev.zaffre.coordinator.stage;
 
-import dev.zaffre.common.BlockingTasks;
+import dev.zaffre.common.EventClock;
 import dev.zaffre.common.Workload;
-import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.query.QueryProgress;
 import dev.zaffre.coordinator.result.CollectingTarget;
 import java.util.List;
@@ -23,10 +23,12 @@ public final class InternalExecution {
     /** Set by the start, or by an earlier cancellation. */
     private final AtomicBoolean isClaimed = new AtomicBoolean();
 
+    private final EventClock clock;
     private final CompletableFuture<List<List<@Nullable Object>>> rows = new CompletableFuture<>();
 
     InternalExecution(Stage stage) {
         scope = stage.scope();
+        clock = stage.services().clock();
         execution = new PlanExecution(stage, monitor, Map.of());
         target = new CollectingTarget(stage.plan().getRoot().root().getOutputTypes());
     }
@@ -42,13 +44,15 @@ public final class InternalExecution {
 
     /** Starts the plan, and returns the rows of exactly one attempt. Call it once. Cancelling the future calls {@link #cancel}. */
     public CompletableFuture<List<List<@Nullable Object>>> start() {
-        Permit permit = execution.requestStartPermit();
-        var _ = rows.whenComplete((_, _) -> permit.close());
-        var _ = permit.whenGranted().thenRun(() -> {
-            if (isClaimed.compareAndSet(false, true)) {
-                BlockingTasks.start(this::runPlan);
-            }
-        });
+        if (isClaimed.compareAndSet(false, true)) {
+            var _ = CompletableFuture.completedFuture(execution.requestStartPermit())
+                    .thenComposeAsync(permit -> execution.runAfter(permit, target), scope.getEvents())
+                    .handleAsync(
+                            (_, failure) -> failure == null
+                                    ? rows.complete(target.getRows())
+                                    : rows.completeExceptionally(ZaffreException.from(failure)),
+                            clock);
+        }
         CompletableFuture<List<List<@Nullable Object>>> result = rows.copy();
         var _ = result.whenComplete((_, _) -> cancel());
         return result;
@@ -77,14 +81,5 @@ public final class InternalExecution {
     /** Returns a future that completes when the plan has ended, and every worker has released every attempt or is lost. */
     public CompletableFuture<?> whenReleased() {
         return rows.handle((_, _) -> true).thenCompose(_ -> scope.getReleases());
-    }
-
-    private void runPlan() {
-        try {
-            execution.run(target);
-            rows.complete(target.getRows());
-        } catch (RuntimeException | Error e) {
-            rows.completeExceptionally(e);
-        }
     }
 }

@@ -3,10 +3,13 @@ package dev.zaffre.coordinator.stage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import dev.zaffre.broadcast.BuilderFailure;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.EventClock;
+import dev.zaffre.common.Futures;
 import dev.zaffre.common.WorkerFailure;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
@@ -18,6 +21,9 @@ import dev.zaffre.coordinator.result.CollectingTarget;
 import dev.zaffre.coordinator.result.ResultTarget;
 import dev.zaffre.coordinator.result.SpoolTarget;
 import dev.zaffre.coordinator.result.TrialTarget;
+import dev.zaffre.coordinator.retry.FailureRule;
+import dev.zaffre.coordinator.retry.Retry;
+import dev.zaffre.coordinator.retry.RetryBudget;
 import dev.zaffre.coordinator.routing.LimitTrials;
 import dev.zaffre.coordinator.routing.RangeSample;
 import dev.zaffre.coordinator.routing.RangeSchedule;
@@ -43,13 +49,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One stage of a query: the plan of its result, or of an image that another stage awaits. It is a state machine that runs
- * attempts until one completes or its {@link RetryPolicy} gives up. It waits, so it runs on a thread of its own.
+ * attempts until one completes or the {@link RetryBudget} is spent. It runs in the event queue of its {@link QueryScope}.
  */
 final class PlanExecution {
     /** A suspended query whose spool has space resumes after this time even without a fetch, because its client may wait for SPOOLED. */
     private static final Duration MAX_SUSPENSION = Duration.ofSeconds(30);
-
-    private static final Duration FETCH_POLL_INTERVAL = Duration.ofMillis(50);
 
     /** A limit over this few splits reads each file on one worker, because further ones would cost more than they save. */
     private static final int MAX_WHOLE_FILE_SPLIT_COUNT = 32;
@@ -76,7 +80,8 @@ final class PlanExecution {
     private final QueryPlan plan;
     private final TableSnapshot tables;
     private final QueryScope scope;
-    private final RetryPolicy retries;
+    private final RetryBudget retries;
+    private final EventClock clock;
     private final PlanAdmission admission;
     private final PlanMonitor monitor;
     private final PlanImages images;
@@ -88,9 +93,9 @@ final class PlanExecution {
     /** Present once a result that is produced in ranges has started. */
     private @Nullable RangeSchedule schedule;
     /** Runs from the first of consecutive rejections. */
-    private final Stopwatch memoryWait = Stopwatch.createUnstarted();
+    private final Stopwatch memoryWait;
 
-    private Duration backoff = Duration.ZERO;
+    private Retry retry = Retry.AT_ONCE;
     private boolean wasSuspended;
     private boolean wasRejected;
     private @Nullable ZaffreException copyLoss;
@@ -105,18 +110,18 @@ final class PlanExecution {
         plan = stage.plan();
         tables = stage.tables();
         scope = stage.scope();
-        retries = stage.retries();
+        retries = scope.getRetries();
+        clock = stage.services().clock();
+        memoryWait = Stopwatch.createUnstarted(new Ticker() {
+            @Override
+            public long read() {
+                return clock.getNanos();
+            }
+        });
         admission = stage.admission();
         placer = new AttemptPlacer(stage);
         trials = new LimitTrials(tables);
-        images = new PlanImages(
-                plan.images(),
-                inheritedImages,
-                stage.services(),
-                scope,
-                monitor,
-                retries.getCrashHistory(),
-                placer::checkOutage);
+        images = new PlanImages(plan.images(), inheritedImages, stage.services(), scope, monitor, placer::checkOutage);
         launcher = new AttemptLauncher(stage, placer, images, samples);
     }
 
@@ -145,81 +150,113 @@ final class PlanExecution {
         admission.checkCapacity();
     }
 
-    /** Starts the timer of {@link #checkOutage} if the plan cannot run, however long ago its workers were lost. */
-    void checkPlacement() {
-        placer.checkPlacement();
+    /** Throws if the plan, which has not started, has been unable to run for too long. */
+    void checkQueuedOutage() {
+        // The files that a plan needs are unknown until its subqueries have run.
+        if (!SubqueryBounds.mayNarrowScans(plan)) {
+            placer.checkOutage();
+        }
     }
 
-    /** Throws if the plan has been unable to run for too long. */
-    void checkOutage() {
-        placer.checkOutage();
+    /** Like {@link #run}, once {@code startPermit} is granted. It closes that permit. */
+    CompletableFuture<Void> runAfter(Permit startPermit, ResultTarget target) {
+        return scope.await(startPermit.whenGranted(), this::checkQueuedOutage)
+                .thenCompose(_ -> run(target))
+                .whenComplete((_, _) -> startPermit.close());
     }
 
-    /** Returns when {@code target} has the whole result, and throws the query's error otherwise. */
-    void run(ResultTarget target) {
+    /** Returns a future that completes when {@code target} has the whole result, or with the query's error. */
+    CompletableFuture<Void> run(ResultTarget target) {
         target.setDrainCondition(() -> !findAvoidableDrainedWorkers().isEmpty());
-        try {
-            for (State state = State.AWAITING_IMAGES; state != State.FINISHED; ) {
-                scope.checkCancellation();
-                state = switch (state) {
-                    case AWAITING_IMAGES -> awaitImages();
-                    case SAMPLING -> sampleNextRange();
-                    case RUNNING -> runPlan(target);
-                    case BETWEEN_RANGES -> awaitNextRange(requireNonNull(schedule));
-                    case BACKING_OFF -> backOff(target);
-                    case SUSPENDED -> suspendUntilAwaited(target);
-                    case FINISHED -> State.FINISHED;
-                };
-            }
-        } finally {
+        CompletableFuture<Void> end = new CompletableFuture<>();
+        advance(State.AWAITING_IMAGES, target, end);
+        return end.whenComplete((_, _) -> {
             if (schedule != null) {
                 schedule.close();
             }
             acknowledgement.complete(null);
             images.releaseLease();
-        }
+        });
     }
 
-    private State awaitImages() {
-        long startNanos = System.nanoTime();
+    /** Passes through states until one waits. */
+    private void advance(State firstState, ResultTarget target, CompletableFuture<Void> end) {
         try {
-            var _ = images.acquireDescriptors();
-            return State.SAMPLING;
-        } catch (ZaffreException failure) {
-            recordFailure(failure);
-            backoff = retries.getImageBackoff(failure, getTimeSince(startNanos));
-            return State.BACKING_OFF;
+            for (State state = firstState; state != State.FINISHED; ) {
+                scope.checkCancellation();
+                CompletableFuture<State> transition = enterState(state, target);
+                if (!transition.isDone()) {
+                    var _ = transition.whenComplete((next, failure) -> resume(next, failure, target, end));
+                    return;
+                }
+                state = Futures.getResult(transition);
+            }
+            end.complete(null);
+        } catch (RuntimeException | Error e) {
+            end.completeExceptionally(e);
         }
     }
 
-    private State sampleNextRange() {
+    /** The end of an attempt is handled on an execution thread, which a further state must not occupy, because it may block. */
+    private void resume(State next, @Nullable Throwable failure, ResultTarget target, CompletableFuture<Void> end) {
+        if (failure != null) {
+            end.completeExceptionally(failure);
+        } else if (next == State.FINISHED) {
+            end.complete(null);
+        } else {
+            scope.getEvents().execute(() -> advance(next, target, end));
+        }
+    }
+
+    private CompletableFuture<State> enterState(State state, ResultTarget target) {
+        return switch (state) {
+            case AWAITING_IMAGES -> awaitImages();
+            case SAMPLING -> sampleNextRange();
+            case RUNNING -> runPlan(target);
+            case BETWEEN_RANGES -> awaitNextRange(requireNonNull(schedule));
+            case BACKING_OFF -> backOff(target);
+            case SUSPENDED -> suspendUntilAwaited(target);
+            case FINISHED -> CompletableFuture.completedFuture(State.FINISHED);
+        };
+    }
+
+    private CompletableFuture<State> awaitImages() {
+        long startNanos = clock.getNanos();
+        return images.acquireImages()
+                .handle((_, failure) -> failure == null
+                        ? State.SAMPLING
+                        : handleFailure(ZaffreException.from(failure), null, startNanos));
+    }
+
+    private CompletableFuture<State> sampleNextRange() {
         for (Fragment fragment : plan.fragments()) {
             if (fragment.output() instanceof Output.Range range && !samples.hasKeys(fragment.id())) {
                 LayoutRequest request = RangeSample.createRequest(plan, fragment, range.order(), tables);
                 List<Type> keyTypes = request.plan().getRoot().root().getOutputTypes();
                 CollectingTarget sample = new CollectingTarget(keyTypes);
-                State next = runAttempts(request, sample, new PlanMonitor(false));
-                if (next != State.FINISHED) {
-                    return next;
-                }
-                samples.addKeys(fragment.id(), keyTypes, sample.getRows());
-                return State.SAMPLING;
+                return runAttempts(request, sample, new PlanMonitor(false)).thenApply(next -> {
+                    if (next != State.FINISHED) {
+                        return next;
+                    }
+                    samples.addKeys(fragment.id(), keyTypes, sample.getRows());
+                    return State.SAMPLING;
+                });
             }
         }
-        return State.RUNNING;
+        return CompletableFuture.completedFuture(State.RUNNING);
     }
 
-    private State runPlan(ResultTarget target) {
+    private CompletableFuture<State> runPlan(ResultTarget target) {
         if (schedule == null && target instanceof SpoolTarget spool) {
             BandwidthBudget budget = stage.services().rangeBudget();
             schedule = SortRanges.dividePlan(plan, samples.getKeys(0), tables, budget.getBytesPerSecond())
-                    .map(ranges -> new RangeSchedule(ranges, spool, budget, scope.getOwner(), System::nanoTime))
+                    .map(ranges -> new RangeSchedule(ranges, spool, budget, scope.getOwner(), clock::getNanos))
                     .orElse(null);
         }
         if (schedule != null) {
             return runRange(schedule.getRange(), target);
         }
-        Map<Integer, ImageDescriptor> descriptors = images.acquireDescriptors();
+        Map<Integer, ImageDescriptor> descriptors = images.getDescriptors();
         IntFunction<ImageDescriptor> getImage = imageId -> requireNonNull(descriptors.get(imageId));
         QueryPlan attemptPlan = target.adaptPlan(
                 new SubqueryBounds(imageId -> getImage.apply(imageId).bounds(), tables::countCandidateRows)
@@ -240,25 +277,25 @@ final class PlanExecution {
                 new LayoutRequest(attemptPlan, tables, request.splitsByFragment(), keepsFilesWhole), target, monitor);
     }
 
-    private State runTrial(LimitTrials.Trial trial, ResultTarget target) {
+    private CompletableFuture<State> runTrial(LimitTrials.Trial trial, ResultTarget target) {
         admission.raiseScannedRowCount(trial.countScannedRows());
         TrialTarget trialTarget = new TrialTarget(target, trial.expectedRowCount());
-        State next = runAttempts(
-                new LayoutRequest(trial.plan(), tables, Map.of(0, trial.splits()), /* keepsFilesWhole= */ true),
-                trialTarget,
-                monitor);
-        if (next != State.FINISHED || target.isComplete()) {
-            return next;
-        }
-        if (trialTarget.isTooLarge()) {
-            trials.stopTrials();
-        } else {
-            trials.recordShortfall(trial);
-        }
-        return State.RUNNING;
+        LayoutRequest request =
+                new LayoutRequest(trial.plan(), tables, Map.of(0, trial.splits()), /* keepsFilesWhole= */ true);
+        return runAttempts(request, trialTarget, monitor).thenApply(next -> {
+            if (next != State.FINISHED || target.isComplete()) {
+                return next;
+            }
+            if (trialTarget.isTooLarge()) {
+                trials.stopTrials();
+            } else {
+                trials.recordShortfall(trial);
+            }
+            return State.RUNNING;
+        });
     }
 
-    private State runRange(SortRanges.Range range, ResultTarget target) {
+    private CompletableFuture<State> runRange(SortRanges.Range range, ResultTarget target) {
         samples.restrictKeys(0, range.sample());
         monitor.beginPortion(
                 range.startFraction(),
@@ -266,18 +303,17 @@ final class PlanExecution {
                 tables.listSplits((PlanNode.Scan) plan.fragments().getFirst().getSource())
                         .size());
         admission.setScannedRowCount(range.scannedRowCount());
-        State next = runAttempts(placer.createRequest(target.adaptPlan(range.plan()), Map.of()), target, monitor);
-        return next == State.FINISHED && !range.isLast() ? State.BETWEEN_RANGES : next;
+        return runAttempts(placer.createRequest(target.adaptPlan(range.plan()), Map.of()), target, monitor)
+                .thenApply(next -> next == State.FINISHED && !range.isLast() ? State.BETWEEN_RANGES : next);
     }
 
-    private State awaitNextRange(RangeSchedule ranges) {
+    private CompletableFuture<State> awaitNextRange(RangeSchedule ranges) {
         monitor.completePortion();
         ranges.beginNextRange();
-        waitWithoutWorkers(ranges::tryStartRange);
-        return State.AWAITING_IMAGES;
+        return waitWithoutWorkers(ranges::tryStartRange);
     }
 
-    private State backOff(ResultTarget target) {
+    private CompletableFuture<State> backOff(ResultTarget target) {
         if (copyLoss != null
                 && (stage.kind() == StageKind.QUERY || stage.kind() == StageKind.WRITE)
                 && LostViewFailure.hasOutdatedStates(
@@ -301,41 +337,40 @@ final class PlanExecution {
             if (!wasSuspended || target.isAwaited()) {
                 stage.services().memoryPressure().recordRejection(getWorkload(), memoryWait.elapsed());
             }
-            scope.await(admission.awaitRetry(acknowledgement), placer::checkOutage);
-        } else {
-            images.releaseLeaseUnlessIntact();
-            memoryWait.reset();
+            return scope.await(admission.awaitRetry(acknowledgement), placer::checkOutage)
+                    .thenApply(_ -> State.AWAITING_IMAGES);
         }
-        while (retries.checkReplicaWait()) {
-            scope.sleep(backoff);
-        }
-        scope.sleep(backoff);
-        return State.AWAITING_IMAGES;
+        images.releaseLeaseUnlessIntact();
+        memoryWait.reset();
+        return scope.waitUntil(retry::checkDue).thenApply(_ -> State.AWAITING_IMAGES);
     }
 
-    private State suspendUntilAwaited(ResultTarget target) {
+    private CompletableFuture<State> suspendUntilAwaited(ResultTarget target) {
         wasSuspended = true;
         images.releaseLease();
         scope.countRetry();
         target.prepareRetry();
-        long startNanos = System.nanoTime();
-        waitWithoutWorkers(() ->
-                target.isAwaited() || (getTimeSince(startNanos).compareTo(MAX_SUSPENSION) >= 0 && target.hasSpace()));
-        return State.AWAITING_IMAGES;
+        long startNanos = clock.getNanos();
+        return waitWithoutWorkers(() -> target.isAwaited()
+                || (clock.getTimeSince(startNanos).compareTo(MAX_SUSPENSION) >= 0 && target.hasSpace()));
     }
 
     /** Polls {@code mayContinue}. Meanwhile, the stage holds no image and delays no drain. */
-    private void waitWithoutWorkers(BooleanSupplier mayContinue) {
-        while (!mayContinue.getAsBoolean()) {
-            images.releaseLease();
-            Set<String> drainedIds = findAvoidableDrainedWorkers();
-            tables.releaseWorkers(drainedIds);
-            if (!drainedIds.isEmpty()) {
-                placer.setNeedsCurrentView(true);
-            }
-            scope.sleep(FETCH_POLL_INTERVAL);
-        }
+    private CompletableFuture<State> waitWithoutWorkers(BooleanSupplier mayContinue) {
         memoryWait.reset();
+        return scope.waitUntil(() -> {
+                    if (mayContinue.getAsBoolean()) {
+                        return true;
+                    }
+                    images.releaseLease();
+                    Set<String> drainedIds = findAvoidableDrainedWorkers();
+                    tables.releaseWorkers(drainedIds);
+                    if (!drainedIds.isEmpty()) {
+                        placer.requireCurrentView();
+                    }
+                    return false;
+                })
+                .thenApply(_ -> State.AWAITING_IMAGES);
     }
 
     private Set<String> findAvoidableDrainedWorkers() {
@@ -344,50 +379,56 @@ final class PlanExecution {
     }
 
     /** Runs a primary attempt and its backups, and returns FINISHED, BACKING_OFF or SUSPENDED. */
-    private State runAttempts(LayoutRequest request, ResultTarget target, PlanMonitor attemptMonitor) {
-        AttemptLauncher.Result result = launcher.runAttempts(request, target, attemptMonitor, acknowledgement);
-        return switch (result.outcome()) {
-            case AttemptOutcome.Completed _ -> State.FINISHED;
-            case AttemptOutcome.Suspended _ -> State.SUSPENDED;
-            case AttemptOutcome.Rescheduled _ -> {
-                retries.recordRescheduling();
-                wasRejected = false;
-                backoff = Duration.ZERO;
-                yield State.BACKING_OFF;
-            }
-            case AttemptOutcome.Failed failed -> handleFailure(failed.failure(), result.failedWorkerId());
-        };
+    private CompletableFuture<State> runAttempts(
+            LayoutRequest request, ResultTarget target, PlanMonitor attemptMonitor) {
+        return launcher.runAttempts(request, target, attemptMonitor, acknowledgement)
+                .thenApply(result -> switch (result.outcome()) {
+                    case AttemptOutcome.Completed _ -> State.FINISHED;
+                    case AttemptOutcome.Suspended _ -> State.SUSPENDED;
+                    case AttemptOutcome.Rescheduled _ -> {
+                        retries.recordRescheduling();
+                        wasRejected = false;
+                        retry = Retry.AT_ONCE;
+                        yield State.BACKING_OFF;
+                    }
+                    case AttemptOutcome.Failed failed -> handleAttemptFailure(failed.failure(), result);
+                });
     }
 
-    private State handleFailure(ZaffreException failure, @Nullable String workerId) {
-        recordFailure(failure);
+    private State handleAttemptFailure(ZaffreException failure, AttemptLauncher.Result result) {
+        String workerId = result.failedWorkerId();
+        if (stage.kind() == StageKind.QUERY && failure.getCode() == ErrorCode.DISK_FULL && workerId == null) {
+            throw new RootSpillFailure(failure);
+        }
+        return handleFailure(failure, workerId, result.startNanos());
+    }
+
+    private State handleFailure(ZaffreException failure, @Nullable String workerId, long startNanos) {
+        acknowledgement.completeExceptionally(failure);
+        wasRejected = failure.getCode() == ErrorCode.BUSY;
+        copyLoss = isCopyLost(failure) ? failure : null;
+        placer.recordFailure(failure.getCode());
         boolean isRequiredWorker = workerId != null && stage.requiresWorker(workerId);
         if (stage.kind() == StageKind.ASSIGNED_WRITE && isRequiredWorker && !wasRejected) {
             throw new WorkerFailure(requireNonNull(workerId), failure);
         }
-        if (stage.kind() == StageKind.QUERY && failure.getCode() == ErrorCode.DISK_FULL && workerId == null) {
-            throw new RootSpillFailure(failure);
-        }
-        backoff = retries.getBackoff(failure, workerId, launcher.getRunTime());
-        if (isRequiredWorker && (failure.getCode() == ErrorCode.LOOKUP_FAILED || isCopyLost(failure))) {
-            // No attempt of this plan can avoid its builder, so the permitted retry is a build on another worker.
-            throw new BuilderFailure(failure);
+        retry = retries.recordFailure(failure, workerId, startNanos);
+        if (stage.kind().hasRequiredWorker() && !wasRejected) {
+            if (!FailureRule.classifyFailure(failure, workerId != null).avoidsWorker()
+                    || workerId == null
+                    || !retry.checkDue()) {
+                throw failure;
+            }
+            if (isRequiredWorker) {
+                // No attempt of this plan can avoid its builder, so the permitted retry is a build on another worker.
+                throw new BuilderFailure(failure);
+            }
+            retry = Retry.AT_ONCE;
         }
         return State.BACKING_OFF;
     }
 
-    private void recordFailure(ZaffreException failure) {
-        acknowledgement.completeExceptionally(failure);
-        wasRejected = failure.getCode() == ErrorCode.BUSY;
-        copyLoss = isCopyLost(failure) ? failure : null;
-        placer.setNeedsCurrentView(copyLoss != null);
-    }
-
     private static boolean isCopyLost(ZaffreException failure) {
         return failure.getCode() == ErrorCode.DATA_UNAVAILABLE || failure.getCode() == ErrorCode.DATA_CORRUPT;
-    }
-
-    private static Duration getTimeSince(long startNanos) {
-        return Duration.ofNanos(System.nanoTime() - startNanos);
     }
 }

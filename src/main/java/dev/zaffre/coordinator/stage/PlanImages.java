@@ -7,7 +7,6 @@ import com.google.common.collect.Iterables;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.broadcast.ImageLease;
 import dev.zaffre.common.NodeAddress;
-import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.coordinator.scheduling.AttemptPlacement;
 import dev.zaffre.plan.ImageSpec;
@@ -28,7 +27,6 @@ final class PlanImages {
     private final ExecutionServices services;
     private final QueryScope scope;
     private final PlanMonitor monitor;
-    private final CrashHistory crashes;
     private final Runnable outageCheck;
 
     /** The snapshots of the enclosing plans, which hold their leases. */
@@ -43,9 +41,7 @@ final class PlanImages {
             ExecutionServices services,
             QueryScope scope,
             PlanMonitor monitor,
-            CrashHistory crashes,
             Runnable outageCheck) {
-        this.crashes = crashes;
         this.outageCheck = outageCheck;
         this.specs = specs;
         this.inheritedImages = inheritedImages;
@@ -54,41 +50,53 @@ final class PlanImages {
         this.monitor = monitor;
     }
 
-    /** Returns the descriptors by image id. It waits for the builds of those that are missing. */
-    Map<Integer, ImageDescriptor> acquireDescriptors() {
-        if (leases.isEmpty()) {
-            List<ImageSpec> verifiedSpecs = verifyUniqueKeys();
-            specs.stream().filter(PlanImages::isSnapshot).forEachOrdered(spec -> leases.add(awaitLease(List.of(spec))));
-            leases.add(awaitLease(specs.stream()
-                    .filter(spec -> !isSnapshot(spec) && !verifiedSpecs.contains(spec))
-                    .toList()));
+    /** Returns a future that completes when every image is built and leased. */
+    CompletableFuture<?> acquireImages() {
+        if (!leases.isEmpty() || specs.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
         }
-        return collectDescriptors();
+        List<TableImage> tables = listVerifiedTables();
+        CompletableFuture<?> acquisition = acquireLease(List.copyOf(tables)).thenRun(() -> verifyUniqueKeys(tables));
+        for (ImageSpec spec : specs) {
+            if (isSnapshot(spec)) {
+                acquisition = acquisition.thenCompose(_ -> acquireLease(List.of(spec)));
+            }
+        }
+        return acquisition
+                .thenCompose(_ -> acquireLease(specs.stream()
+                        .filter(spec -> !isSnapshot(spec) && !tables.contains(spec))
+                        .toList()))
+                .whenComplete((_, failure) -> {
+                    // A failure may stem from the loss of an image of an earlier lease.
+                    if (failure != null) {
+                        releaseLease();
+                    }
+                });
     }
 
     static boolean isSnapshot(ImageSpec spec) {
         return spec instanceof ImageSpec.QueryImage image && image.isSnapshot();
     }
 
-    /** Acquires and returns the images of tables if the plan assumes a unique key, so that no subquery runs before the check. */
-    private List<ImageSpec> verifyUniqueKeys() {
-        if (specs.stream().noneMatch(spec -> spec instanceof TableImage table && table.requiresUniqueKeys())) {
-            return List.of();
-        }
-        List<TableImage> tables = ImmutableList.copyOf(Iterables.filter(specs, TableImage.class));
-        leases.add(awaitLease(List.copyOf(tables)));
+    /** Returns the images of tables if the plan assumes a unique key. They come first, so that no subquery runs before the check. */
+    private List<TableImage> listVerifiedTables() {
+        return specs.stream().anyMatch(spec -> spec instanceof TableImage table && table.requiresUniqueKeys())
+                ? ImmutableList.copyOf(Iterables.filter(specs, TableImage.class))
+                : List.of();
+    }
+
+    private void verifyUniqueKeys(List<TableImage> tables) {
         for (TableImage table : tables) {
             ImageDescriptor image =
                     requireNonNull(leases.getLast().getDescriptors().get(table.id()));
             if (table.requiresUniqueKeys() && !image.index().id().index().uniqueKeys()) {
-                releaseLease();
                 throw new DuplicateKeyFailure(table);
             }
         }
-        return List.copyOf(tables);
     }
 
-    private Map<Integer, ImageDescriptor> collectDescriptors() {
+    /** Returns the acquired images by their ids. */
+    Map<Integer, ImageDescriptor> getDescriptors() {
         Map<Integer, ImageDescriptor> descriptors = new HashMap<>(inheritedImages);
         leases.forEach(lease -> descriptors.putAll(lease.getDescriptors()));
         return Map.copyOf(descriptors);
@@ -119,7 +127,7 @@ final class PlanImages {
                 .filter(WorkerSession::isResponsive)
                 .map(WorkerSession::getAddress)
                 .collect(Collectors.toSet());
-        return collectDescriptors().values().stream()
+        return getDescriptors().values().stream()
                 .flatMap(image -> Stream.concat(image.columns().stream(), Stream.of(image.index())))
                 .allMatch(section -> section.content() != null || addresses.contains(section.source()));
     }
@@ -129,28 +137,29 @@ final class PlanImages {
         leases.clear();
     }
 
-    /** A failure also releases the earlier leases, because it may stem from the loss of one of their images. */
-    private ImageLease awaitLease(List<ImageSpec> stageSpecs) {
-        Map<Integer, ImageDescriptor> snapshots = collectDescriptors();
-        long startNanos = System.nanoTime();
+    private CompletableFuture<?> acquireLease(List<ImageSpec> stageSpecs) {
+        if (stageSpecs.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Map<Integer, ImageDescriptor> snapshots = getDescriptors();
+        long startNanos = services.clock().getNanos();
         CompletableFuture<ImageLease> acquisition = services.images()
                 .acquire(
                         stageSpecs,
-                        imageId -> BuildRunner.createForSubquery(
+                        imageId -> new BuildRunner(
                                 services,
                                 scope.getOwner(),
                                 monitor.getSubqueryMonitor(imageId),
                                 snapshots,
-                                crashes.getSubqueryHistory(imageId)));
-        try {
-            ImageLease acquired = scope.await(acquisition, outageCheck);
-            monitor.addImageWait(System.nanoTime() - startNanos);
-            return acquired;
-        } catch (ZaffreException failure) {
-            releaseLease();
-            acquisition.cancel(false);
-            var _ = acquisition.thenAccept(ImageLease::close);
-            throw failure;
-        }
+                                scope::getRetries));
+        return scope.await(acquisition, outageCheck).whenComplete((lease, failure) -> {
+            if (failure == null) {
+                leases.add(lease);
+                monitor.addImageWait(services.clock().getNanos() - startNanos);
+            } else {
+                acquisition.cancel(false);
+                var _ = acquisition.thenAccept(ImageLease::close);
+            }
+        });
     }
 }

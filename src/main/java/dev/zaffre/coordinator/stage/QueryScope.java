@@ -1,71 +1,114 @@
 package dev.zaffre.coordinator.stage;
 
 import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.Futures;
+import dev.zaffre.common.EventClock;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.admission.QueryOwner;
+import dev.zaffre.coordinator.retry.RetryBudget;
 import dev.zaffre.dispatch.ControlMessages.Usage;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The cancellation and the counters that all attempts of one query share. Its thread waits only through it. */
+/**
+ * The event queue, cancellation, retry budget and counters that all attempts of one query or build share. Its stage runs only
+ * in that queue, and waits for one thing at a time. The future of a wait completes in the queue too.
+ */
 public final class QueryScope {
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
+
     private final QueryOwner owner;
-    private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
+    private final EventClock clock;
+    private final RetryBudget retries;
+    private final EventQueue events;
     private final AtomicInteger retryCount = new AtomicInteger();
     private final AtomicLong workerCpuNanos = new AtomicLong();
     private volatile CompletableFuture<?> releases = CompletableFuture.completedFuture(null);
     private volatile boolean allowsBackups = true;
+    private volatile boolean isCancelled;
+    private volatile @Nullable Runnable cancellationHandler;
 
-    QueryScope(QueryOwner owner) {
+    QueryScope(QueryOwner owner, EventClock clock, RetryBudget retries) {
         this.owner = owner;
+        this.clock = clock;
+        this.retries = retries;
+        events = new EventQueue(clock);
     }
 
     QueryOwner getOwner() {
         return owner;
     }
 
+    public RetryBudget getRetries() {
+        return retries;
+    }
+
+    public EventQueue getEvents() {
+        return events;
+    }
+
     void cancel() {
-        cancellation.complete(null);
-    }
-
-    /** Waits for {@code future}. It throws the future's failure, or CANCELLED. */
-    <T extends @Nullable Object> T await(CompletableFuture<T> future) {
-        if (!future.isDone()) {
-            var _ = Futures.getResult(CompletableFuture.anyOf(future, cancellation));
+        isCancelled = true;
+        if (cancellationHandler != null) {
+            events.execute(this::handleCancellation);
         }
-        checkCancellation();
-        return Futures.getResult(future);
     }
 
-    /** Like {@link #await(CompletableFuture)}, but runs {@code check}, which may throw, at once and then every second. */
-    <T extends @Nullable Object> T await(CompletableFuture<T> future, Runnable check) {
-        do {
-            check.run();
-        } while (!await(future.handle((_, _) -> true).completeOnTimeout(false, 1, TimeUnit.SECONDS)));
-        return await(future);
+    /** Sets what a cancellation runs in the queue from now on. It does so also if it has already happened. */
+    public void setCancellationHandler(@Nullable Runnable handler) {
+        cancellationHandler = handler;
+        if (handler != null && isCancelled) {
+            events.execute(this::handleCancellation);
+        }
     }
 
-    void sleep(Duration duration) {
-        await(new CompletableFuture<Boolean>().completeOnTimeout(true, duration.toNanos(), TimeUnit.NANOSECONDS));
+    /** Returns the outcome of {@code future}, or CANCELLED. */
+    <T extends @Nullable Object> CompletableFuture<T> await(CompletableFuture<T> future) {
+        if (future.isDone()) {
+            return future;
+        }
+        CompletableFuture<T> wait = beginWait();
+        var _ = future.whenCompleteAsync(
+                (value, failure) -> endWait(wait, () -> {
+                    var _ = failure == null ? wait.complete(value) : wait.completeExceptionally(failure);
+                }),
+                events);
+        return wait;
+    }
+
+    /** Like {@link #await(CompletableFuture)}, but every second it runs {@code check}, which may throw to end the wait. */
+    <T extends @Nullable Object> CompletableFuture<T> await(CompletableFuture<T> future, Runnable check) {
+        CompletableFuture<T> wait = await(future);
+        repeatCheck(wait, CHECK_INTERVAL, check);
+        return wait;
+    }
+
+    /** Polls {@code condition}, which may throw to end the wait, until it holds. */
+    CompletableFuture<Boolean> waitUntil(BooleanSupplier condition) {
+        if (condition.getAsBoolean()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        CompletableFuture<Boolean> wait = beginWait();
+        repeatCheck(wait, POLL_INTERVAL, () -> {
+            if (condition.getAsBoolean()) {
+                endWait(wait, () -> wait.complete(true));
+            }
+        });
+        return wait;
     }
 
     void checkCancellation() {
-        if (cancellation.isDone()) {
+        if (isCancelled) {
             throw createCancellation();
         }
     }
 
     public static ZaffreException createCancellation() {
         return new ZaffreException(ErrorCode.CANCELLED, "The query was cancelled");
-    }
-
-    public void addCancellationListener(Runnable listener) {
-        var _ = cancellation.thenRun(listener);
     }
 
     public boolean allowsBackups() {
@@ -97,5 +140,48 @@ public final class QueryScope {
 
     long getWorkerCpuNanos() {
         return workerCpuNanos.get();
+    }
+
+    private void handleCancellation() {
+        Runnable handler = cancellationHandler;
+        if (handler != null) {
+            handler.run();
+        }
+    }
+
+    private <T extends @Nullable Object> CompletableFuture<T> beginWait() {
+        CompletableFuture<T> wait = new CompletableFuture<>();
+        setCancellationHandler(() -> endWait(wait, () -> wait.completeExceptionally(createCancellation())));
+        return wait;
+    }
+
+    private void endWait(CompletableFuture<?> wait, Runnable completion) {
+        if (!wait.isDone()) {
+            cancellationHandler = null;
+            completion.run();
+        }
+    }
+
+    private void repeatCheck(CompletableFuture<?> wait, Duration interval, Runnable check) {
+        if (wait.isDone()) {
+            return;
+        }
+        // A future of its own, because each timeout would add a dependent to a wait that may last for hours.
+        clock.runOnTimeout(new CompletableFuture<>(), interval, () -> {
+            if (!wait.isDone()) {
+                events.execute(() -> runCheck(wait, interval, check));
+            }
+        });
+    }
+
+    private void runCheck(CompletableFuture<?> wait, Duration interval, Runnable check) {
+        try {
+            if (!wait.isDone()) {
+                check.run();
+                repeatCheck(wait, interval, check);
+            }
+        } catch (RuntimeException | Error e) {
+            endWait(wait, () -> wait.completeExceptionally(e));
+        }
     }
 }

@@ -25,6 +25,7 @@ enum StageKind {
         return this == WRITE || this == ASSIGNED_WRITE;
     }
 
+    /** Such a stage waits for no outage. It passes the failure on to its caller, which may choose another worker. */
     boolean hasRequiredWorker() {
         return this == IMAGE_BUILD || this == ASSIGNED_WRITE;
     }

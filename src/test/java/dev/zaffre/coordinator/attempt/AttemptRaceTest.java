@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.coordinator.stage.RetryPolicy;
-import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.Example;
@@ -105,10 +103,9 @@ class AttemptRaceTest {
             cluster.discardOutputs(2, 17_000 * MILLISECOND);
 
             AttemptOutcome.Failed outcome = (AttemptOutcome.Failed) cluster.runRace(new HedgePolicy(5));
-            cluster.retries.getBackoff(outcome.failure(), "worker-2", Duration.ofNanos(cluster.getNanos()));
 
             assertThat(outcome.failure().getCode()).isEqualTo(ErrorCode.WORKER_LOST);
-            assertThat(cluster.retries.getFaultyWorkerIds()).containsExactly("worker-0");
+            assertThat(cluster.retries.listFaultyWorkers()).containsExactly("worker-0");
         }
     }
 
@@ -124,9 +121,8 @@ class AttemptRaceTest {
         race.handleEvent(new AttemptEvent.Failed(
                 AttemptRace.PRIMARY, 0, new ZaffreException(ErrorCode.LOOKUP_FAILED, "timeout")));
         race.handleEvent(new AttemptEvent.Failed(1, 2, brokenLink));
-        cluster.retries.getBackoff(brokenLink, "worker-2", Duration.ZERO);
 
-        assertThat(cluster.retries.getFaultyWorkerIds()).containsExactly("worker-0");
+        assertThat(cluster.retries.listFaultyWorkers()).containsExactly("worker-0");
     }
 
     @Example
@@ -155,8 +151,8 @@ class AttemptRaceTest {
         SimulatedCluster cluster = new SimulatedCluster(new Random(5), 8);
         // A backup replays the outputs of this run.
         assertThat(cluster.runRace(new HedgePolicy(5))).isInstanceOf(AttemptOutcome.Completed.class);
-        AttemptRace race =
-                new AttemptRace(cluster, new RetryPolicy(() -> 0, true), new HedgePolicy(5).recordAttempt(0), () -> 0);
+        AttemptRace race = new AttemptRace(
+                cluster, SimulatedCluster.createRetryBudget(), new HedgePolicy(5).recordAttempt(0), () -> 0);
         if (hasBackup) {
             race.forceBackup(0);
         }

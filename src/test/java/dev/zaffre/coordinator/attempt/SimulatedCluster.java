@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Suppliers;
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SimulatedClock;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.coordinator.stage.RetryPolicy;
+import dev.zaffre.coordinator.retry.RetryBudget;
+import dev.zaffre.coordinator.retry.WorkerHealth;
 import dev.zaffre.dispatch.ControlMessages.Start;
 import dev.zaffre.dispatch.DispatchTree;
 import dev.zaffre.dispatch.FinishedAttempts;
@@ -60,7 +62,7 @@ final class SimulatedCluster implements AttemptRace.Cluster {
 
     private record TaskResult(long endNanos, List<Row> rows) {}
 
-    final RetryPolicy retries = new RetryPolicy(this::getNanos, true);
+    final RetryBudget retries = createRetryBudget();
     private final Random random;
     private final int workerCount;
     private final TaskLayout layout;
@@ -82,6 +84,10 @@ final class SimulatedCluster implements AttemptRace.Cluster {
         stallStarts = new long[workerCount];
         stallEnds = new long[workerCount];
         layout = new TaskLayout(createRandomSpec());
+    }
+
+    static RetryBudget createRetryBudget() {
+        return new RetryBudget(new WorkerHealth(new SimulatedClock()), Duration.ZERO);
     }
 
     /** The worker does nothing from {@code startNanos} to {@code endNanos}. */

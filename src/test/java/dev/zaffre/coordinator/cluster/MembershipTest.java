@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Metrics;
+import dev.zaffre.common.SimulatedClock;
+import dev.zaffre.coordinator.retry.WorkerHealth;
 import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.Join;
 import dev.zaffre.transport.Empty;
@@ -43,25 +45,6 @@ class MembershipTest {
     }
 
     @Test
-    void aDroppedWorkerCountsAsAbsent() {
-        try (Transport coordinator = TestNodes.startTransport("coordinator-0");
-                Transport worker = TestNodes.startTransport("worker-0")) {
-            Configuration configuration =
-                    TestNodes.createOptions("coordinator-0", Map.of()).configuration();
-            Membership membership = new Membership(coordinator, configuration, new Metrics(), _ -> false, _ -> false);
-            CompletableFuture<WorkerSession> loss = new CompletableFuture<>();
-            membership.addLossListener(loss::complete);
-            assertThat(membership.hasAbsenceWithin(TIMEOUT)).isFalse();
-            assertThat(sendJoin(worker, coordinator)).succeedsWithin(TIMEOUT);
-
-            membership.listWorkers().forEach(session -> session.getConnection().close("lost"));
-
-            assertThat(loss).succeedsWithin(TIMEOUT);
-            assertThat(membership.hasAbsenceWithin(TIMEOUT)).isTrue();
-        }
-    }
-
-    @Test
     void anAbsenceLastsFromTheLossOfAWorkerUntilItJoinsAgain() {
         try (Transport coordinator = TestNodes.startTransport("coordinator-0");
                 Transport worker = TestNodes.startTransport("worker-0");
@@ -70,26 +53,19 @@ class MembershipTest {
                             "coordinator-0", Map.of("cluster.suspicion_timeout", "9s"))
                     .configuration();
             Membership membership = new Membership(coordinator, configuration, new Metrics(), _ -> false, _ -> false);
+            WorkerHealth health = new WorkerHealth(new SimulatedClock());
+            membership.trackHealth(health, _ -> "rack-0");
             CompletableFuture<WorkerSession> loss = new CompletableFuture<>();
             membership.addLossListener(loss::complete);
             assertThat(sendJoin(worker, coordinator)).succeedsWithin(TIMEOUT);
-            long joinNanos = membership.getDowntimeHistory().lastEndNanos();
-            assertThat(membership.getDowntimeHistory().hasOpenAbsenceAfter(joinNanos))
-                    .isFalse();
+            assertThat(health.hasAbsentWorker()).isFalse();
 
             membership.listWorkers().forEach(session -> session.getConnection().close("lost"));
             assertThat(loss).succeedsWithin(TIMEOUT);
-            long absentNanos = System.nanoTime();
-            assertThat(membership.getDowntimeHistory().hasOpenAbsenceAfter(joinNanos))
-                    .isTrue();
-            assertThat(membership.getDowntimeHistory().hasClosedAbsenceAt(absentNanos))
-                    .isFalse();
+            assertThat(health.hasAbsentWorker()).isTrue();
 
             assertThat(sendJoin(restartedWorker, coordinator)).succeedsWithin(TIMEOUT);
-            assertThat(membership.getDowntimeHistory().hasOpenAbsenceAfter(joinNanos))
-                    .isFalse();
-            assertThat(membership.getDowntimeHistory().hasClosedAbsenceAt(absentNanos))
-                    .isTrue();
+            assertThat(health.hasAbsentWorker()).isFalse();
         }
     }
 

@@ -1,0 +1,278 @@
+package dev.zaffre.coordinator.retry;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.EventClock;
+import dev.zaffre.common.FinalFailure;
+import dev.zaffre.common.ZaffreException;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts and the waiting time that one query, with all its stages, may spend on failures. Failures with the same {@link
+ * FailureRule} form a series, which the rule bounds; journal/failure-policy.md. Thread-safe.
+ */
+public final class RetryBudget {
+    /** With {@code cluster.lease_timeout} before it, or the detection of a broken link before and after it, it stays below 30 s. */
+    public static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(16);
+
+    /** Bounds the series of one rule, and separately the attempts that the returns of workers add to a series. */
+    private static final int MAX_EXTENSION_COUNT = 8;
+
+    /** A blockage continues if it is observed again within this time. Waiting queries look at least every 2 s. */
+    private static final Duration MAX_OBSERVATION_GAP = Duration.ofSeconds(5);
+
+    /** A worker's report of an exhausted heap explains a loss that begins within this time. */
+    private static final Duration HEAP_REPORT_VALIDITY = Duration.ofSeconds(5);
+
+    private static final Duration RESCHEDULING_BACKOFF = Duration.ofMillis(500);
+
+    /**
+     * @param number counts the series of one rule
+     * @param startNanos the start of the first failed attempt
+     */
+    private record Series(
+            int number,
+            int count,
+            long startNanos,
+            long firstFailureNanos,
+            long lastFailureNanos,
+            ZaffreException failure) {}
+
+    private record Blockage(long startNanos, long lastNanos) {}
+
+    private final WorkerHealth health;
+    private final EventClock clock;
+    private final Duration lookupTimeout;
+
+    @GuardedBy("this")
+    private final Map<FailureRule, Series> seriesByRule = new EnumMap<>(FailureRule.class);
+
+    @GuardedBy("this")
+    private final Map<String, Long> heapReportTimesByWorkerId = new HashMap<>();
+
+    @GuardedBy("this")
+    private @Nullable Blockage blockage;
+
+    @GuardedBy("this")
+    private int reschedulingCount;
+
+    public RetryBudget(WorkerHealth health, Duration lookupTimeout) {
+        this.health = health;
+        this.lookupTimeout = lookupTimeout;
+        clock = health.getClock();
+    }
+
+    /**
+     * Returns when to try again after {@code failure} of the attempt, or the wait for an image, that began at {@code startNanos}.
+     * It throws the query's error if the budget is spent. {@code workerId} is the worker that has failed, if known.
+     */
+    public synchronized Retry recordFailure(ZaffreException failure, @Nullable String workerId, long startNanos) {
+        FailureRule rule = FailureRule.classifyFailure(failure, workerId != null);
+        checkCrash(rule == FailureRule.LOST_WORKER ? workerId : null);
+        return switch (rule.action) {
+            case FAIL -> throw failure;
+            case REQUEUE -> Retry.AT_ONCE;
+            case WAIT -> waitForFile(failure, startNanos);
+            case RETRY, AVOID_WORKER -> planRetry(rule, countFailure(rule, failure, workerId, startNanos), startNanos);
+        };
+    }
+
+    /** Returns whether a backup may repeat the work that {@code failure} of {@code workerId} has ended. */
+    public synchronized boolean allowsBackup(ZaffreException failure, String workerId) {
+        FailureRule rule = FailureRule.classifyFailure(failure, /* hasWorker= */ true);
+        Series series = findOpenSeries(rule);
+        return !heapReportTimesByWorkerId.containsKey(workerId)
+                && (series == null || series.count() + 1 < rule.minAttemptCount)
+                && !(rule == FailureRule.LOOKUP_TIMEOUT && health.isStoreDown());
+    }
+
+    /** Records {@code failure} of {@code workerId}, whose work a backup of the attempt that began at {@code startNanos} repeats. */
+    public synchronized void recordBackup(ZaffreException failure, String workerId, long startNanos) {
+        FailureRule rule = FailureRule.classifyFailure(failure, /* hasWorker= */ true);
+        if (rule != FailureRule.REJECTION) {
+            Series series = countFailure(rule, failure, workerId, startNanos);
+            // The backup's own failure is reported with the same startNanos, and must count too.
+            seriesByRule.put(
+                    rule,
+                    new Series(
+                            series.number(),
+                            series.count(),
+                            series.startNanos(),
+                            series.firstFailureNanos(),
+                            startNanos,
+                            failure));
+        }
+    }
+
+    /**
+     * Returns whether an attempt that has run for {@code runTime} may be abandoned because a worker is unresponsive. Under
+     * overload every worker is at times, and each new attempt adds load, so each must run about twice as long as the last.
+     */
+    public synchronized boolean allowsRescheduling(Duration runTime) {
+        return runTime.compareTo(RESCHEDULING_BACKOFF.multipliedBy((1L << Math.min(reschedulingCount, 5)) - 1)) >= 0;
+    }
+
+    /** Throws if the query has ended the unresponsive worker. */
+    public synchronized void recordRescheduling() {
+        checkCrash(null);
+        reschedulingCount++;
+    }
+
+    /** Records that an attempt has found its workers and files. */
+    public synchronized void recordPlacement() {
+        blockage = null;
+    }
+
+    /** Records that an attempt has completed, or added rows that the next one keeps. That refills the budget. */
+    public synchronized void recordProgress() {
+        // The rules stay, so that the next attempts avoid the same workers.
+        long nowNanos = clock.getNanos();
+        seriesByRule.replaceAll(
+                (_, last) -> new Series(0, 0, nowNanos, nowNanos, last.lastFailureNanos(), last.failure()));
+        reschedulingCount = 0;
+    }
+
+    /** Records that no placement exists now, for the reason {@code failure}, and throws if that has lasted too long. */
+    public synchronized void recordBlockage(ZaffreException failure) {
+        long nowNanos = clock.getNanos();
+        blockage = new Blockage(blockage != null && isBlocked() ? blockage.startNanos() : nowNanos, nowNanos);
+        if (nowNanos - blockage.startNanos() > OUTAGE_TIMEOUT.toNanos()) {
+            throw new FinalFailure(failure.getCode(), failure.getMessage());
+        }
+    }
+
+    public synchronized boolean isBlocked() {
+        return blockage != null && clock.getTimeSince(blockage.lastNanos()).compareTo(MAX_OBSERVATION_GAP) <= 0;
+    }
+
+    /** Records that {@code workerId} is running out of heap, and that an attempt of this query allocates most of it. */
+    public synchronized void recordHeapReport(String workerId) {
+        heapReportTimesByWorkerId.put(workerId, clock.getNanos());
+    }
+
+    /** Returns the workers that have recently failed any query in a way in which this one has failed, the latest first. */
+    public synchronized List<String> listFaultyWorkers() {
+        return seriesByRule.isEmpty() ? List.of() : health.listFaultyWorkers(seriesByRule.keySet());
+    }
+
+    /** A loss looks the same to every query on a worker, so only the worker's own report blames one. */
+    @GuardedBy("this")
+    private void checkCrash(@Nullable String unreachableWorkerId) {
+        heapReportTimesByWorkerId.forEach((workerId, reportNanos) -> {
+            OptionalLong lossNanos = workerId.equals(unreachableWorkerId)
+                    ? OptionalLong.of(clock.getNanos())
+                    : health.findAbsence(workerId);
+            if (lossNanos.isPresent()
+                    && Math.abs(lossNanos.getAsLong() - reportNanos) < HEAP_REPORT_VALIDITY.toNanos()) {
+                throw new FinalFailure(
+                        ErrorCode.WORKER_LOST,
+                        "Worker %s was lost while this query was exhausting its heap, so the query is not retried"
+                                .formatted(workerId));
+            }
+        });
+    }
+
+    @GuardedBy("this")
+    private Retry waitForFile(ZaffreException failure, long startNanos) {
+        Series damage = findOpenSeries(FailureRule.DAMAGED_COPY);
+        if (damage != null && !health.hasAbsentWorker() && !health.hasReturnAfter(startNanos)) {
+            // The last copy was withdrawn, and no worker can return with another.
+            throw damage.failure();
+        }
+        if (!isBlocked()) {
+            FailureRule rule = FailureRule.UNAVAILABLE_FILE;
+            if (isSpent(rule, countFailure(rule, failure, null, startNanos))) {
+                throw failure;
+            }
+        }
+        recordBlockage(failure);
+        long failureNanos = clock.getNanos();
+        return () -> clock.getNanos() - failureNanos > Duration.ofMillis(200).toNanos();
+    }
+
+    /** Stages that run concurrently, and a stage and its image, see the same fault, which counts once. */
+    @GuardedBy("this")
+    private Series countFailure(FailureRule rule, ZaffreException failure, @Nullable String workerId, long startNanos) {
+        if (workerId != null && rule.avoidsWorker()) {
+            health.recordFault(workerId, rule);
+        }
+        long nowNanos = clock.getNanos();
+        Series last = seriesByRule.get(rule);
+        Series series;
+        if (last == null || findOpenSeries(rule) == null) {
+            series = new Series(last == null ? 1 : last.number() + 1, 1, startNanos, nowNanos, nowNanos, failure);
+        } else if (startNanos - last.lastFailureNanos() >= 0) {
+            series = new Series(
+                    last.number(), last.count() + 1, last.startNanos(), last.firstFailureNanos(), nowNanos, failure);
+        } else {
+            series = last;
+        }
+        seriesByRule.put(rule, series);
+        return series;
+    }
+
+    @GuardedBy("this")
+    private @Nullable Series findOpenSeries(FailureRule rule) {
+        Series series = seriesByRule.get(rule);
+        return series != null
+                        && series.count() > 0
+                        && clock.getTimeSince(series.lastFailureNanos()).compareTo(WorkerHealth.EXPIRY_TIME) <= 0
+                ? series
+                : null;
+    }
+
+    private boolean isSpent(FailureRule rule, Series series) {
+        return series.number() >= MAX_EXTENSION_COUNT
+                || (series.count() >= rule.minAttemptCount && clock.getNanos() - computeDeadline(rule, series) >= 0);
+    }
+
+    private long computeDeadline(FailureRule rule, Series series) {
+        return switch (rule.window) {
+            case NONE -> series.firstFailureNanos();
+            case OUTAGE -> series.firstFailureNanos() + OUTAGE_TIMEOUT.toNanos();
+            case LOOKUP_TIMEOUT -> series.startNanos() + lookupTimeout.toNanos();
+        };
+    }
+
+    private Retry planRetry(FailureRule rule, Series series, long startNanos) {
+        if (isSpent(rule, series)) {
+            return waitForReplica(rule, series, startNanos);
+        }
+        long failureNanos = clock.getNanos();
+        long dueNanos = startNanos + rule.computeBackoff(series.count()).toNanos();
+        long deadlineNanos = computeDeadline(rule, series);
+        return () -> clock.getNanos() - deadlineNanos >= 0
+                || health.hasReturnAfter(failureNanos)
+                || (clock.getNanos() - dueNanos >= 0
+                        && (rule != FailureRule.LOOKUP_TIMEOUT || health.tryAcquireLookupRetry()));
+    }
+
+    /** A faulty worker gets the files of a replica that is paused or restarting, so a worker's return permits one more attempt. */
+    private Retry waitForReplica(FailureRule rule, Series series, long startNanos) {
+        if (!rule.avoidsWorker()
+                || series.number() >= MAX_EXTENSION_COUNT
+                || series.count() >= rule.minAttemptCount + MAX_EXTENSION_COUNT) {
+            throw series.failure();
+        }
+        long deadlineNanos =
+                Math.max(series.firstFailureNanos(), health.findLastAbsence().orElse(startNanos))
+                        + OUTAGE_TIMEOUT.toNanos();
+        return () -> {
+            // In this order, a concurrent return is seen as either of the two.
+            boolean mayReturn = health.hasAbsentWorker() && clock.getNanos() - deadlineNanos < 0;
+            if (health.hasReturnAfter(startNanos)) {
+                return true;
+            }
+            if (!mayReturn) {
+                throw series.failure();
+            }
+            return false;
+        };
+    }
+}

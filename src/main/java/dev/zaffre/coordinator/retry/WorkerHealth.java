@@ -1,0 +1,163 @@
+package dev.zaffre.coordinator.retry;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.EventClock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/** What the queries of one coordinator know together about its workers: which are absent, and which have failed. Thread-safe. */
+public final class WorkerHealth {
+    /** A fault, or the absence of a dropped worker, is forgotten after this time. */
+    static final Duration EXPIRY_TIME = Duration.ofSeconds(30);
+
+    /** This many absent workers of a rack, or workers whose lookups time out, probably have a common cause. */
+    private static final int COMMON_CAUSE_COUNT = 2;
+
+    private static final Duration STORE_PROBE_INTERVAL = Duration.ofSeconds(1);
+
+    private record Absence(long startNanos, long lastReportNanos) {}
+
+    private record Fault(String workerId, FailureRule rule) {}
+
+    private final EventClock clock;
+    private final Map<String, Absence> absencesByWorkerId = new ConcurrentHashMap<>();
+    private volatile long lastReturnNanos;
+    private volatile long lastLookupSuccessNanos;
+
+    @GuardedBy("this")
+    private final Map<String, String> racksByWorkerId = new HashMap<>();
+
+    /** The oldest is first. */
+    @GuardedBy("this")
+    private final SequencedMap<Fault, Long> timesByFault = new LinkedHashMap<>();
+
+    @GuardedBy("this")
+    private long lastStoreProbeNanos;
+
+    public WorkerHealth(EventClock clock) {
+        this.clock = clock;
+        lastReturnNanos = clock.getNanos() - EXPIRY_TIME.toNanos();
+        lastLookupSuccessNanos = lastReturnNanos;
+        lastStoreProbeNanos = lastReturnNanos;
+    }
+
+    public synchronized void recordJoin(String workerId, String rack) {
+        racksByWorkerId.put(workerId, rack);
+        absencesByWorkerId.remove(workerId);
+        lastReturnNanos = clock.getNanos();
+    }
+
+    /** Records whether a worker responds to the coordinator and its peers. It is repeated for as long as the worker is connected. */
+    public void recordState(String workerId, boolean isResponsive) {
+        if (!isResponsive) {
+            long nowNanos = clock.getNanos();
+            absencesByWorkerId.compute(
+                    workerId, (_, last) -> new Absence(last == null ? nowNanos : last.startNanos(), nowNanos));
+        } else if (absencesByWorkerId.remove(workerId) != null) {
+            lastReturnNanos = clock.getNanos();
+        }
+    }
+
+    /** Records that an attempt with lookups has completed. */
+    public void recordLookupSuccess() {
+        lastLookupSuccessNanos = clock.getNanos();
+    }
+
+    /** Returns whether a worker is absent that may still return. */
+    public boolean hasAbsentWorker() {
+        return findLastAbsence().isPresent();
+    }
+
+    /** Returns the workers of each rack that is losing several, unless it has most workers. Its others may be about to fail too. */
+    public Set<String> listWorkersOfFailingRacks() {
+        if (!hasAbsentWorker()) {
+            return Set.of();
+        }
+        synchronized (this) {
+            Multiset<String> sizes = HashMultiset.create(racksByWorkerId.values());
+            Multiset<String> absenceCounts = HashMultiset.create();
+            absencesByWorkerId.keySet().forEach(id -> absenceCounts.add(racksByWorkerId.getOrDefault(id, "")));
+            return racksByWorkerId.entrySet().stream()
+                    .filter(worker -> absenceCounts.count(worker.getValue()) >= COMMON_CAUSE_COUNT
+                            && 2 * sizes.count(worker.getValue()) <= sizes.size())
+                    .map(Map.Entry::getKey)
+                    .collect(Collectors.toSet());
+        }
+    }
+
+    EventClock getClock() {
+        return clock;
+    }
+
+    boolean hasReturnAfter(long nanos) {
+        return lastReturnNanos - nanos > 0;
+    }
+
+    /** Returns when the absence of {@code workerId} began. */
+    OptionalLong findAbsence(String workerId) {
+        Absence absence = absencesByWorkerId.get(workerId);
+        return absence == null ? OptionalLong.empty() : OptionalLong.of(absence.startNanos());
+    }
+
+    /** Returns when the latest of the current absences began. */
+    OptionalLong findLastAbsence() {
+        absencesByWorkerId.values().removeIf(absence -> hasExpired(absence.lastReportNanos()));
+        return absencesByWorkerId.values().stream()
+                .mapToLong(Absence::startNanos)
+                .max();
+    }
+
+    synchronized void recordFault(String workerId, FailureRule rule) {
+        timesByFault.values().removeIf(this::hasExpired);
+        timesByFault.putLast(new Fault(workerId, rule), clock.getNanos());
+    }
+
+    /** Returns the workers with a recent fault of one of {@code rules}, the latest first. */
+    synchronized List<String> listFaultyWorkers(Set<FailureRule> rules) {
+        List<String> workerIds = new ArrayList<>();
+        timesByFault.reversed().forEach((fault, nanos) -> {
+            if (rules.contains(fault.rule()) && !hasExpired(nanos)) {
+                workerIds.add(fault.workerId());
+            }
+        });
+        return workerIds.stream().distinct().toList();
+    }
+
+    /** Returns whether the lookups of several workers have timed out since the last attempt that succeeded with its own. */
+    synchronized boolean isStoreDown() {
+        long count = timesByFault.entrySet().stream()
+                .filter(entry -> entry.getKey().rule() == FailureRule.LOOKUP_TIMEOUT
+                        && entry.getValue() - lastLookupSuccessNanos > 0
+                        && !hasExpired(entry.getValue()))
+                .limit(COMMON_CAUSE_COUNT)
+                .count();
+        return count == COMMON_CAUSE_COUNT;
+    }
+
+    /** Returns whether the caller may repeat an attempt with lookups. While the store is down, one query a second probes it. */
+    synchronized boolean tryAcquireLookupRetry() {
+        if (!isStoreDown()) {
+            return true;
+        }
+        boolean isDue = clock.getTimeSince(lastStoreProbeNanos).compareTo(STORE_PROBE_INTERVAL) >= 0;
+        if (isDue) {
+            lastStoreProbeNanos = clock.getNanos();
+        }
+        return isDue;
+    }
+
+    private boolean hasExpired(long nanos) {
+        return clock.getNanos() - nanos > EXPIRY_TIME.toNanos();
+    }
+}
