@@ -13,10 +13,12 @@ import subprocess
 import threading
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ZAFFRE = os.environ.get("ZAFFRE", str(Path(__file__).parent.parent / "bin/zaffre"))
 UPDATE_RATE = 1000
+BASELINE_SECONDS = 15
 PROFILE_COLUMNS = {
     "customer_id": "BIGINT",
     "segment": "VARCHAR",
@@ -127,8 +129,36 @@ def sum_counters(options):
     }
 
 
+def run_bench(options, report_name, seed, *bench_options):
+    report_path = options.directory / f"{report_name}.json"
+    report_path.unlink(missing_ok=True)
+    arguments = ["--state-dir", options.directory / "state", "--seed", seed, "--json", report_path]
+    arguments += ["--warm-up", "0s", "--timeout", "30s", *bench_options]
+    run_zaffre("bench", "steady", *arguments, cpus=options.client_cpus, check=False)
+    return json.loads(report_path.read_text())
+
+
+def run_surge(options, rate):
+    """Adds `rate` dashboards a second to a `steady` that has run for BASELINE_SECONDS."""
+    seconds = options.surge_seconds
+    with ThreadPoolExecutor() as executor:
+        base_options = ["--duration", f"{BASELINE_SECONDS + seconds}s", "--check-interval", 0]
+        base = executor.submit(run_bench, options, "base", options.seed + 100, *base_options)
+        time.sleep(BASELINE_SECONDS)
+        surge_options = ["--duration", f"{seconds}s", "--client-scale", 0, "--dashboard-rate", rate]
+        report = run_bench(options, "surge", options.seed + 200, *surge_options, "--check-interval", 5000)
+        analysts = next(each for each in base.result()["classes"] if each["name"] == "analyst")
+    dashboards = report["classes"][0]
+    print(
+        f" surge of {rate}/s: completed {dashboards['completions'] / seconds:.0f}/s",
+        f"refused/failed {dashboards['refusals']}/{dashboards['failures']}",
+        f"admitted p50/p99 ms {format_times(report['dashboards']['admitted_ms'])}",
+        f"analysts' first page {format_times(analysts['first_page_ms'])}",
+        f"{len(report['wrong_answers'])} wrong of {report['checked_answer_count']}",
+    )
+
+
 def run_steady(options, store):
-    report_path = options.directory / f"{store}-{options.seed}.json"
     with contextlib.ExitStack() as stack:
         if store == "redis":
             stack.enter_context(start_redis(options))
@@ -136,22 +166,24 @@ def run_steady(options, store):
         if store == "redis":
             wait_for_redis(options)
             stack.enter_context(update_redis(options))
-        arguments = ["--state-dir", options.directory / "state", "--seed", options.seed, "--json", report_path]
-        arguments += ["--warm-up", "0s", "--timeout", "30s", *options.bench_options.split()]
-        run_zaffre("bench", "steady", *arguments, cpus=options.client_cpus, check=False)
-        print_summary(store, json.loads(report_path.read_text()), sum_counters(options))
+        report = run_bench(options, f"{store}-{options.seed}", options.seed, *options.bench_options.split())
+        print_summary(store, report, sum_counters(options))
+        for rate in options.surge_rates:
+            run_surge(options, rate)
+
+
+def format_times(times):
+    return f"{float(times['p50']):.1f}/{float(times['p99']):.0f}"
 
 
 def print_summary(store, report, counters):
-    def format_times(times):
-        return f"{float(times['p50']):.1f}/{float(times['p99']):.0f}"
-
     classes = report["classes"]
     dashboards = report["dashboards"]
     print(f"{store}: refused/failed", *(f"{each['name']} {each['refusals']}/{each['failures']}" for each in classes))
     print(" p50/p99 ms of each 10 s:", *map(format_times, dashboards["windows"][::10]))
     print(" whole run:", *(f"{name} {format_times(times)}" for name, times in dashboards["last_row_ms_by_query"].items()))
     print(f" {len(report['wrong_answers'])} wrong of {report['checked_answer_count']}, errors {report['errors']}")
+    print(" first page:", *(f"{each['name']} {format_times(each['first_page_ms'])}" for each in classes))
     print(f" worker cores {report['cluster']['worker_cpu_cores']:.1f}", *(f"{k} {v}" for k, v in counters.items()))
 
 
@@ -165,6 +197,8 @@ def main():
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--generate-options", default="")
     parser.add_argument("--bench-options", default="--duration 70s --analyst-ramp-up 30s --check-interval 1000")
+    parser.add_argument("--surge-rates", nargs="+", type=int, default=[], help="dashboards a second, added after the run")
+    parser.add_argument("--surge-seconds", type=int, default=60)
     parser.add_argument("--server-cpus", default="0-15")
     parser.add_argument("--store-cpus", default="16-19")
     parser.add_argument("--client-cpus", default="20-27")

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import dev.zaffre.bench.load.MixRunner;
+import dev.zaffre.bench.load.Outcome;
 import dev.zaffre.bench.load.QueryRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,8 +18,10 @@ import java.util.concurrent.TimeUnit;
  * The dashboards' time to the last row, for each query of the workload and over time.
  *
  * @param windows one for each second of the run, with the queries that arrived in the following {@link #WINDOW_SECONDS}
+ * @param admittedMs of all queries that were not refused
  */
-public record DashboardReport(Map<String, Distribution> lastRowMsByQuery, List<Distribution> windows) {
+public record DashboardReport(
+        Map<String, Distribution> lastRowMsByQuery, List<Distribution> windows, Distribution admittedMs) {
     static final int WINDOW_SECONDS = 10;
 
     static DashboardReport of(List<QueryRecord> measuredRecords) {
@@ -32,7 +35,10 @@ public record DashboardReport(Map<String, Distribution> lastRowMsByQuery, List<D
                                 QueryRecord::queryName,
                                 TreeMap::new,
                                 collectingAndThen(toList(), DashboardReport::summarize))),
-                summarizeWindows(records));
+                summarizeWindows(records),
+                summarize(records.stream()
+                        .filter(record -> record.outcome() != Outcome.REFUSED)
+                        .toList()));
     }
 
     private static List<Distribution> summarizeWindows(List<QueryRecord> records) {

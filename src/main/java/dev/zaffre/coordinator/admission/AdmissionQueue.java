@@ -1,7 +1,7 @@
 package dev.zaffre.coordinator.admission;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.zaffre.common.Timeouts;
+import dev.zaffre.common.EventClock;
 import dev.zaffre.common.UsageLedger;
 import dev.zaffre.common.UsageLedger.Account;
 import java.time.Duration;
@@ -19,6 +19,7 @@ public final class AdmissionQueue {
     /** A burst or a short stall says little about the rate, so an estimate is at most this multiple of an observed wait. */
     private static final double MAX_EXTRAPOLATION_FACTOR = 3;
 
+    private final EventClock clock;
     private final @Nullable Duration permitTimeout;
 
     /** The permits that have been granted after a wait. */
@@ -44,27 +45,41 @@ public final class AdmissionQueue {
     @GuardedBy("this")
     private int hardLimit;
 
-    private volatile long congestionEndNanos = System.nanoTime();
+    private volatile long congestionEndNanos;
 
     /** A permit that is held for longer than {@code permitTimeout}, if there is one, no longer counts toward the limits. */
-    AdmissionQueue(@Nullable Duration permitTimeout) {
+    AdmissionQueue(EventClock clock, @Nullable Duration permitTimeout) {
+        this.clock = clock;
+        congestionEndNanos = clock.getNanos();
         this.permitTimeout = permitTimeout;
     }
 
     /** Returns whether a permit has timed out, or {@link #recordCongestion} was called, within two permit timeouts. */
     boolean isCongested() {
-        return System.nanoTime() - congestionEndNanos < 0;
+        return clock.getNanos() - congestionEndNanos < 0;
     }
 
     void recordCongestion() {
         congestionEndNanos =
-                System.nanoTime() + 2 * Objects.requireNonNull(permitTimeout).toNanos();
+                clock.getNanos() + 2 * Objects.requireNonNull(permitTimeout).toNanos();
     }
 
-    /** Sets the limits, which apply from the next request or release on. */
-    synchronized void setLimits(int newSoftLimit, int newHardLimit) {
-        softLimit = newSoftLimit;
-        hardLimit = newHardLimit;
+    /** Sets the limits, and grants the permits for which they make room. */
+    void setLimits(int newSoftLimit, int newHardLimit) {
+        synchronized (this) {
+            softLimit = newSoftLimit;
+            hardLimit = newHardLimit;
+        }
+        grantPermits();
+    }
+
+    /** Returns whether another request would give {@code owner} at least half of the mean demand of users and of its user's applications. */
+    synchronized boolean hasTypicalDemand(QueryOwner owner) {
+        try (Account account = owner.openAccount(demand)) {
+            account.setAmount(1);
+            return 2 * account.getUserAmount() * demand.getUserCount() >= demand.getTotalAmount()
+                    && 2 * account.getApplicationAmount() * account.getApplicationCount() >= account.getUserAmount();
+        }
     }
 
     /** Requests a permit for work of a positive {@code cost}. */
@@ -102,7 +117,7 @@ public final class AdmissionQueue {
                     (double) entriesByAge.size() / Math.max(1, dequeuedCount - oldest.initialDequeuedCount + softLimit);
             return getDemand(account) < getDemand(oldest.account)
                     ? Duration.ZERO
-                    : Duration.ofNanos((long) ((System.nanoTime() - oldest.requestNanos)
+                    : Duration.ofNanos((long) ((clock.getNanos() - oldest.requestNanos)
                             * Math.clamp(factor, 1, MAX_EXTRAPOLATION_FACTOR)));
         }
     }
@@ -157,7 +172,7 @@ public final class AdmissionQueue {
         private final Account account;
         private final long concurrentCount;
         private final long initialDequeuedCount;
-        private final long requestNanos = System.nanoTime();
+        private final long requestNanos = clock.getNanos();
         private final CompletableFuture<Void> grant = new CompletableFuture<>();
         private final CompletableFuture<@Nullable Void> release = new CompletableFuture<>();
 
@@ -207,7 +222,7 @@ public final class AdmissionQueue {
 
         private void notifyHolder() {
             if (permitTimeout != null) {
-                Timeouts.runOnTimeout(release, permitTimeout, () -> {
+                clock.runOnTimeout(release, permitTimeout, () -> {
                     recordCongestion();
                     close();
                 });

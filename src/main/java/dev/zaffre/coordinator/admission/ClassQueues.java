@@ -1,6 +1,7 @@
 package dev.zaffre.coordinator.admission;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.EventClock;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import dev.zaffre.coordinator.scheduling.SchedulingSettings;
@@ -9,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,69 +34,109 @@ public final class ClassQueues {
 
     private static final long MIN_BACKOFF_MILLIS = 20;
 
+    /** A cluster of few workers runs up to this many times the configured count. */
+    private static final int MAX_INTERACTIVE_MULTIPLIER = 2;
+
+    private static final int MAX_BATCH_MULTIPLIER = 16;
+
+    private final EventClock clock;
     private final int minRunningCount;
-    private final int maxMultiplier;
-    private final int congestedCount;
     private final Duration maxWait;
-    private final AdmissionQueue starts = new AdmissionQueue(null);
+    private final boolean isInteractive;
+
+    /** Interactive queues feed it, and batch queues yield to it. */
+    private final InteractiveLoad load;
+
+    private final AdmissionQueue starts;
     private final Map<Integer, AdmissionQueue> buildStartsByHeight = new ConcurrentHashMap<>();
-    private final AdmissionQueue runs = new AdmissionQueue(RUN_PERMIT_TIMEOUT);
-    private final AdmissionQueue retries = new AdmissionQueue(RETRY_PERMIT_TIMEOUT);
+    private final AdmissionQueue runs;
+    private final AdmissionQueue retries;
     private volatile @Nullable Retry latestRetry;
 
     private record Retry(QueryOwner owner, Permit permit) {}
 
-    /** Creates the queues of one class, of which a large cluster runs {@code minRunningCount} attempts, and a small one up to {@code maxMultiplier} times as many. While attempts time out or are rejected, at most {@code congestedCount} run. */
-    public ClassQueues(int minRunningCount, int maxMultiplier, int congestedCount, Duration maxWait) {
-        this.congestedCount = congestedCount;
-        this.maxMultiplier = maxMultiplier;
+    /** Creates the queues of one class, of which a large cluster runs {@code minRunningCount} attempts. */
+    public ClassQueues(
+            EventClock clock, boolean isInteractive, int minRunningCount, Duration maxWait, InteractiveLoad load) {
+        this.clock = clock;
+        this.isInteractive = isInteractive;
         this.minRunningCount = minRunningCount;
         this.maxWait = maxWait;
+        this.load = load;
+        starts = new AdmissionQueue(clock, null);
+        runs = new AdmissionQueue(clock, RUN_PERMIT_TIMEOUT);
+        retries = new AdmissionQueue(clock, RETRY_PERMIT_TIMEOUT);
         starts.setLimits(MAX_STARTING_COUNT, 2 * MAX_STARTING_COUNT);
         retries.setLimits(1, 1);
     }
 
-    /** Returns the queues of a single plan, which therefore waits for no other. */
-    public static ClassQueues createPrivate() {
+    /** Returns batch queues that yield to no other work. */
+    public static ClassQueues createIndependent(EventClock clock, int minRunningCount, Duration maxWait) {
         return new ClassQueues(
-                /* minRunningCount= */ 1, /* maxMultiplier= */ 1, /* congestedCount= */ 1, RUN_PERMIT_TIMEOUT);
+                clock,
+                /* isInteractive= */ false,
+                minRunningCount,
+                maxWait,
+                new InteractiveLoad(clock::getNanos, maxWait, 1));
     }
 
-    /** Throws BUSY if a query of {@code owner} would wait for its permit for longer than {@code maxWait}. */
+    /** Throws BUSY if a query of {@code owner} would wait for longer than {@code maxWait}, or add to an interactive overload. */
     public void checkCapacity(QueryOwner owner) {
         Duration wait =
                 starts.estimateWait(owner).plus(runs.estimateWait(owner)).plus(retries.estimateWait(owner));
+        String reason;
         if (wait.compareTo(maxWait) > 0) {
-            throw new ZaffreException(
-                    ErrorCode.BUSY,
-                    "A query of this class would wait " + wait.toSeconds()
-                            + " s for the workers, which exceeds its limit of " + maxWait.toSeconds() + " s from "
-                            + SchedulingSettings.MAX_QUEUE_WAIT.key());
+            reason = "A query of this class would wait " + wait.toSeconds()
+                    + " s for the workers, which exceeds its limit of " + maxWait.toSeconds() + " s";
+        } else if (isInteractive && load.isFull() && runs.hasTypicalDemand(owner)) {
+            reason =
+                    "Interactive queries arrive faster than the workers complete them, and this one would exceed their waiting time";
+        } else {
+            return;
         }
+        if (isInteractive) {
+            load.recordRefusal();
+        }
+        throw new ZaffreException(ErrorCode.BUSY, reason + " from " + SchedulingSettings.MAX_QUEUE_WAIT.key());
     }
 
     public Permit requestStartPermit(QueryOwner owner, double cost) {
-        return starts.requestPermit(owner, cost);
+        Permit permit = starts.requestPermit(owner, cost);
+        if (isInteractive && !permit.whenGranted().isDone()) {
+            load.addQuery();
+            var _ = CompletableFuture.anyOf(permit.whenGranted(), permit.whenReleased())
+                    .thenRun(() -> load.removeQuery(/* hasRun= */ false));
+        }
+        return permit;
     }
 
     /** A build holds this permit while it waits for builds of a lower {@code height}, so one queue for all could deadlock. */
     public Permit requestBuildStartPermit(QueryOwner owner, double cost, int height) {
-        AdmissionQueue queue = buildStartsByHeight.computeIfAbsent(height, _ -> new AdmissionQueue(null));
+        AdmissionQueue queue = buildStartsByHeight.computeIfAbsent(height, _ -> new AdmissionQueue(clock, null));
         int limit = Math.ceilDiv(MAX_STARTING_BUILD_COUNT, Math.max(1, height));
         queue.setLimits(limit, 2 * limit);
         return queue.requestPermit(owner, cost);
     }
 
     public Permit requestPermit(QueryOwner owner, double cost, int workerCount) {
-        int limit = minRunningCount * Math.min(maxMultiplier, 1 + LARGE_WORKER_COUNT / Math.max(1, workerCount));
-        limit = runs.isCongested() ? Math.min(limit, congestedCount) : limit;
-        runs.setLimits(limit, 2 * limit);
-        return runs.requestPermit(owner, cost);
+        updateLimits(workerCount);
+        if (isInteractive) {
+            load.addQuery();
+        }
+        Permit permit = runs.requestPermit(owner, cost);
+        var _ = permit.whenReleased().thenRun(() -> {
+            if (isInteractive) {
+                load.removeQuery(permit.whenGranted().isDone());
+            } else {
+                updateLimits(workerCount);
+            }
+        });
+        return permit;
     }
 
     /** Lets rejected queries try again one at a time. If {@code acceptance} fails, the next waits 1 ms more for each worker. */
     public CompletableFuture<Void> awaitRetry(QueryOwner owner, int workerCount, CompletableFuture<Void> acceptance) {
-        Executor backoff = CompletableFuture.delayedExecutor(MIN_BACKOFF_MILLIS + workerCount, TimeUnit.MILLISECONDS);
+        Executor backoff = task -> clock.schedule(Duration.ofMillis(MIN_BACKOFF_MILLIS + workerCount), task);
         runs.recordCongestion();
         Permit permit = retries.requestPermit(owner, 1);
         var _ = acceptance.exceptionallyAsync(_ -> null, backoff).thenRun(permit::close);
@@ -111,5 +151,21 @@ public final class ClassQueues {
                 && retry.owner().application() == owner.application()) {
             retry.permit().close();
         }
+    }
+
+    private void updateLimits(int workerCount) {
+        int multiplier = 1 + LARGE_WORKER_COUNT / Math.max(1, workerCount);
+        int limit;
+        if (!isInteractive) {
+            limit = minRunningCount
+                    + (int) (load.getBatchFraction()
+                            * minRunningCount
+                            * (Math.min(MAX_BATCH_MULTIPLIER, multiplier) - 1));
+        } else if (runs.isCongested()) {
+            limit = Math.ceilDiv(minRunningCount, 3);
+        } else {
+            limit = minRunningCount * Math.min(MAX_INTERACTIVE_MULTIPLIER, multiplier);
+        }
+        runs.setLimits(limit, 2 * limit);
     }
 }

@@ -1,6 +1,7 @@
 package dev.zaffre.coordinator.admission;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SystemClock;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import dev.zaffre.coordinator.scheduling.SchedulingSettings;
@@ -40,7 +41,8 @@ public final class ConcurrencyLimits {
             start.run();
             return;
         }
-        AdmissionQueue queue = queuesByUser.computeIfAbsent(owner.user(), _ -> new AdmissionQueue(null));
+        AdmissionQueue queue =
+                queuesByUser.computeIfAbsent(owner.user(), _ -> new AdmissionQueue(SystemClock.INSTANCE, null));
         queue.setLimits(limit, limit);
         Permit permit = queue.requestPermit(owner, 1);
         var _ = end.thenRun(permit::close);

@@ -1,8 +1,11 @@
 package dev.zaffre.coordinator.stage;
 
 import dev.zaffre.common.Configuration;
+import dev.zaffre.common.EventClock;
+import dev.zaffre.common.SystemClock;
 import dev.zaffre.common.Workload;
 import dev.zaffre.coordinator.admission.ClassQueues;
+import dev.zaffre.coordinator.admission.InteractiveLoad;
 import dev.zaffre.coordinator.admission.QueryClassifier;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.routing.LimitTrials;
@@ -18,25 +21,36 @@ final class AdmissionController {
     /** An admitted interactive query must finish well within a client's usual timeout of a minute. */
     private static final int INTERACTIVE_WAIT_DIVISOR = 4;
 
-    private final QueryClassifier classifier = new QueryClassifier(System::nanoTime);
+    /** In an overload, a backlog only makes every query late. */
+    private static final int OVERLOAD_WAIT_DIVISOR = 150;
+
+    private final EventClock clock;
+    private final QueryClassifier classifier;
     private final MemoryPressure memoryPressure;
+    private final Duration maxWait;
     private final ClassQueues interactiveQueues;
     private final ClassQueues batchQueues;
 
+    /** Interactive queries wait for the images of tables, so their builds do not yield to them. */
+    private final ClassQueues sharedBuildQueues;
+
     AdmissionController(Configuration configuration, MemoryPressure memoryPressure) {
+        this(configuration, memoryPressure, SystemClock.INSTANCE);
+    }
+
+    AdmissionController(Configuration configuration, MemoryPressure memoryPressure, EventClock clock) {
+        this.clock = clock;
         this.memoryPressure = memoryPressure;
-        Duration maxWait = configuration.get(SchedulingSettings.MAX_QUEUE_WAIT);
+        classifier = new QueryClassifier(clock::getNanos);
+        maxWait = configuration.get(SchedulingSettings.MAX_QUEUE_WAIT);
         int smallCount = configuration.get(SchedulingSettings.RUNNING_SMALL_QUERIES);
+        int largeCount = configuration.get(SchedulingSettings.RUNNING_LARGE_QUERIES);
+        InteractiveLoad load =
+                new InteractiveLoad(clock::getNanos, maxWait.dividedBy(OVERLOAD_WAIT_DIVISOR), smallCount);
         interactiveQueues = new ClassQueues(
-                smallCount,
-                /* maxMultiplier= */ 2,
-                Math.ceilDiv(smallCount, 3),
-                maxWait.dividedBy(INTERACTIVE_WAIT_DIVISOR));
-        batchQueues = new ClassQueues(
-                configuration.get(SchedulingSettings.RUNNING_LARGE_QUERIES),
-                /* maxMultiplier= */ 16,
-                Integer.MAX_VALUE,
-                maxWait);
+                clock, /* isInteractive= */ true, smallCount, maxWait.dividedBy(INTERACTIVE_WAIT_DIVISOR), load);
+        batchQueues = new ClassQueues(clock, /* isInteractive= */ false, largeCount, maxWait, load);
+        sharedBuildQueues = ClassQueues.createIndependent(clock, largeCount, maxWait);
     }
 
     PlanAdmission admitPlan(QueryPlan plan, StageKind kind, TableSnapshot tables, QueryOwner owner, int workerCount) {
@@ -57,12 +71,18 @@ final class AdmissionController {
                     .orElse(scannedRowCount);
             workload = classifier.classifyPlan(owner, scannedRowCount, resultRowCount, workerCount);
         }
-        ClassQueues queues = kind == StageKind.ASSIGNED_WRITE ? ClassQueues.createPrivate() : getQueues(workload);
+        ClassQueues queues = kind == StageKind.ASSIGNED_WRITE
+                ? ClassQueues.createIndependent(clock, /* minRunningCount= */ 1, maxWait)
+                : owner.equals(QueryOwner.SYSTEM) ? sharedBuildQueues : getQueues(workload);
         return new PlanAdmission(this, owner, workload, queues, scannedRowCount, workerCount);
     }
 
     ClassQueues getQueues(Workload workload) {
         return workload.interactive() ? interactiveQueues : batchQueues;
+    }
+
+    EventClock getClock() {
+        return clock;
     }
 
     QueryClassifier getClassifier() {

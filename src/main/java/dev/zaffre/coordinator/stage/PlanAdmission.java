@@ -90,7 +90,8 @@ final class PlanAdmission {
     }
 
     private Permit closeAtFirstGrant(Permit permit) {
-        var _ = permit.whenGranted().thenRun(() -> startNanos.complete(System.nanoTime()));
+        var _ = permit.whenGranted()
+                .thenRun(() -> startNanos.complete(controller.getClock().getNanos()));
         var _ = firstGrant.thenRun(permit::close);
         return permit;
     }
@@ -98,7 +99,7 @@ final class PlanAdmission {
     /** Requests the permit to run one attempt. */
     Permit requestPermit() {
         Permit permit = queues.requestPermit(owner, computeCost(), workerCount);
-        long nowNanos = System.nanoTime();
+        long nowNanos = controller.getClock().getNanos();
         if (workload.interactive() && nowNanos - startNanos.getNow(nowNanos) > PROMOTION_AGE.toNanos()) {
             permit.promoteRequest();
         }

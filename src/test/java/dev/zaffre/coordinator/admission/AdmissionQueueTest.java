@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SimulatedClock;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import java.time.Duration;
 import java.util.List;
@@ -16,7 +17,8 @@ import org.junit.jupiter.api.Test;
 class AdmissionQueueTest {
     private static final QueryOwner ANN = createOwner("ann", 1);
 
-    private final AdmissionQueue queue = new AdmissionQueue(Duration.ofHours(1));
+    private final SimulatedClock clock = new SimulatedClock();
+    private final AdmissionQueue queue = new AdmissionQueue(clock, Duration.ofHours(1));
 
     @Test
     void permitsOfOneOwnerAreGrantedInOrderAndWithdrawnOnesAreSkipped() {
@@ -54,20 +56,24 @@ class AdmissionQueueTest {
 
     @Test
     void aPermitThatIsNeverReleasedTimesOut() {
-        AdmissionQueue expiringQueue = new AdmissionQueue(Duration.ofMillis(10));
+        AdmissionQueue expiringQueue = new AdmissionQueue(clock, Duration.ofMillis(10));
         expiringQueue.setLimits(1, 1);
         expiringQueue.requestPermit(ANN, 1);
 
-        assertThat(expiringQueue.requestPermit(ANN, 1).whenGranted()).succeedsWithin(Duration.ofSeconds(30));
+        Permit next = expiringQueue.requestPermit(ANN, 1);
+        clock.advanceTime(Duration.ofMillis(10));
+
+        assertThat(next.whenGranted()).isCompleted();
     }
 
     @Test
     void onlyTheOwnerOfAnOldBacklogIsRefused() {
-        ClassQueues queues = new ClassQueues(1, 1, Integer.MAX_VALUE, Duration.ZERO);
+        ClassQueues queues = ClassQueues.createIndependent(clock, 1, Duration.ZERO);
         Permit first = queues.requestPermit(ANN, 1, 1_000);
         assertThatCode(() -> queues.checkCapacity(ANN)).doesNotThrowAnyException();
 
         Permit second = queues.requestPermit(ANN, 1, 1_000);
+        clock.advanceTime(Duration.ofMillis(1));
         assertThatThrownBy(() -> queues.checkCapacity(ANN))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.BUSY)
                 .hasMessageContaining("coordinator.max_queue_wait");
@@ -83,15 +89,16 @@ class AdmissionQueueTest {
     void aBacklogOfManyUsersAppliesToANewUser() {
         queue.setLimits(1, 1);
         IntStream.range(0, 10).forEach(index -> requestPermits(createOwner("user" + index, 1), 1));
+        clock.advanceTime(Duration.ofMillis(1));
 
         assertThat(queue.estimateWait(ANN)).isPositive();
     }
 
     @Test
-    void aGrowingBacklogIsExpectedToDelayANewQueryLongerThanTheOldestOne() throws InterruptedException {
+    void aGrowingBacklogIsExpectedToDelayANewQueryLongerThanTheOldestOne() {
         queue.setLimits(1, 1);
         requestPermits(ANN, 3);
-        Thread.sleep(200);
+        clock.advanceTime(Duration.ofMillis(200));
         Duration oldestWait = queue.estimateWait(ANN);
 
         requestPermits(ANN, 10);

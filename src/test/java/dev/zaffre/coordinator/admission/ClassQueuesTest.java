@@ -3,6 +3,7 @@ package dev.zaffre.coordinator.admission;
 import static dev.zaffre.coordinator.admission.Owners.createOwner;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.common.SimulatedClock;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +15,7 @@ class ClassQueuesTest {
 
     @Test
     void fewerAttemptsRunAfterARejection() {
-        ClassQueues queues = new ClassQueues(10, 1, 3, Duration.ofMinutes(1));
+        ClassQueues queues = createQueues(9);
         QueryOwner owner = createOwner("dashboards", 1);
         var _ = queues.awaitRetry(owner, 100, CompletableFuture.completedFuture(null));
 
@@ -26,7 +27,7 @@ class ClassQueuesTest {
 
     @Test
     void newQueriesAdmitTheRetriesOfTheirOwnApplicationOnly() {
-        ClassQueues queues = new ClassQueues(10, 1, 10, Duration.ofMinutes(1));
+        ClassQueues queues = createQueues(30);
         QueryOwner owner = createOwner("dashboards", 1);
         List<CompletableFuture<Void>> grants = Stream.generate(
                         () -> queues.awaitRetry(owner, 100, new CompletableFuture<>()))
@@ -39,5 +40,11 @@ class ClassQueuesTest {
 
         grants.forEach(_ -> queues.recordFirstAttempt(owner));
         assertThat(grants.getLast()).succeedsWithin(Duration.ofSeconds(10));
+    }
+
+    private static ClassQueues createQueues(int runningCount) {
+        SimulatedClock clock = new SimulatedClock();
+        InteractiveLoad load = new InteractiveLoad(clock::getNanos, Duration.ofSeconds(1), runningCount);
+        return new ClassQueues(clock, /* isInteractive= */ true, runningCount, Duration.ofMinutes(1), load);
     }
 }

@@ -4,6 +4,7 @@ import static dev.zaffre.coordinator.admission.Owners.createMember;
 import static dev.zaffre.coordinator.admission.Owners.createOwner;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.common.SimulatedClock;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import java.time.Duration;
 import java.util.Random;
@@ -15,7 +16,7 @@ class QueryClassifierTest {
     private static final int WORKER_COUNT = 300;
     private static final QueryOwner OWNER = createOwner("ann", 0);
 
-    private final AdmissionQueue queue = new AdmissionQueue(Duration.ofHours(1));
+    private final AdmissionQueue queue = new AdmissionQueue(new SimulatedClock(), Duration.ofHours(1));
     private final Random random = new Random(1);
     private long nowNanos;
     private final QueryClassifier classifier = new QueryClassifier(() -> nowNanos);

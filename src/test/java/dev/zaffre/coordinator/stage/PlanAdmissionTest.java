@@ -3,6 +3,7 @@ package dev.zaffre.coordinator.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.common.Configuration;
+import dev.zaffre.common.SimulatedClock;
 import dev.zaffre.common.Workload;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import dev.zaffre.coordinator.admission.QueryOwner;
@@ -13,15 +14,16 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PlanAdmissionTest {
+    private final SimulatedClock clock = new SimulatedClock();
     private final AdmissionController controller =
-            new AdmissionController(new Configuration(Map.of("coordinator.running_small_queries", "1")), null);
+            new AdmissionController(new Configuration(Map.of("coordinator.running_small_queries", "1")), null, clock);
 
     @Test
-    void aDelayedRetryPrecedesTheNewerQueriesOfItsApplication() throws InterruptedException {
+    void aDelayedRetryPrecedesTheNewerQueriesOfItsApplication() {
         PlanAdmission delayed = createAdmission(0);
         var _ = delayed.requestStartPermit();
         delayed.requestPermit().close();
-        Thread.sleep(PlanAdmission.PROMOTION_AGE.plusMillis(10));
+        clock.advanceTime(PlanAdmission.PROMOTION_AGE.plusMillis(10));
         List<Permit> newerPermits = IntStream.rangeClosed(1, 10)
                 .mapToObj(connection -> createAdmission(connection).requestPermit())
                 .toList();

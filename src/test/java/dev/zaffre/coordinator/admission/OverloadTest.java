@@ -1,0 +1,156 @@
+package dev.zaffre.coordinator.admission;
+
+import static dev.zaffre.coordinator.admission.Owners.createOwner;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.zaffre.common.SimulatedClock;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the queues against simulated workers that complete attempts at a given rate. */
+class OverloadTest {
+    private static final int WORKER_COUNT = 3;
+    private static final Duration STEP = Duration.ofMillis(1);
+
+    private final SimulatedClock clock = new SimulatedClock();
+    private final InteractiveLoad load = new InteractiveLoad(clock::getNanos, Duration.ofMillis(400), 80);
+    private final ClassQueues queues =
+            new ClassQueues(clock, /* isInteractive= */ true, 80, Duration.ofSeconds(15), load);
+    private final Random random = new Random(1);
+    private final Queue<Permit> runningPermits = new ArrayDeque<>();
+    private final List<Long> responseMillis = new ArrayList<>();
+    private Duration fixedLatency = Duration.ofMillis(10);
+    private int refusedCount;
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 800})
+    void threeTimesTheCapacityKeepsTheWorkersBusyAndTheAdmittedQueriesFast(int capacity) {
+        runLoad(20, 0.5 * capacity, capacity);
+        assertThat(refusedCount).isZero();
+        responseMillis.clear();
+
+        runLoad(60, 3 * capacity, capacity);
+
+        assertThat(responseMillis.size()).isGreaterThan(57 * capacity);
+        assertThat(responseMillis.stream().sorted().toList().get(responseMillis.size() * 99 / 100))
+                .isLessThan(1000);
+        runLoad(3, 0.5 * capacity, capacity);
+        refusedCount = 0;
+        runLoad(10, 0.5 * capacity, capacity);
+        assertThat(refusedCount).isZero();
+    }
+
+    @Test
+    void anOverloadWithoutAnEarlierLoadEndsItsBacklog() {
+        runLoad(30, 600, 200);
+        responseMillis.clear();
+
+        runLoad(10, 600, 200);
+
+        assertThat(responseMillis).hasSizeGreaterThan(1900).allMatch(millis -> millis < 1000);
+    }
+
+    @Test
+    void aSlowStartAStallAndABurstRefuseNothing() {
+        runLoad(3, 80, 20);
+        runLoad(20, 80, 400);
+        runLoad(3, 80, 0);
+        runLoad(20, 80, 400);
+        Stream.generate(() -> createOwner("ann", 1)).limit(2000).forEach(this::submitQuery);
+        runLoad(20, 80, 400);
+
+        assertThat(refusedCount).isZero();
+    }
+
+    @Test
+    void queriesThatAreSlowByThemselvesAreNoOverload() {
+        fixedLatency = Duration.ofSeconds(1);
+
+        runLoad(60, 50, 1000);
+        runLoad(60, 100, 1000);
+
+        assertThat(refusedCount).isZero();
+    }
+
+    @Test
+    void anOverloadRefusesNeitherOtherUsersNorSmallApplications() {
+        runLoad(20, 400, 800);
+        runLoad(5, 2400, 800);
+        assertThat(refusedCount).isPositive();
+        Stream.generate(() -> createOwner("ann", 1)).limit(500).forEach(this::submitQuery);
+        refusedCount = 0;
+
+        for (int index = 0; index < 10; index++) {
+            submitQuery(createOwner("bob", 1));
+            submitQuery(createOwner("ann", 9));
+        }
+
+        assertThat(refusedCount).isZero();
+    }
+
+    @Test
+    void theBatchLoadRisesOnceInteractiveQueriesKeepUp() {
+        assertThat(countBatchPermits()).isEqualTo(64L);
+        runLoad(3, 80, 20);
+        assertThat(countBatchPermits()).isEqualTo(4);
+        runLoad(5, 80, 400);
+        assertThat(countBatchPermits()).isBetween(10L, 50L);
+        runLoad(10, 80, 400);
+        assertThat(countBatchPermits()).isEqualTo(64L);
+        runLoad(2, 80, 0);
+        assertThat(countBatchPermits()).isEqualTo(4);
+    }
+
+    private long countBatchPermits() {
+        ClassQueues batchQueues = new ClassQueues(clock, /* isInteractive= */ false, 4, Duration.ofMinutes(1), load);
+        return Stream.generate(() -> batchQueues.requestPermit(createOwner("ann", 0), 1, WORKER_COUNT))
+                .limit(100)
+                .filter(permit -> permit.whenGranted().isDone())
+                .count();
+    }
+
+    private void runLoad(int seconds, double arrivalRate, double capacity) {
+        for (int step = 0; step < 1000 * seconds; step++) {
+            for (int count = (int) (arrivalRate / 1000 + random.nextDouble()); count > 0; count--) {
+                submitQuery(createOwner("ann", 1 + random.nextInt(4)));
+            }
+            for (int count = (int) (capacity / 1000 + random.nextDouble());
+                    count > 0 && !runningPermits.isEmpty();
+                    count--) {
+                clock.schedule(fixedLatency, runningPermits.remove()::close);
+            }
+            clock.advanceTime(STEP);
+        }
+    }
+
+    private void submitQuery(QueryOwner owner) {
+        try {
+            queues.checkCapacity(owner);
+        } catch (ZaffreException _) {
+            refusedCount++;
+            return;
+        }
+        long submissionNanos = clock.getNanos();
+        Permit start = queues.requestStartPermit(owner, 1);
+        var _ = start.whenGranted()
+                .thenRun(() -> clock.execute(() -> {
+                    Permit permit = queues.requestPermit(owner, 1, WORKER_COUNT);
+                    var _ = permit.whenGranted()
+                            .thenRun(() -> runningPermits.add(permit))
+                            .thenRun(start::close);
+                    var _ = permit.whenReleased()
+                            .thenRun(() -> responseMillis.add(
+                                    clock.getTimeSince(submissionNanos).toMillis()));
+                }));
+    }
+}
