@@ -20,8 +20,14 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "cluster",
         description =
-                "Manage a cluster of processes on this machine; initialize or recover any cluster, and add or drain its workers.",
-        subcommands = {InitCommand.class, AddWorkerCommand.class, DrainCommand.class, RecoverCommand.class})
+                "Manage a cluster of processes on this machine; initialize, recover or finalize any cluster, and add or drain its workers.",
+        subcommands = {
+            InitCommand.class,
+            AddWorkerCommand.class,
+            DrainCommand.class,
+            RecoverCommand.class,
+            FinalizeCommand.class
+        })
 final class ClusterCommand {
     static final class StateOption {
         @Option(

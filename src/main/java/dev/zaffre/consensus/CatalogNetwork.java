@@ -40,9 +40,11 @@ final class CatalogNetwork {
 
     /**
      * {@code recipientId} guards against an address that another node has taken over. {@code addresses} are those of the
-     * sender and of the participants that it knows, because the log stores none.
+     * sender and of the participants that it knows, because the log stores none. A worker, which does not read
+     * the catalog, takes its {@code clusterVersion} from its coordinators.
      */
-    record Packet(@Nullable String recipientId, Map<String, NodeAddress> addresses, Envelope envelope) {}
+    record Packet(
+            @Nullable String recipientId, Map<String, NodeAddress> addresses, Envelope envelope, int clusterVersion) {}
 
     /** {@code address} is that of the process that has the id. */
     record DuplicateId(NodeAddress address) {}
@@ -72,6 +74,7 @@ final class CatalogNetwork {
     void registerReceiver(CatalogNode node) {
         transport.registerHandler(PACKET, (connection, packet, _) -> {
             if (acceptPacket(connection, packet, node::isRecordedProcess)) {
+                adoptClusterVersion(node, packet);
                 node.getEnvironment().execute(() -> node.receiveMessage(packet.envelope()));
             }
         });
@@ -123,7 +126,17 @@ final class CatalogNetwork {
         Map<String, NodeAddress> addresses = new HashMap<>();
         participantIds.forEach(id -> addresses.computeIfAbsent(id, addressesByNodeId::get));
         addresses.put(ownId, transport.getAddress());
-        return new Packet(recipientId, addresses, envelope);
+        return new Packet(recipientId, addresses, envelope, transport.getClusterVersion());
+    }
+
+    private void adoptClusterVersion(CatalogNode node, Packet packet) {
+        VoterGroup group = node.findGroup();
+        if (!node.getSelf().isCoordinator()
+                && packet.clusterVersion() > transport.getClusterVersion()
+                && group != null
+                && group.id().equals(packet.envelope().groupId())) {
+            transport.setClusterVersion(packet.clusterVersion());
+        }
     }
 
     private synchronized boolean acceptPacket(Connection connection, Packet packet, Predicate<Member> isRecorded) {

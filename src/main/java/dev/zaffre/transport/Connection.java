@@ -63,6 +63,7 @@ public final class Connection {
     private final AtomicInteger idleSweepCount = new AtomicInteger();
 
     private volatile @Nullable Peer peer;
+    private volatile int protocolVersion;
 
     Connection(String remoteAddress, EventLoop eventLoop, Link link, Dispatcher dispatcher) {
         this.remoteAddress = remoteAddress;
@@ -78,6 +79,11 @@ public final class Connection {
             throw new IllegalStateException("The connection to " + remoteAddress + " is not established yet");
         }
         return result;
+    }
+
+    /** Returns the newest cluster version that the releases of both ends support, or 0 until {@link #wasEstablished}. */
+    public int getProtocolVersion() {
+        return protocolVersion;
     }
 
     /** Returns whether both ends are this node. */
@@ -190,7 +196,8 @@ public final class Connection {
         return knownPeer == null ? remoteAddress : knownPeer.nodeId() + " (" + remoteAddress + ")";
     }
 
-    void setPeer(Peer authenticatedPeer) {
+    void setPeer(Peer authenticatedPeer, int negotiatedVersion) {
+        protocolVersion = negotiatedVersion;
         peer = authenticatedPeer;
     }
 

@@ -2,10 +2,13 @@ package dev.zaffre.transport;
 
 import dev.zaffre.common.NodeAddress;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The open connections of a node. One periodic sweep closes the unused ones, so that none needs a timer. Only the end
@@ -50,6 +53,13 @@ final class ConnectionRegistry {
                 + outboundConnections.values().stream()
                         .filter(Connection::isOpen)
                         .count();
+    }
+
+    List<Connection> listEstablished() {
+        return Stream.of(inboundConnections, outboundConnections.values(), retiredConnections)
+                .flatMap(Collection::stream)
+                .filter(connection -> connection.isOpen() && connection.wasEstablished())
+                .toList();
     }
 
     void sweepConnections() {

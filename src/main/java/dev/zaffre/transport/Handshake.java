@@ -3,8 +3,9 @@ package dev.zaffre.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.Json;
-import dev.zaffre.transport.codec.RecordCodec;
+import dev.zaffre.transport.codec.Ignorable;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.io.IOException;
@@ -27,8 +28,24 @@ final class Handshake {
     private static final String ALGORITHM = "HmacSHA256";
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    /** Both sides authenticate all of it, so it and {@link Peer} change only with the protocol version. */
-    record Hello(int protocolVersion, Peer peer, String nonce) {}
+    /** Both sides authenticate all of it, and every release must read it, so neither it nor {@link Peer} may change. */
+    record Hello(
+            int newestVersion,
+            Peer peer,
+            String nonce,
+            @Ignorable int oldestVersion,
+            @Ignorable int clusterVersion) {
+        Hello {
+            requireNonNull(peer, "peer");
+        }
+
+        /** The releases before {@link ClusterVersions#FIRST} send only one version. */
+        VersionOffer toOffer() {
+            return new VersionOffer(
+                    new ClusterVersions(oldestVersion == 0 ? newestVersion : oldestVersion, newestVersion),
+                    clusterVersion);
+        }
+    }
 
     record Proof(String hmac) {
         Proof {
@@ -40,18 +57,28 @@ final class Handshake {
     private final boolean isInitiator;
     private final Hello ownHello;
     private @Nullable Hello peerHello;
+    private int protocolVersion;
 
-    Handshake(Peer self, @Nullable String secret, boolean isInitiator) {
+    Handshake(Peer self, VersionOffer offer, @Nullable String secret, boolean isInitiator) {
         this.key = new SecretKeySpec(("zaffre:" + (secret == null ? "" : secret)).getBytes(UTF_8), ALGORITHM);
         this.isInitiator = isInitiator;
         byte[] nonce = new byte[16];
         RANDOM.nextBytes(nonce);
-        this.ownHello =
-                new Hello(RecordCodec.PROTOCOL_VERSION, self, HexFormat.of().formatHex(nonce));
+        this.ownHello = new Hello(
+                offer.supported().newest(),
+                self,
+                HexFormat.of().formatHex(nonce),
+                offer.supported().oldest(),
+                offer.clusterVersion());
     }
 
     static long createIncarnation() {
         return Incarnations.createIncarnation(System.currentTimeMillis(), RANDOM.nextLong());
+    }
+
+    /** Returns the negotiated version, once the peer is authenticated. */
+    int getProtocolVersion() {
+        return protocolVersion;
     }
 
     void sendHello(Channel channel) {
@@ -66,10 +93,7 @@ final class Handshake {
         }
         if (peerHello == null) {
             peerHello = envelope.readBody(Hello.class);
-            if (peerHello.protocolVersion() != RecordCodec.PROTOCOL_VERSION) {
-                throw new IOException("Peer has protocol version " + peerHello.protocolVersion() + ", expected "
-                        + RecordCodec.PROTOCOL_VERSION);
-            }
+            protocolVersion = ownHello.toOffer().negotiateVersion("the peer", peerHello.toOffer());
             if (isInitiator) {
                 sendRecord(channel, new Proof(computeHmac(true, ownHello, peerHello)));
             }

@@ -61,9 +61,9 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
         }
         Peer peer = handshake.receiveMessage(context.channel(), Envelope.decode(message.header()));
         if (peer != null) {
+            connection.setPeer(peer, handshake.getProtocolVersion());
             handshake = null;
             decoder.allowLargeMessages();
-            connection.setPeer(peer);
             link.attachChannel(context.channel());
         }
     }

@@ -1,6 +1,7 @@
 package dev.zaffre.transport;
 
 import dev.zaffre.common.BlockingTasks;
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeAddress;
@@ -20,6 +21,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiFunction;
@@ -49,6 +51,7 @@ public final class Transport implements AutoCloseable {
     private final @Nullable TlsConnector tlsConnector;
     private volatile @Nullable SslContext serverContext;
     private volatile boolean isClosed;
+    private volatile int clusterVersion = VersionOffer.UNKNOWN;
 
     public Transport(NodeOptions options, Metrics metrics) {
         InetSocketAddress bindAddress = new InetSocketAddress(options.bindHost(), options.rpcPort());
@@ -68,6 +71,14 @@ public final class Transport implements AutoCloseable {
         dispatcher = new Dispatcher(metrics);
         batches = new BatchFlusher(options.configuration().get(TransportSettings.BATCH_DELAY));
         metrics.registerGauge("zaffre_transport_connections", "Open internal connections.", connections::countOpen);
+        metrics.registerGauge(
+                "zaffre_cluster_version",
+                "The version of the cluster, or 0 until this node knows it.",
+                () -> clusterVersion);
+        metrics.registerGauge(
+                "zaffre_release_version",
+                "The newest cluster version that this node's release supports.",
+                ClusterVersions.SUPPORTED::newest);
         int threadCount = options.configuration().get(TransportSettings.THREADS);
         listener = new Listener("rpc", bindAddress, threadCount, this::acceptSocket);
         address = new NodeAddress(options.advertisedHost(), listener.getPort());
@@ -89,6 +100,26 @@ public final class Transport implements AutoCloseable {
     /** Returns the identity that other nodes see. */
     public Peer getSelf() {
         return self;
+    }
+
+    /** Returns the last argument of {@link #setClusterVersion}, or 0. */
+    public int getClusterVersion() {
+        return clusterVersion;
+    }
+
+    /** Disconnects the peers whose releases are too early for {@code version}, and refuses all that do not support it. */
+    public void setClusterVersion(int version) {
+        if (version != clusterVersion) {
+            clusterVersion = version;
+            listConnections().stream()
+                    .filter(connection -> !connection.isLocal() && connection.getProtocolVersion() < version)
+                    .forEach(connection -> connection.close("its release does not support cluster version " + version));
+        }
+    }
+
+    /** Returns the open connections whose peers are known. */
+    public List<Connection> listConnections() {
+        return connections.listEstablished();
     }
 
     /** Returns the event loops, for timers and short tasks that do not block. */
@@ -155,8 +186,8 @@ public final class Transport implements AutoCloseable {
         CompletableFuture<Connection> acceptingEnd = new CompletableFuture<>();
         Connection initiatingEnd = new Connection("local", eventLoop, new LocalLink(acceptingEnd::join), dispatcher);
         acceptingEnd.complete(new Connection("local", eventLoop, new LocalLink(() -> initiatingEnd), dispatcher));
-        initiatingEnd.setPeer(self);
-        acceptingEnd.join().setPeer(self);
+        initiatingEnd.setPeer(self, ClusterVersions.SUPPORTED.newest());
+        acceptingEnd.join().setPeer(self, ClusterVersions.SUPPORTED.newest());
         // It costs no socket, so it is held for good.
         initiatingEnd.addCloseListener(() -> {});
         return initiatingEnd;
@@ -216,6 +247,8 @@ public final class Transport implements AutoCloseable {
         if (sendBufferSize > 0) {
             channel.config().setOption(ChannelOption.SO_SNDBUF, sendBufferSize);
         }
-        new SocketHandler(connection, link, new Handshake(self, options.secret(), isInitiator)).addToPipeline(channel);
+        VersionOffer offer = new VersionOffer(ClusterVersions.SUPPORTED, clusterVersion);
+        new SocketHandler(connection, link, new Handshake(self, offer, options.secret(), isInitiator))
+                .addToPipeline(channel);
     }
 }

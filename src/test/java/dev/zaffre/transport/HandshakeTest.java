@@ -3,6 +3,7 @@ package dev.zaffre.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeOptions;
@@ -68,7 +69,7 @@ class HandshakeTest {
         new Random(1).nextBytes(noise);
         byte[] request = Envelope.encode(Envelope.Kind.REQUEST, 1, PING.name(), Empty.INSTANCE);
         byte[] oldHello =
-                Envelope.encode(Envelope.Kind.HANDSHAKE, 0, "", new Handshake.Hello(0, new Peer("old", 1), ""));
+                Envelope.encode(Envelope.Kind.HANDSHAKE, 0, "", new Handshake.Hello(0, new Peer("old", 1), "", 0, 0));
         return Stream.of(
                 noise,
                 createFrame(request, request.length, 0),
@@ -98,7 +99,7 @@ class HandshakeTest {
     @Test
     void refusesTheReleaseWhoseAppendsHaveAnotherIdentity() {
         byte[] hello = Envelope.encode(
-                Envelope.Kind.HANDSHAKE, 0, "", new Handshake.Hello(4, new Peer("peer", 1), "0".repeat(32)));
+                Envelope.Kind.HANDSHAKE, 0, "", new Handshake.Hello(4, new Peer("peer", 1), "0".repeat(32), 0, 0));
 
         assertThatThrownBy(() -> assertNotAuthenticated(hello, hello)).hasMessageContaining("protocol version 4");
     }
@@ -133,7 +134,7 @@ class HandshakeTest {
                 Envelope.Kind.HANDSHAKE,
                 0,
                 "",
-                new Handshake.Hello(RecordCodec.PROTOCOL_VERSION, new Peer("peer", 1), "0".repeat(32)));
+                new Handshake.Hello(ClusterVersions.SUPPORTED.newest(), new Peer("peer", 1), "0".repeat(32), 0, 0));
         byte[] proof = Envelope.encode(Envelope.Kind.HANDSHAKE, 0, "", new Handshake.Proof("0".repeat(64)));
 
         fuzzer.assertSurvives(hello, changedHello -> assertNotAuthenticated(changedHello, proof));
@@ -142,7 +143,8 @@ class HandshakeTest {
 
     private static void assertNotAuthenticated(byte[] hello, byte[] proof)
             throws IOException, GeneralSecurityException {
-        Handshake handshake = new Handshake(new Peer("node", 2), SECRET, false);
+        Handshake handshake =
+                new Handshake(new Peer("node", 2), new VersionOffer(ClusterVersions.SUPPORTED, 0), SECRET, false);
         EmbeddedChannel channel = new EmbeddedChannel();
 
         assertThat(handshake.receiveMessage(channel, Envelope.decode(hello))).isNull();

@@ -15,10 +15,12 @@ import dev.zaffre.storage.file.StallGuard;
 import dev.zaffre.table.metadata.TablePins;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.migration.ClusterUpgrade;
 import dev.zaffre.table.placement.BlobStore;
 import dev.zaffre.table.placement.GarbageCollector.Horizon;
 import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -67,6 +69,7 @@ final class CatalogFollower implements CatalogClient.VersionListener {
     private final ReplicaLocations replicaLocations;
     private final Executor loader;
     private final StallGuard stallGuard;
+    private final Transport transport;
     private volatile VersionPreparer preparer = _ -> CompletableFuture.completedFuture(null);
     private volatile @Nullable LoadedVersion loaded;
     private final AtomicReference<@Nullable LoadedProposal> lastProposal = new AtomicReference<>();
@@ -92,6 +95,7 @@ final class CatalogFollower implements CatalogClient.VersionListener {
         this.replicaLocations = replicaLocations;
         loader = MoreExecutors.newSequentialExecutor(handlers.executor());
         stallGuard = handlers.stallGuard();
+        transport = handlers.transport();
     }
 
     /** The current tables are at least as new as the result. */
@@ -198,7 +202,9 @@ final class CatalogFollower implements CatalogClient.VersionListener {
             return;
         }
         try {
-            activateTables(decodeState(historyId, version));
+            CatalogState state = decodeState(historyId, version);
+            ClusterUpgrade.applyVersion(state, transport);
+            activateTables(state);
             loaded = new LoadedVersion(historyId, version);
             loadFailure = null;
         } catch (IOException | RuntimeException e) {

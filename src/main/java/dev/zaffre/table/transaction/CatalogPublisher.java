@@ -16,6 +16,7 @@ import dev.zaffre.storage.file.BlockingHandlers;
 import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.metadata.TablePins;
 import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.table.migration.ClusterUpgrade;
 import dev.zaffre.table.placement.BlobStore;
 import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.transport.Empty;
@@ -185,7 +186,11 @@ final class CatalogPublisher {
                 .distinct()
                 .collect(Collectors.toMap(
                         EntryKind.WORKER::createKey, _ -> EntryKind.WORKER.encodeValue(new WorkerEntry(false))));
-        return valuesByKey.isEmpty() ? List.of() : List.of(new CatalogCommand.Register(valuesByKey));
+        return valuesByKey.isEmpty()
+                ? List.of()
+                : List.of(
+                        new CatalogCommand.Register(ClusterUpgrade.createInitialValues(state)),
+                        new CatalogCommand.Register(valuesByKey));
     }
 
     /** A coordinator that restarts before it has recorded an absent worker knows of it only as a voter. */

@@ -12,6 +12,7 @@ import dev.zaffre.storage.file.BlockingHandlers;
 import dev.zaffre.table.metadata.TablePins;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableVersion;
+import dev.zaffre.table.migration.ClusterUpgrade;
 import dev.zaffre.table.migration.ManifestUpgrade;
 import dev.zaffre.table.placement.BlobStore;
 import dev.zaffre.table.placement.GarbageCollector.Horizon;
@@ -78,6 +79,9 @@ public final class CoordinatorCatalog implements AutoCloseable {
         handlers.register(CatalogAdministration.SET_NON_VOTERS, (_, request) -> setNonVoters(request.coordinatorIds()));
         handlers.register(CatalogAdministration.RECOVER_CLUSTER, (_, _) -> recoverCluster(Set.of()));
         handlers.register(CatalogAdministration.ABANDON_VOTERS, (_, request) -> recoverCluster(request.voterIds()));
+        handlers.register(
+                ClusterUpgrade.FINALIZE_CLUSTER,
+                (_, request) -> ClusterUpgrade.finalizeCluster(request, handlers.transport(), this::beginChange));
         client.start();
         handlers.executor().execute(this::runMaintenance);
         handlers.executor().execute(this::runManifestUpgrade);

@@ -5,6 +5,7 @@ import dev.zaffre.common.Json;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.consensus.CatalogCommand;
 import dev.zaffre.plan.PlainView;
+import dev.zaffre.table.migration.ClusterUpgrade;
 import dev.zaffre.transport.Empty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,11 @@ public record EntryKind<T extends Record>(String name, Class<T> valueClass) {
     /** By name, each role and each user that is a member of one. */
     public static final EntryKind<RoleEntry> ROLE = new EntryKind<>("role", RoleEntry.class);
 
-    static final List<EntryKind<?>> ALL = List.of(TABLE, WORKER, IMPORT, NON_VOTER, SCHEMA, VIEW, GRANTS, ROLE);
+    public static final EntryKind<ClusterUpgrade.VersionEntry> CLUSTER =
+            new EntryKind<>("cluster", ClusterUpgrade.VersionEntry.class);
+
+    public static final List<EntryKind<?>> ALL =
+            List.of(TABLE, WORKER, IMPORT, NON_VOTER, CLUSTER, SCHEMA, VIEW, GRANTS, ROLE);
 
     private static final char SEPARATOR = '/';
 

@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * dropping a part of a plan would give a wrong answer.
  */
 public final class RecordCodec {
-    /** Nodes with different values refuse each other. Only a change that is not compatible increments it. */
-    public static final int PROTOCOL_VERSION = 9;
-
     private static final ClassValue<ValueCodec> CODECS = new ClassValue<>() {
         @Override
         protected ValueCodec computeValue(Class<?> type) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.common.reflect.ClassPath;
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.Json;
 import dev.zaffre.dispatch.ControlMessages.AttemptSpec;
 import dev.zaffre.plan.PlanNode;
@@ -26,7 +27,7 @@ import org.junit.jupiter.api.Test;
  */
 class ProtocolCompatibilityTest {
     private static final Path RELEASED_SCHEMA =
-            Path.of("src/test/resources/protocol-" + RecordCodec.PROTOCOL_VERSION + ".txt");
+            Path.of("src/test/resources/protocol-" + ClusterVersions.SUPPORTED.oldest() + ".txt");
 
     @Test
     void messagesOnlyExtendThoseOfTheLastRelease() throws Exception {
