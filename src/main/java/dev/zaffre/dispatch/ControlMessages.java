@@ -55,6 +55,9 @@ public final class ControlMessages {
     /** Worker to coordinator. */
     public static final MessageType<Failure> FAILURE = new MessageType<>("control.failure", Failure.class);
 
+    /** Worker to coordinator, repeatedly while the attempt is about to exhaust the worker's heap. */
+    public static final MessageType<AttemptId> HEAP_REPORT = new MessageType<>("control.heap_report", AttemptId.class);
+
     /**
      * Down the tree, with an {@link AttemptSpec} as payload. It fails if the receiver cannot start its tasks; the failures
      * of the workers below it are reported as {@link #FAILURE}. The response is the acknowledgement of all of them: their

@@ -11,6 +11,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.dispatch.layout.TaskGroup;
 import dev.zaffre.exchange.ExchangeService;
 import dev.zaffre.exchange.RetainedOutputs;
+import dev.zaffre.execution.AllocationMeter;
 import dev.zaffre.execution.CpuAccount;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.TaskScheduler;
@@ -80,6 +81,10 @@ public final class TaskHost implements AutoCloseable {
             arbiter.resolveWaits();
             writeReserveArbiter.resolveWaits();
         });
+    }
+
+    public AllocationMeter getAllocations() {
+        return scheduler.getAllocations();
     }
 
     public MemoryArbiter getMemoryArbiter() {

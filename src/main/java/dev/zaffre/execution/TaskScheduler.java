@@ -42,6 +42,7 @@ public final class TaskScheduler implements AutoCloseable {
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition workAvailable = lock.newCondition();
     private final int threadCount;
+    private final AllocationMeter allocations = new AllocationMeter();
     private final AtomicInteger queuedInteractiveCount = new AtomicInteger();
     private volatile Runnable burstEndListener = () -> {};
 
@@ -66,6 +67,10 @@ public final class TaskScheduler implements AutoCloseable {
         for (int index = 0; index < threadCount; index++) {
             Thread.ofPlatform().name("execution-" + index).daemon().start(this::runTasks);
         }
+    }
+
+    public AllocationMeter getAllocations() {
+        return allocations;
     }
 
     /** Runs {@code listener} after each slice of an interactive task that leaves no such task queued. */
@@ -156,13 +161,16 @@ public final class TaskScheduler implements AutoCloseable {
     }
 
     private void runTasks() {
+        AllocationMeter.ThreadMeter meter = allocations.addThread();
         Entry entry = takeEntry(null, 0, false);
         while (entry != null) {
             SliceEvent event = new SliceEvent();
             event.beginSlice();
             long startNanos = System.nanoTime();
             entry.account().beginSlice(startNanos);
+            meter.beginSlice(entry.task().getAttemptId());
             boolean isRunnable = entry.task().runSlice(() -> System.nanoTime() - startNanos < getSliceNanos());
+            meter.endSlice();
             long elapsedNanos = System.nanoTime() - startNanos;
             entry.account().endSlice(startNanos, elapsedNanos);
             event.endSlice(entry.task(), entry.interactive(), entry.queuedNanos());

@@ -6,6 +6,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Timers;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.dispatch.ControlMessages;
+import dev.zaffre.dispatch.ControlMessages.AttemptId;
 import dev.zaffre.dispatch.ControlMessages.AttemptIds;
 import dev.zaffre.dispatch.ControlMessages.LookupWaitSearch;
 import dev.zaffre.dispatch.ControlMessages.Start;
@@ -77,6 +78,7 @@ final class AttemptRegistry {
                 ControlMessages.FIND_LOOKUP_WAITS,
                 (_, search, _) ->
                         findLookupWaits(search).thenApply(indexes -> Response.of(new WorkerIndexes(indexes))));
+        HeapMonitor.start(transport.getScheduler(), services.host().getAllocations(), this::reportHeapUse);
         Timers.scheduleRepeatedly(
                 transport.getScheduler(),
                 CHECK_INTERVAL,
@@ -125,6 +127,13 @@ final class AttemptRegistry {
         }
         removeFinishedAttempts(start.coordinator(), start.finishedAttempts());
         return attempt.whenAcknowledged();
+    }
+
+    private void reportHeapUse(String attemptId) {
+        Entry entry = entries.get(attemptId);
+        if (entry != null) {
+            entry.coordinator().getConnection().send(ControlMessages.HEAP_REPORT, new AttemptId(attemptId));
+        }
     }
 
     private CompletableFuture<Set<Integer>> findStragglers(StragglerSearch search) {

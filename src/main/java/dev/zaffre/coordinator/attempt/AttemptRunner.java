@@ -39,6 +39,15 @@ public final class AttemptRunner {
                 registration.group().handleReport(registration.attemptIndex(), reporter, failure);
             }
         });
+        transport.registerHandler(ControlMessages.HEAP_REPORT, (reporter, report, _) -> {
+            Registration registration = registrationsById.get(report.attemptId());
+            if (registration != null) {
+                registration
+                        .group()
+                        .getRetries()
+                        .recordHeapReport(reporter.getPeer().nodeId());
+            }
+        });
         transport.registerSyncHandler(ControlMessages.FIND_ENDED, (_, request) -> findEndedAttempts(request));
     }
 
