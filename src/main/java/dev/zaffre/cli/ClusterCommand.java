@@ -20,13 +20,15 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "cluster",
         description =
-                "Manage a cluster of processes on this machine; initialize, recover or finalize any cluster, and add or drain its workers.",
+                "Manage a cluster of processes on this machine; initialize, recover, finalize, back up or restore any cluster, and add or drain its workers.",
         subcommands = {
             InitCommand.class,
             AddWorkerCommand.class,
             DrainCommand.class,
             RecoverCommand.class,
-            FinalizeCommand.class
+            FinalizeCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class
         })
 final class ClusterCommand {
     static final class StateOption {

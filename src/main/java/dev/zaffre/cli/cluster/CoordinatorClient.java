@@ -6,6 +6,7 @@ import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.table.backup.BackupMessages;
 import dev.zaffre.table.load.DirectoryImport;
 import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.transaction.CatalogAdministration;
@@ -97,6 +98,10 @@ public record CoordinatorClient(
         try (Transport transport = createTransport(secret, caFile)) {
             transport.registerSyncHandler(WriteProgress.REPORT_PROGRESS, (_, progress) -> {
                 progressListener.accept(progress);
+                return Empty.INSTANCE;
+            });
+            transport.registerSyncHandler(BackupMessages.REPORT_PROGRESS, (_, progress) -> {
+                System.err.println(progress.formatText());
                 return Empty.INSTANCE;
             });
             Connection connection = transport.connect(address);

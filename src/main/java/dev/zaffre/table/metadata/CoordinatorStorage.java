@@ -14,6 +14,7 @@ import dev.zaffre.storage.file.DiskMonitor;
 import dev.zaffre.storage.file.FileTransfer;
 import dev.zaffre.storage.file.StallGuard;
 import dev.zaffre.storage.file.StorageDirectory;
+import dev.zaffre.table.backup.BackupService;
 import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.load.TableAdministration.TableList;
 import dev.zaffre.table.load.TableAdministration.TableSummary;
@@ -88,6 +89,7 @@ public final class CoordinatorStorage implements AutoCloseable {
         tableChanges = new TableChanges(transport, catalog::fetchBlob, pins, replicaLocations, catalog::beginChange);
         placement = tableChanges.getPlacement();
         registerHandlers(transport, directory);
+        new BackupService(options.configuration(), catalog, pins, replicaLocations).registerHandlers(handlers);
         disk.start(() -> {
             if (disk.hasStalled()) {
                 stallGuard.failPendingTasks(TableAdministration.createInDoubtException(createStallError()));

@@ -27,7 +27,7 @@ import org.pcollections.TreePMap;
 
 /** The table versions of one generation of the catalog. Immutable. */
 public final class TableSet {
-    static final TableSet EMPTY = new TableSet(
+    public static final TableSet EMPTY = new TableSet(
             CatalogState.EMPTY, TreePMap.empty(), TreePMap.empty(), Set.of(), Set.of(), ImmutableMultiset.of());
 
     private final CatalogState state;

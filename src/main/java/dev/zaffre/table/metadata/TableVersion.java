@@ -135,7 +135,7 @@ public final class TableVersion {
         return splits.get();
     }
 
-    Set<String> listBlobIds() {
+    public Set<String> listBlobIds() {
         Set<String> blobIds = new HashSet<>(ManifestCodec.listBlobIds(entry.blobIds(), getManifest()));
         Optional.ofNullable(entry.viewBlobId()).ifPresent(blobIds::add);
         if (view != null) {

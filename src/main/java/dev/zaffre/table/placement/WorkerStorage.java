@@ -19,6 +19,7 @@ import dev.zaffre.storage.scan.DerivedStore;
 import dev.zaffre.storage.scan.ScanResources;
 import dev.zaffre.storage.scan.ScanSplit;
 import dev.zaffre.storage.statistics.BoundsFilter;
+import dev.zaffre.table.backup.BackupFiles;
 import dev.zaffre.table.load.SourceScanner;
 import dev.zaffre.table.metadata.Split;
 import dev.zaffre.table.placement.StorageMessages.QueryCount;
@@ -82,6 +83,7 @@ public final class WorkerStorage implements AutoCloseable {
                 new WriteOperators(options.nodeId(), directory, reconciler.getFiles(), new NodeStore(transport));
         catalog.service().getNode().registerMetrics(metrics);
         registerHandlers(transport, directory);
+        BackupFiles.registerHandlers(new BlockingHandlers(transport, executor), reconciler, configuration);
         reconciler.start(
                 executor,
                 configuration.get(StorageSettings.REPORT_INTERVAL),

@@ -52,7 +52,7 @@ public final class WorkerCalls {
         }
     }
 
-    WorkerCalls(ReplicaLocations replicaLocations) {
+    public WorkerCalls(ReplicaLocations replicaLocations) {
         this.replicaLocations = replicaLocations;
     }
 

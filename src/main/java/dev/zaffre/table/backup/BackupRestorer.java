@@ -1,0 +1,177 @@
+package dev.zaffre.table.backup;
+
+import com.google.common.collect.Iterables;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.table.backup.BackupMessages.FileBatch;
+import dev.zaffre.table.backup.BackupMessages.RestoreRequest;
+import dev.zaffre.table.backup.BackupMessages.RestoreResult;
+import dev.zaffre.table.metadata.AssignedFile;
+import dev.zaffre.table.metadata.Manifest;
+import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.table.metadata.TableVersion;
+import dev.zaffre.table.migration.ClusterUpgrade;
+import dev.zaffre.table.placement.CopySets;
+import dev.zaffre.table.placement.ReplicaLocations;
+import dev.zaffre.table.placement.ReplicaLocations.Worker;
+import dev.zaffre.table.transaction.CatalogChange;
+import dev.zaffre.table.transaction.CatalogState;
+import dev.zaffre.table.transaction.CatalogUpdate;
+import dev.zaffre.table.transaction.EntryKind;
+import dev.zaffre.table.write.WorkerCalls;
+import dev.zaffre.transport.Connection;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Restores one backup in one change of the catalog. Its methods block. */
+final class BackupRestorer {
+    private static final int MAX_LISTED_NAME_COUNT = 5;
+
+    private final ReplicaLocations locations;
+    private final WorkerCalls workerCalls;
+    private final BackupRepository repository;
+    private final CatalogChange change;
+    private final Map<String, byte[]> blobsById = new ConcurrentHashMap<>();
+    private final List<String> warnings = new ArrayList<>();
+
+    BackupRestorer(
+            ReplicaLocations locations, WorkerCalls workerCalls, BackupRepository repository, CatalogChange change) {
+        this.locations = locations;
+        this.workerCalls = workerCalls;
+        this.repository = repository;
+        this.change = change;
+    }
+
+    RestoreResult restoreBackup(RestoreRequest request, Connection client) throws IOException {
+        BackupRoot root = repository.readRoot(selectBackup(request));
+        requireEmptyCluster(root, change.readLatestTables().getState());
+        ParallelTasks.runAll(
+                root.blobIds(),
+                ParallelTasks.SMALL_OBJECT_THREAD_COUNT,
+                blobId -> blobsById.put(blobId, repository.readBlob(blobId)));
+        CatalogState content = CatalogState.EMPTY.applyValues(root.valuesByKey());
+        List<Worker> workers = listEligibleWorkers();
+        RestorePlacement placement = placeTables(loadTables(content), workers, request.replicaCount());
+        List<AssignedFile> missingFiles = repository.findMissingFiles(placement.listFiles());
+        if (!missingFiles.isEmpty()) {
+            throw repository.createDamageError(
+                    BackupRepository.getDataPath(missingFiles.getFirst().fileId()),
+                    "it or its index is missing or truncated, as are " + (missingFiles.size() - 1) + " more files");
+        }
+        FileTransfers transfers = new FileTransfers(
+                locations,
+                client,
+                BackupMessages.DOWNLOAD_FILES,
+                fileIds -> new FileBatch(request.location(), null, fileIds, 0));
+        CatalogUpdate update;
+        do {
+            // A drain during the copying makes the commit conflict, and the next round replaces that worker.
+            CatalogState base = change.readLatestTables().getState();
+            requireEmptyCluster(root, base);
+            transfers.copyFiles(placement);
+            update = createUpdate(base, content, placement.createManifests());
+        } while (!change.commitUpdate(update));
+        return new RestoreResult(root.summary(), workers.size(), warnings);
+    }
+
+    private String selectBackup(RestoreRequest request) {
+        List<String> names = repository.listBackupNames();
+        if (names.isEmpty() || (request.name() != null && !names.contains(request.name()))) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    names.isEmpty()
+                            ? repository.location() + " has no complete backup"
+                            : "%s has no backup %s. Its latest is %s"
+                                    .formatted(repository.location(), request.name(), names.getLast()));
+        }
+        return Objects.requireNonNullElse(request.name(), names.getLast());
+    }
+
+    private static void requireEmptyCluster(BackupRoot root, CatalogState state) {
+        if (root.clusterVersion() > ClusterUpgrade.readVersion(state)) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "The backup has the formats of cluster version %d, but this cluster has version %d. Upgrade and finalize it first"
+                            .formatted(root.clusterVersion(), ClusterUpgrade.readVersion(state)));
+        }
+        Iterable<String> names = Iterables.concat(
+                state.getEntries(EntryKind.TABLE).keySet(),
+                state.getEntries(EntryKind.VIEW).keySet());
+        if (!Iterables.isEmpty(names)) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "Nothing was restored, because the cluster has tables or views, such as %s. Drop them, or restore into a new cluster"
+                            .formatted(Iterables.limit(names, MAX_LISTED_NAME_COUNT)));
+        }
+    }
+
+    private List<Worker> listEligibleWorkers() {
+        return workerCalls.listEligibleWorkers(
+                change.readLatestTables().getState().drainedWorkerIds());
+    }
+
+    private TableSet loadTables(CatalogState content) throws IOException {
+        TableSet tables = TableSet.EMPTY.advanceTo(content, this::getBlob, /* toleratesMissingBlobs= */ false);
+        if (!tables.getUnloadedNames().isEmpty()) {
+            String name = tables.getUnloadedNames().iterator().next();
+            throw new ZaffreException(
+                    ErrorCode.DATA_CORRUPT,
+                    "Nothing was restored. "
+                            + tables.findTable(name)
+                                    .orElseThrow()
+                                    .getManifest()
+                                    .schema()
+                                    .failure());
+        }
+        return tables;
+    }
+
+    private byte[] getBlob(String blobId) {
+        return blobsById.computeIfAbsent(blobId, repository::readBlob);
+    }
+
+    private RestorePlacement placeTables(TableSet tables, List<Worker> workers, int requestedReplicaCount) {
+        if (workers.size() < Math.max(1, requestedReplicaCount)) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "Cannot store %d replicas on %d connected workers"
+                            .formatted(Math.max(1, requestedReplicaCount), workers.size()));
+        }
+        CopySets ring = ReplicaLocations.createRing(workers);
+        RestorePlacement placement = new RestorePlacement(locations, this::listEligibleWorkers);
+        for (TableVersion table : tables.listTables()) {
+            int replicaCount = requestedReplicaCount > 0
+                    ? requestedReplicaCount
+                    : table.getManifest().replicaCount();
+            if (replicaCount > workers.size()) {
+                warnings.add("%s had %d replicas, and now has one on each of the %d workers"
+                        .formatted(table.getManifest().schema().name(), replicaCount, workers.size()));
+            }
+            placement.placeTable(table.getIndex(), Math.min(replicaCount, workers.size()), ring);
+        }
+        return placement;
+    }
+
+    /** Returns the update that adds {@code content} to {@code base}, with {@code manifests} in place of its own. */
+    private CatalogUpdate createUpdate(CatalogState base, CatalogState content, List<Manifest> manifests)
+            throws IOException {
+        CatalogUpdate move = new CatalogUpdate(content);
+        for (Manifest manifest : manifests) {
+            move.moveTable(manifest.schema().name(), manifest);
+        }
+        blobsById.putAll(move.getNewBlobs());
+        TableSet movedTables = loadTables(move.applyTo(content));
+        CatalogUpdate update = new CatalogUpdate(base);
+        CatalogContent.putEntries(movedTables.getState(), update);
+        content.getEntries(EntryKind.TABLE).keySet().forEach(name -> update.requireUnchanged(EntryKind.VIEW, name));
+        content.getEntries(EntryKind.VIEW).keySet().forEach(name -> update.requireUnchanged(EntryKind.TABLE, name));
+        for (TableVersion table : movedTables.listTables()) {
+            table.listBlobIds().forEach(blobId -> update.getNewBlobs().put(blobId, getBlob(blobId)));
+        }
+        return update;
+    }
+}
