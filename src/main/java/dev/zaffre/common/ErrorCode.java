@@ -31,7 +31,9 @@ public enum ErrorCode {
     BUSY(503, true),
     /** A worker cannot write to its own disk. */
     DISK_FULL(507, true),
-    QUERY_TIMEOUT(504, false);
+    QUERY_TIMEOUT(504, false),
+    /** A write would exceed the {@code storage_limit} of a resource group. */
+    STORAGE_LIMIT_EXCEEDED(413, false);
 
     private final int httpStatus;
     private final boolean retryable;

@@ -6,6 +6,7 @@ import dev.zaffre.common.Node;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.NodeOptions;
 import dev.zaffre.coordinator.access.Authenticator;
+import dev.zaffre.coordinator.admission.QueryOwners;
 import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.coordinator.query.QueryRegistry;
 import dev.zaffre.coordinator.stage.DistributedEngine;
@@ -79,7 +80,7 @@ public final class Coordinator implements Node {
         storage.setWriteExecutor(
                 new ClusterWriteExecutor(engine, storage, membership, ClusterWriteExecutor.COMMAND_OWNER));
         storage.setViewPlanner(new ClusterViewPlanner(engine));
-        WriteEngine statements = new WriteEngine(engine, storage, membership);
+        WriteEngine statements = new WriteEngine(engine, storage, membership, new QueryOwners(configuration));
         peers = new PeerCoordinators(transport, options.coordinators(), membership::hasWorkers);
         spool = new Spool(options.directory().resolve("spool"), configuration, metrics);
         registry = new QueryRegistry(

@@ -1,6 +1,7 @@
 package dev.zaffre.plan;
 
 import dev.zaffre.plan.access.Authorizer;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,5 +59,15 @@ public interface Catalog {
     /** Returns the distribution of the rows that {@code scan} reads from a stored table. */
     default ScanProperties describeScan(PlanNode.Scan scan) {
         return ScanProperties.ofUndistributed(getWorkerCount());
+    }
+
+    /** Returns the view with exactly {@code key} that is not materialized. It is also among the tables. */
+    default @Nullable PlainView findPlainView(String key) {
+        return null;
+    }
+
+    /** Returns the schemas other than {@code public}, including the temporary ones of all sessions. */
+    default Collection<String> listSchemaNames() {
+        return List.of();
     }
 }

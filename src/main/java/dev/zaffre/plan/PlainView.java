@@ -15,11 +15,18 @@ public record PlainView(String owner, String queryText, List<ViewColumn> columns
     /** {@code sourceName} is the name that the query gives the column. */
     public record ViewColumn(String name, String sourceName, Type type) {}
 
+    private static final String VERSION = "view";
+
+    /** Returns whether {@code table} is a result of {@link #createSchema}. */
+    public static boolean isView(TableSchema table) {
+        return table.version().equals(VERSION);
+    }
+
     public TableSchema createSchema(String key) {
         List<TableSchema.TableColumn> tableColumns = columns.stream()
                 .map(column -> new TableSchema.TableColumn(column.name(), column.type(), 0, 0, null, null))
                 .toList();
-        return new TableSchema(key, "view", tableColumns, 0, null);
+        return new TableSchema(key, VERSION, tableColumns, 0, null);
     }
 
     public boolean readsRelation(String key) {

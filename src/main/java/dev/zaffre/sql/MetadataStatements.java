@@ -11,6 +11,7 @@ import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanPrinter;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
 import java.util.Comparator;
 import java.util.List;
@@ -30,7 +31,7 @@ public final class MetadataStatements {
                 tables.stream()
                         .sorted(Comparator.comparing(TableSchema::name))
                         .map(table -> List.of(
-                                toLiteral(table.name()),
+                                toLiteral(RelationName.formatKey(table.name())),
                                 toLiteral(table.rowCount()),
                                 new Literal(Type.VARCHAR, table.lookupKey())))
                         .toList());

@@ -25,6 +25,8 @@ final class PlanCache {
             String user,
             ZoneId zone,
             ZoneId literalZone,
+            String searchPath,
+            @Nullable String temporarySchema,
             boolean usesViews) {
         Key(SqlStatement statement) {
             this(
@@ -34,6 +36,8 @@ final class PlanCache {
                     statement.session().user(),
                     statement.session().zone(),
                     statement.session().literalZone(),
+                    statement.session().getSearchPath(),
+                    statement.session().findTemporarySchema(),
                     statement.usesViews());
         }
     }

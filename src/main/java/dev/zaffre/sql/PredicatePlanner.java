@@ -7,8 +7,10 @@ import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanningBudget;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.ast.FromItem.NamedTable;
+import dev.zaffre.sql.ast.Identifier;
 import dev.zaffre.sql.ast.Position;
 import dev.zaffre.sql.ast.QualifiedName;
 import dev.zaffre.sql.ast.Query;
@@ -20,6 +22,7 @@ import dev.zaffre.sql.parser.Parser;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Plans a SQL condition on the rows of one stored table. */
 public final class PredicatePlanner {
@@ -45,23 +48,33 @@ public final class PredicatePlanner {
     /** Returns the scan of the rows for which {@code predicate} is true; absent if it is never true. */
     public static Optional<PlanNode.Scan> planPredicate(List<TableSchema> tables, String tableName, String predicate) {
         return planWithinBudget(
-                tables, tableName, () -> Parser.parseExpression(predicate), new SqlStatement(predicate));
+                tables, tableName, null, () -> Parser.parseExpression(predicate), new SqlStatement(predicate));
     }
 
     /** Plans a {@code predicate} that is a part of {@code statement}, which supplies its parameters and its session. */
     public static Optional<PlanNode.Scan> planPredicate(
             TableSchema table, SqlExpression predicate, SqlStatement statement) {
-        return planWithinBudget(List.of(table), table.name(), () -> predicate, statement);
+        return planWithinBudget(List.of(table), table.name(), null, () -> predicate, statement);
+    }
+
+    /** Plans a {@code predicate} in which {@code target} names {@code table}. */
+    public static Optional<PlanNode.Scan> planPredicate(
+            TableSchema table, NamedTable target, SqlExpression predicate, SqlStatement statement) {
+        return planWithinBudget(List.of(table), table.name(), target, () -> predicate, statement);
     }
 
     private static Optional<PlanNode.Scan> planWithinBudget(
-            List<TableSchema> tables, String tableName, Supplier<SqlExpression> parser, SqlStatement statement) {
+            List<TableSchema> tables,
+            String tableName,
+            @Nullable NamedTable target,
+            Supplier<SqlExpression> parser,
+            SqlStatement statement) {
         try {
             QueryPlanner planner = new QueryPlanner(new SchemaCatalog(tables), Configuration.DEFAULTS);
             long limitBytes = Runtime.getRuntime().maxMemory() / 8;
             return new PlanningBudget(limitBytes, "an eighth of the Java heap", _ -> {}).runPlanning(() -> {
-                QueryPlan plan =
-                        planner.planQuery(selectRows(tableName, QueryPlanner.refuseDeepNesting(parser)), statement);
+                QueryPlan plan = planner.planQuery(
+                        selectRows(tableName, target, QueryPlanner.refuseDeepNesting(parser)), statement);
                 PlanningBudget.chargeBytes(QueryPlanner.estimateHeapBytes(plan));
                 return findScan(plan, tableName);
             });
@@ -70,12 +83,15 @@ public final class PredicatePlanner {
         }
     }
 
-    private static Query selectRows(String tableName, SqlExpression predicate) {
+    private static Query selectRows(String tableName, @Nullable NamedTable target, SqlExpression predicate) {
         Position position = predicate.position();
+        RelationName name = RelationName.parseKey(tableName);
+        QualifiedName qualified = new QualifiedName(
+                List.of(new Identifier(position, name.schemaName()), new Identifier(position, name.simpleName())));
         return new Query(new Select(
                 position,
                 List.of(new SelectItem(new NumberLiteral(position, "1"), null)),
-                List.of(new NamedTable(new QualifiedName(position, tableName), null)),
+                List.of(target == null ? new NamedTable(qualified, null) : target),
                 predicate));
     }
 

@@ -12,6 +12,7 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.ast.ParsedStatement;
 import dev.zaffre.sql.ast.Query;
 import dev.zaffre.sql.ast.Statement;
@@ -33,6 +34,7 @@ import dev.zaffre.sql.system.PostgresCatalog;
 import dev.zaffre.sql.view.ViewRewriter;
 import dev.zaffre.transport.codec.RecordCodec;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +45,7 @@ public final class QueryPlanner {
     private static final long PLAN_EXPANSION_RATIO = 8;
 
     /** A plan, and the result of binding if the statement has a query. */
-    private record Planning(QueryPlan plan, @Nullable BoundQuery bound) {}
+    public record Planning(QueryPlan plan, @Nullable BoundQuery bound) {}
 
     private final Catalog catalog;
     private final Fragmenter.Options fragmenterOptions;
@@ -108,11 +110,11 @@ public final class QueryPlanner {
 
     /** Plans a {@code query} that is a part of {@code statement}, which supplies its parameters and its session. */
     public QueryPlan planQuery(Query query, SqlStatement statement) {
-        return planQuery(query, statement, _ -> {});
+        return planQuery(query, statement, _ -> {}).plan();
     }
 
     /** As {@link #planQuery(Query, SqlStatement)}. {@code checkOutputs} receives each column of the result, or its value if that is constant. */
-    public QueryPlan planQuery(Query query, SqlStatement statement, Consumer<List<Expression>> checkOutputs) {
+    public Planning planQuery(Query query, SqlStatement statement, Consumer<List<Expression>> checkOutputs) {
         BindInputs inputs = createInputs(statement, new RecordingCatalog(catalog), /* isDescribed= */ false);
         Planning planning = runPhases(query, inputs);
         checkOutputs.accept(requireNonNull(planning.bound()).query().outputs().stream()
@@ -120,7 +122,18 @@ public final class QueryPlanner {
                         ? constant
                         : (Expression) column)
                 .toList());
-        return planning.plan();
+        return planning;
+    }
+
+    /** Returns a planner that checks no privilege, and for which each key of {@code tablesByName} names that table version. */
+    public QueryPlanner createInternalPlanner(Map<String, TableSchema> tablesByName) {
+        return new QueryPlanner(
+                new InternalCatalog(catalog, tablesByName),
+                fragmenterOptions,
+                sharedImageRowLimit,
+                0,
+                inlinesWithQueries,
+                -1);
     }
 
     /** Returns the plan of {@code statement} for after one of its build sides has proved too large to broadcast. */
@@ -187,13 +200,14 @@ public final class QueryPlanner {
                         "EXPLAIN of " + explain.statement().getCommandName() + " is not supported");
             case Statement.ShowTables _ ->
                 new Planning(
-                        MetadataStatements.showTables(
-                                catalog.getAuthorizer().selectVisibleTables(catalog.listTables())),
+                        MetadataStatements.showTables(catalog.getAuthorizer()
+                                .selectVisibleTables(new TableResolver(catalog, statement.session()).listTables())),
                         null);
             case Statement.Describe describe ->
                 new Planning(
                         MetadataStatements.describeTable(catalog.getAuthorizer()
-                                .requireVisibleColumns(TableResolver.resolveTable(catalog, describe.table()))),
+                                .requireVisibleColumns(new TableResolver(catalog, statement.session())
+                                        .resolveTable(describe.table()))),
                         null);
             default ->
                 throw createUnsupportedError(

@@ -2,10 +2,12 @@ package dev.zaffre.sql;
 
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.MaterializedView;
+import dev.zaffre.plan.PlainView;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.ScanProperties;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.access.Authorizer;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ final class RecordingCatalog implements Catalog {
     private final Map<String, List<TableSchema>> tablesByName = new HashMap<>();
     private final Map<UniqueKeyRequest, UniqueKeyResult> answers = new HashMap<>();
     private final Map<String, Optional<MaterializedView>> viewsByName = new HashMap<>();
+    private final Map<String, Optional<PlainView>> plainViewsByKey = new HashMap<>();
     private final Map<String, ViewList> viewsByFactTable = new HashMap<>();
     private final Map<PlanNode.Scan, Long> candidateRowCounts = new HashMap<>();
     private Authorizer authorizer;
@@ -72,6 +75,18 @@ final class RecordingCatalog implements Catalog {
     }
 
     @Override
+    public @Nullable PlainView findPlainView(String key) {
+        return plainViewsByKey
+                .computeIfAbsent(key, _ -> Optional.ofNullable(catalog.findPlainView(key)))
+                .orElse(null);
+    }
+
+    @Override
+    public Collection<String> listSchemaNames() {
+        return catalog.listSchemaNames();
+    }
+
+    @Override
     public long countCandidateRows(PlanNode.Scan scan) {
         return candidateRowCounts.computeIfAbsent(scan, catalog::countCandidateRows);
     }
@@ -115,6 +130,10 @@ final class RecordingCatalog implements Catalog {
                 && viewsByName.entrySet().stream()
                         .allMatch(
                                 entry -> entry.getValue().equals(Optional.ofNullable(catalog.findView(entry.getKey()))))
+                && (plainViewsByKey.isEmpty()
+                        || plainViewsByKey.entrySet().stream()
+                                .allMatch(entry -> entry.getValue()
+                                        .equals(Optional.ofNullable(catalog.findPlainView(entry.getKey())))))
                 && viewsByFactTable.values().stream()
                         .allMatch(list -> list.views().equals(catalog.listViews(list.table())))
                 && answers.entrySet().stream()

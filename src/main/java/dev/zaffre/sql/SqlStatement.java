@@ -16,7 +16,6 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -33,11 +32,24 @@ public record SqlStatement(
         @Nullable Statement syntax,
         List<Literal> parameters,
         Map<Integer, List<Literal>> arraysByIndex,
-        Session session) {
+        Session session,
+        @Nullable TransactionHandle transaction) {
+    /** The uncommitted writes of a session. Only the coordinator's storage looks into it. */
+    public interface TransactionHandle {}
+
     /** Up to this year, the microseconds since 1970 fit a long. */
     private static final int MAX_YEAR = 290_000;
 
     private static final long PARAMETER_OBJECT_BYTES = 72;
+
+    public SqlStatement(
+            String text,
+            @Nullable Statement syntax,
+            List<Literal> parameters,
+            Map<Integer, List<Literal>> arraysByIndex,
+            Session session) {
+        this(text, syntax, parameters, arraysByIndex, session, null);
+    }
 
     public SqlStatement(String text) {
         this(text, List.of());
@@ -48,7 +60,7 @@ public record SqlStatement(
     }
 
     public SqlStatement withSession(Session newSession) {
-        return new SqlStatement(text, syntax, parameters, arraysByIndex, newSession);
+        return new SqlStatement(text, syntax, parameters, arraysByIndex, newSession, transaction);
     }
 
     /** Returns whether the session lets materialized views answer the statement. */
@@ -60,19 +72,11 @@ public record SqlStatement(
 
     /** Returns this statement with {@code use_materialized_views = off}. */
     public SqlStatement withoutViews() {
-        Map<String, String> settings = new HashMap<>(session.settings());
-        settings.put(SessionParameter.USE_MATERIALIZED_VIEWS.getKey(), "off");
-        return withSession(new Session(
-                session.user(),
-                session.zone(),
-                session.literalZone(),
-                session.transactionTime(),
-                session.statementTime(),
-                settings));
+        return withSession(session.withSetting(SessionParameter.USE_MATERIALIZED_VIEWS.getKey(), "off"));
     }
 
     public SqlStatement withSyntax(Statement newSyntax) {
-        return new SqlStatement(text, newSyntax, parameters, arraysByIndex, session);
+        return new SqlStatement(text, newSyntax, parameters, arraysByIndex, session, transaction);
     }
 
     /** Binds booleans, numbers, strings, byte arrays, dates, times, Intervals and Literals, or throws INVALID_VALUE. */

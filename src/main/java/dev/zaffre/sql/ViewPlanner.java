@@ -2,9 +2,11 @@ package dev.zaffre.sql;
 
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+import static java.util.stream.Collectors.joining;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.ViewDefinition;
 import dev.zaffre.plan.ViewDefinition.NamedValue;
@@ -13,6 +15,7 @@ import dev.zaffre.sql.ast.Query;
 import dev.zaffre.sql.ast.WriteStatement;
 import dev.zaffre.sql.binder.BindInputs;
 import dev.zaffre.sql.binder.Binder;
+import dev.zaffre.sql.binder.BoundQuery;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.logical.Repeatability;
@@ -25,6 +28,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -44,16 +48,28 @@ public record ViewPlanner(QueryPlanner planner) {
                 create.query(),
                 create.queryText(),
                 create.columnNames().stream().map(Identifier::text).toList(),
-                null);
+                null,
+                statement.session().settings());
     }
 
     /** Returns {@code definition} for the current columns of its tables, or throws if its query is no longer valid. */
     public ViewDefinition rebindView(ViewDefinition definition) {
-        return analyzeQuery(
+        // The search path of the creation is not stored.
+        Set<String> tableKeys = definition.getColumnsByTable().keySet();
+        String searchPath = tableKeys.stream()
+                .map(key -> RelationName.parseKey(key).schemaName())
+                .distinct()
+                .collect(joining(", "));
+        ViewDefinition rebound = analyzeQuery(
                 (Query) QueryPlanner.parseStatement(new SqlStatement(definition.queryText()), /* isDescribed= */ false),
                 definition.queryText(),
                 definition.outputs().stream().map(NamedValue::name).toList(),
-                definition.getFactTableName());
+                definition.getFactTableName(),
+                Map.of(Session.SEARCH_PATH_KEY, searchPath));
+        if (!rebound.getColumnsByTable().keySet().equals(tableKeys)) {
+            throw createInvalidError("The names in the view's query no longer denote the tables " + tableKeys);
+        }
+        return rebound;
     }
 
     /**
@@ -95,13 +111,23 @@ public record ViewPlanner(QueryPlanner planner) {
 
     /** The binder inserts the session's zone as a literal, so a query depends on the zone exactly if its definition does. */
     private ViewDefinition analyzeQuery(
-            Query syntax, String queryText, List<String> leadingNames, @Nullable String factTableName) {
+            Query syntax,
+            String queryText,
+            List<String> leadingNames,
+            @Nullable String factTableName,
+            Map<String, String> settings) {
         Set<ViewDefinition> definitions = new HashSet<>();
         for (ZoneId zone : chooseProbeZones(queryText)) {
-            BindInputs inputs = planner.createInputsWithoutViews(Session.create("", zone, Instant.EPOCH));
+            BindInputs inputs =
+                    planner.createInputsWithoutViews(new Session("", zone, Instant.EPOCH, Instant.EPOCH, settings));
             definitions.add(QueryPlanner.refuseDeepNesting(() -> {
-                LogicalQuery query = Binder.bindQuery(syntax, inputs, /* inlinesWithQueries= */ true)
-                        .query();
+                BoundQuery bound = Binder.bindQuery(syntax, inputs, /* inlinesWithQueries= */ true);
+                if (bound.relations().hasPlainView()
+                        || bound.relations().getStoredTableKeys().stream()
+                                .anyMatch(key -> RelationName.parseKey(key).isTemporary())) {
+                    throw ViewAnalyzer.createRefusal("it reads a temporary table, or a view that is not materialized");
+                }
+                LogicalQuery query = bound.query();
                 List<String> names = query.names();
                 if (leadingNames.size() > names.size()) {
                     throw createInvalidError("The view has %d column names, but its query has %d columns"

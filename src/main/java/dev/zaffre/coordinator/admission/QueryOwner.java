@@ -25,6 +25,7 @@ public record QueryOwner(String user, ResourceGroup group, int application, int 
                     Integer.MAX_VALUE,
                     Long.MAX_VALUE,
                     Long.MAX_VALUE,
+                    Long.MAX_VALUE,
                     ResourceGroup.DEFAULT.maxRunTime()),
             0,
             0,

@@ -35,4 +35,8 @@ public final class QueryOwners {
         return new QueryOwner(
                 user, groups.get().getGroup(user), isNewShape ? 0 : shape, connection, QueryOwner.readClockMicros());
     }
+
+    public ResourceGroup getGroup(String user) {
+        return groups.get().getGroup(user);
+    }
 }

@@ -14,6 +14,7 @@ public record ResourceGroup(
         int maxRunningQueries,
         long memoryLimit,
         long spoolLimit,
+        long storageLimit,
         Duration maxRunTime) {
     /** The class of a group's queries. */
     public enum QueryClass {
@@ -37,6 +38,8 @@ public record ResourceGroup(
             Setting.ofSize("memory_limit", "A user's memory on each worker.", _ -> Long.MAX_VALUE);
     private static final Setting<Long> SPOOL_LIMIT =
             Setting.ofSize("spool_limit", "A user's spool space on each coordinator.", _ -> Long.MAX_VALUE);
+    private static final Setting<Long> STORAGE_LIMIT =
+            Setting.ofSize("storage_limit", "One copy of the tables that a user owns.", _ -> Long.MAX_VALUE);
     private static final Setting<Duration> MAX_RUN_TIME = new Setting<>(
             "max_run_time",
             "How long a query may be RUNNING.",
@@ -47,7 +50,8 @@ public record ResourceGroup(
 
     /** Throws INVALID_CONFIGURATION if {@code properties} has an unknown key or an invalid value. */
     static ResourceGroup create(String name, Configuration properties) {
-        properties.validate(List.of(PRIORITY, CLASS, MAX_RUNNING_QUERIES, MEMORY_LIMIT, SPOOL_LIMIT, MAX_RUN_TIME));
+        properties.validate(
+                List.of(PRIORITY, CLASS, MAX_RUNNING_QUERIES, MEMORY_LIMIT, SPOOL_LIMIT, STORAGE_LIMIT, MAX_RUN_TIME));
         return new ResourceGroup(
                 name,
                 properties.get(PRIORITY),
@@ -55,6 +59,7 @@ public record ResourceGroup(
                 properties.get(MAX_RUNNING_QUERIES),
                 properties.get(MEMORY_LIMIT),
                 properties.get(SPOOL_LIMIT),
+                properties.get(STORAGE_LIMIT),
                 properties.get(MAX_RUN_TIME));
     }
 }

@@ -244,6 +244,12 @@ public final class Query {
         return result.persistResult(id, Json.formatText(stored)).thenRun(() -> durability = Durability.PERSISTED);
     }
 
+    /** Returns whether a write that has been closed was committed, or may have been. */
+    public boolean mayHaveCommitted() {
+        ErrorDetail error = getError();
+        return wasSpooled || (error != null && error.code() == ErrorCode.COMMIT_UNKNOWN);
+    }
+
     /** Restarts the idle timeout. */
     public void recordActivity() {
         lastActivityNanos = System.nanoTime();

@@ -1,5 +1,7 @@
 package dev.zaffre.coordinator.stage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.broadcast.ImageDirectory;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -10,6 +12,7 @@ import dev.zaffre.coordinator.scheduling.ScanDistributions;
 import dev.zaffre.lookup.LookupCatalog;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.MaterializedView;
+import dev.zaffre.plan.PlainView;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.ScanProperties;
 import dev.zaffre.plan.TableSchema;
@@ -17,8 +20,11 @@ import dev.zaffre.plan.access.Authorizer;
 import dev.zaffre.sql.binder.UnknownTableException;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.placement.ReplicaLocations;
+import dev.zaffre.table.transaction.CatalogState;
+import dev.zaffre.table.transaction.EntryKind;
 import dev.zaffre.table.view.ViewCoverage;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -68,7 +74,9 @@ final class ClusterCatalog implements Catalog {
 
     @Override
     public List<TableSchema> listTables() {
-        return mergeTables(PINNED_TABLES.get().listTables(), lookups.listTables());
+        return addPlainViews(
+                mergeTables(PINNED_TABLES.get().listTables(), lookups.listTables()),
+                getState().getEntries(EntryKind.VIEW).keySet());
     }
 
     @Override
@@ -78,11 +86,31 @@ final class ClusterCatalog implements Catalog {
 
     @Override
     public List<TableSchema> findTables(String name) {
-        return mergeTables(
+        List<TableSchema> tables = mergeTables(
                 PINNED_TABLES.get().findTables(name),
                 lookups.listTables().stream()
                         .filter(table -> table.name().equalsIgnoreCase(name))
                         .toList());
+        return addPlainViews(tables, getState().findNames(EntryKind.VIEW, name));
+    }
+
+    @Override
+    public @Nullable PlainView findPlainView(String key) {
+        return getState().findEntry(EntryKind.VIEW, key);
+    }
+
+    @Override
+    public Collection<String> listSchemaNames() {
+        return getState().getEntries(EntryKind.SCHEMA).keySet();
+    }
+
+    private List<TableSchema> addPlainViews(List<TableSchema> tables, Collection<String> viewKeys) {
+        viewKeys.forEach(key -> tables.add(requireNonNull(findPlainView(key)).createSchema(key)));
+        return tables;
+    }
+
+    private static CatalogState getState() {
+        return PINNED_TABLES.get().getTables().getState();
     }
 
     private static List<TableSchema> mergeTables(

@@ -99,7 +99,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
     }
 
     private PinnedPlan planStatement(User user, SqlStatement statement, Replanner replanner) {
-        TableSnapshot tables = services.storage().pinTables();
+        TableSnapshot tables = services.storage().pinTables(statement);
         try {
             return new PinnedPlan(
                     catalog.planWith(user, tables, () -> planner.plan(statement)),
@@ -124,7 +124,9 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
 
     @Override
     public StatementDescription describeStatement(User user, SqlStatement statement) {
-        return readCatalog(user, () -> planner.describe(statement));
+        try (TableSnapshot tables = services.storage().pinTables(statement)) {
+            return catalog.planWith(user, tables, () -> planner.describe(statement));
+        }
     }
 
     private <T> T readCatalog(User user, Supplier<T> reader) {

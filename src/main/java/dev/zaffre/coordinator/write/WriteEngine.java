@@ -2,6 +2,7 @@ package dev.zaffre.coordinator.write;
 
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.admission.QueryOwner;
+import dev.zaffre.coordinator.admission.QueryOwners;
 import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.coordinator.query.PreparedQuery;
 import dev.zaffre.coordinator.query.QueryCatalog;
@@ -10,15 +11,17 @@ import dev.zaffre.coordinator.stage.DistributedEngine;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.StatementDescription;
-import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.sql.write.WritePlanner;
 import dev.zaffre.table.metadata.CoordinatorStorage;
 import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.transaction.WriteTransaction;
+import dev.zaffre.table.write.StatementContext;
 import java.util.List;
 import java.util.function.Function;
 
 /** Runs the write statements of SQL, and passes every other statement on to {@code engine}. */
-public record WriteEngine(DistributedEngine engine, CoordinatorStorage storage, Membership membership)
+public record WriteEngine(
+        DistributedEngine engine, CoordinatorStorage storage, Membership membership, QueryOwners owners)
         implements QueryEngine, QueryCatalog {
     @Override
     public PreparedQuery prepare(User user, SqlStatement statement, QueryOwner owner, Replanner replanner) {
@@ -26,15 +29,25 @@ public record WriteEngine(DistributedEngine engine, CoordinatorStorage storage, 
             return engine.prepare(user, statement, owner, replanner);
         }
         long submittedNanos = System.nanoTime();
-        TableSnapshot tables = storage.pinTables();
+        return new WriteQuery(
+                this,
+                user,
+                statement,
+                planStatement(user, statement),
+                new ClusterWriteExecutor(engine, storage, membership, owner),
+                submittedNanos);
+    }
+
+    public WriteTransaction createTransaction() {
+        return storage.getStatementWriter().createTransaction();
+    }
+
+    /** The caller closes the tables. */
+    StatementContext.Attempt planStatement(User user, SqlStatement statement) {
+        TableSnapshot tables = storage.pinTables(statement);
         try {
-            WritePlan plan = runPlanner(user, statement, tables, WritePlanner::planStatement);
-            return new WriteQuery(
-                    plan,
-                    () -> runPlanner(user, statement.withoutViews(), tables, WritePlanner::planStatement),
-                    tables,
-                    new ClusterWriteExecutor(engine, storage, membership, owner),
-                    submittedNanos);
+            return new StatementContext.Attempt(
+                    runPlanner(user, statement, tables, WritePlanner::planStatement), tables);
         } catch (RuntimeException | Error e) {
             tables.close();
             throw e;
@@ -56,7 +69,7 @@ public record WriteEngine(DistributedEngine engine, CoordinatorStorage storage, 
         if (!WritePlanner.isWrite(statement)) {
             return engine.describeStatement(user, statement);
         }
-        try (TableSnapshot tables = storage.pinTables()) {
+        try (TableSnapshot tables = storage.pinTables(statement)) {
             return runPlanner(user, statement, tables, WritePlanner::describeStatement);
         }
     }

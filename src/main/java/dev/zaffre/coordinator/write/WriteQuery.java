@@ -10,6 +10,8 @@ import dev.zaffre.common.Futures;
 import dev.zaffre.common.Units;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.access.User;
+import dev.zaffre.coordinator.admission.QueryOwners;
 import dev.zaffre.coordinator.query.PreparedQuery;
 import dev.zaffre.coordinator.query.QueryProgress;
 import dev.zaffre.coordinator.stage.InternalExecution;
@@ -20,11 +22,17 @@ import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.WriteSpec;
 import dev.zaffre.spool.ResultWriter;
+import dev.zaffre.sql.SqlStatement;
+import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.transaction.WriteTransaction;
+import dev.zaffre.table.write.StatementContext;
 import dev.zaffre.table.write.StatementWriter;
+import dev.zaffre.table.write.StorageQuota;
 import dev.zaffre.table.write.WriteExecutor;
 import dev.zaffre.table.write.WriteJob;
 import dev.zaffre.table.write.WriteProgress;
@@ -33,20 +41,26 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A write statement as a query, whose one row exists once the write is confirmed. It pins the table versions that it reads. */
-final class WriteQuery implements PreparedQuery, WriteExecutor {
+final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext {
     private static final Logger LOGGER = LoggerFactory.getLogger(WriteQuery.class);
 
     private static final Fragment NO_ROWS = new Fragment(
             0, new PlanNode.Values(List.of(), List.of()), Fragment.Placement.ROOT, new Output.Gather(null), 0, null);
 
+    private final WriteEngine engine;
+    private final User user;
+    private final SqlStatement statement;
     private final WritePlan plan;
-    private final Supplier<WritePlan> planWithoutViews;
+
+    /** That of the session, or else one for this statement alone. */
+    private final WriteTransaction transaction;
+
+    private final WriteTransaction.Ticket ticket;
     private final QueryPlan resultPlan;
     private final TableSnapshot tables;
     private final ClusterWriteExecutor executor;
@@ -65,14 +79,19 @@ final class WriteQuery implements PreparedQuery, WriteExecutor {
     private volatile @Nullable Double releasedAfterMillis;
 
     WriteQuery(
-            WritePlan plan,
-            Supplier<WritePlan> planWithoutViews,
-            TableSnapshot tables,
+            WriteEngine engine,
+            User user,
+            SqlStatement statement,
+            Attempt first,
             ClusterWriteExecutor executor,
             long submittedNanos) {
-        this.plan = plan;
-        this.planWithoutViews = planWithoutViews;
-        this.tables = tables;
+        this.engine = engine;
+        this.user = user;
+        this.statement = statement;
+        plan = first.plan();
+        tables = first.tables();
+        transaction = statement.transaction() instanceof WriteTransaction open ? open : engine.createTransaction();
+        ticket = transaction.createTicket();
         this.executor = executor;
         this.submittedNanos = submittedNanos;
         WritePlan.NewRows rows = plan.rows();
@@ -83,7 +102,12 @@ final class WriteQuery implements PreparedQuery, WriteExecutor {
                 false,
                 1,
                 Long.BYTES);
-        admission = executor.engine().prepareInternalPlan(resultPlan, tables, executor.owner());
+        try {
+            admission = executor.engine().prepareInternalPlan(resultPlan, tables, executor.owner());
+        } catch (RuntimeException | Error e) {
+            tables.close();
+            throw e;
+        }
         planningMillis = Units.toMillis(System.nanoTime() - submittedNanos);
     }
 
@@ -159,11 +183,41 @@ final class WriteQuery implements PreparedQuery, WriteExecutor {
         return executor.getTaskLimit(workerId);
     }
 
+    @Override
+    public String getUserName() {
+        return user.name();
+    }
+
+    @Override
+    public WriteJob getJob() {
+        return job;
+    }
+
+    @Override
+    public Attempt planAgain() {
+        return engine.planStatement(user, statement);
+    }
+
+    @Override
+    public QueryPlan planInternalQuery(TableSnapshot snapshot, Map<String, TableSchema> tablesByName, String sql) {
+        Session session = statement.session();
+        SqlStatement internal = new SqlStatement(sql)
+                .withSession(Session.create(session.user(), session.zone(), session.statementTime()));
+        return executor.engine()
+                .planWith(
+                        user,
+                        snapshot,
+                        (planner, _) ->
+                                planner.createInternalPlanner(tablesByName).plan(internal));
+    }
+
+    @Override
+    public StorageQuota getStorageQuota() {
+        QueryOwners owners = engine.owners();
+        return new StorageQuota(userName -> owners.getGroup(userName).storageLimit());
+    }
+
     private void runStatement(String queryId, ResultWriter writer) {
-        if (plan instanceof WritePlan.LayoutChange) {
-            // The files that each batch replaces must not outlive it.
-            tables.close();
-        }
         try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
             long rowCount = writeRows();
             BatchBuilder row = new BatchBuilder(List.of(Type.BIGINT), memory);
@@ -185,7 +239,7 @@ final class WriteQuery implements PreparedQuery, WriteExecutor {
     private long writeRows() {
         StatementWriter statements = executor.storage().getStatementWriter();
         try {
-            return statements.runStatement(plan, executor.owner().user(), job);
+            return statements.runStatement(new Attempt(plan, tables), this, transaction, ticket);
         } catch (ZaffreException e) {
             if (job.mayHaveCommitted()
                     || (e.getCode() != ErrorCode.DATA_UNAVAILABLE && e.getCode() != ErrorCode.DATA_CORRUPT)
@@ -193,13 +247,18 @@ final class WriteQuery implements PreparedQuery, WriteExecutor {
                             resultPlan, tables, executor.storage().getReplicaLocations())) {
                 throw e;
             }
-            return statements.runStatement(
-                    planWithoutViews.get(), executor.owner().user(), job);
+            Attempt attempt = engine.planStatement(user, statement.withoutViews());
+            try (var _ = attempt.tables()) {
+                return statements.runStatement(attempt, this, transaction, ticket);
+            }
         }
     }
 
     private void releaseResources() {
         tables.close();
+        if (statement.transaction() == null) {
+            transaction.close();
+        }
         var _ = Futures.whenAllEnd(
                         executions.stream().map(InternalExecution::whenReleased).toList())
                 .thenRun(() -> releasedAfterMillis = Units.toMillis(System.nanoTime() - submittedNanos));

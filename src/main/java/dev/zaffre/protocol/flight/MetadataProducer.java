@@ -1,16 +1,16 @@
 package dev.zaffre.protocol.flight;
 
-import static dev.zaffre.sql.binder.TableResolver.SCHEMA_NAME;
-
 import com.google.protobuf.Any;
 import com.google.protobuf.Message;
 import dev.zaffre.coordinator.query.QueryCatalog;
 import dev.zaffre.execution.regex.Regex;
+import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.protocol.arrow.ArrowSchemas;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.arrow.flight.FlightDescriptor;
 import org.apache.arrow.flight.FlightEndpoint;
@@ -29,7 +29,7 @@ import org.apache.arrow.flight.sql.impl.FlightSql.CommandGetXdbcTypeInfo;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.types.pojo.Schema;
 
-/** Answers Flight SQL's metadata commands. Tables belong to one schema and no catalog, and have no foreign keys. */
+/** Answers Flight SQL's metadata commands. Tables belong to no catalog, and have no foreign keys. */
 abstract class MetadataProducer extends BasicFlightSqlProducer {
     private static final String TABLE_TYPE = "TABLE";
 
@@ -77,16 +77,20 @@ abstract class MetadataProducer extends BasicFlightSqlProducer {
 
     @Override
     public void getStreamTables(CommandGetTables command, CallContext context, ServerStreamListener listener) {
-        boolean includesTables = includesSchema(command.getCatalog(), command.getDbSchemaFilterPattern())
-                && (command.getTableTypesCount() == 0
-                        || command.getTableTypesList().contains(TABLE_TYPE));
+        boolean includesTables =
+                command.getTableTypesCount() == 0 || command.getTableTypesList().contains(TABLE_TYPE);
+        Predicate<String> schemas = selectSchemas(command.getCatalog(), command.getDbSchemaFilterPattern());
         Regex names =
                 compileLikePattern(command.hasTableNameFilterPattern() ? command.getTableNameFilterPattern() : "%");
         sendRows(
                 command.getIncludeSchema() ? Schemas.GET_TABLES_SCHEMA : Schemas.GET_TABLES_SCHEMA_NO_SCHEMA,
                 catalog.listTables(CallAuthenticator.getUser(context)).stream()
-                        .filter(table -> includesTables && names.findMatch(table.name(), 0))
-                        .sorted(Comparator.comparing(TableSchema::name))
+                        .filter(table -> includesTables
+                                && schemas.test(getName(table).schemaName())
+                                && names.findMatch(getName(table).simpleName(), 0))
+                        .sorted(Comparator.comparing(
+                                        (TableSchema table) -> getName(table).schemaName())
+                                .thenComparing(TableSchema::name))
                         .map(MetadataProducer::describeTable),
                 listener);
     }
@@ -95,7 +99,8 @@ abstract class MetadataProducer extends BasicFlightSqlProducer {
     @Override
     public void getStreamPrimaryKeys(
             CommandGetPrimaryKeys command, CallContext context, ServerStreamListener listener) {
-        boolean includesTables = includesSchema(command.getCatalog(), command.getDbSchema());
+        boolean includesTables =
+                selectSchemas(command.getCatalog(), command.getDbSchema()).test(RelationName.PUBLIC_SCHEMA);
         sendRows(
                 Schemas.GET_PRIMARY_KEYS_SCHEMA,
                 catalog.listTables(CallAuthenticator.getUser(context)).stream()
@@ -103,7 +108,7 @@ abstract class MetadataProducer extends BasicFlightSqlProducer {
                         .flatMap(table -> Stream.ofNullable(table.lookupKey())
                                 .map(key -> Map.of(
                                         "db_schema_name",
-                                        SCHEMA_NAME,
+                                        RelationName.PUBLIC_SCHEMA,
                                         "table_name",
                                         table.name(),
                                         "column_name",
@@ -121,10 +126,15 @@ abstract class MetadataProducer extends BasicFlightSqlProducer {
 
     @Override
     public void getStreamSchemas(CommandGetDbSchemas command, CallContext context, ServerStreamListener listener) {
-        boolean isIncluded = includesSchema(command.getCatalog(), command.getDbSchemaFilterPattern());
+        Stream<String> names = catalog.listTables(CallAuthenticator.getUser(context)).stream()
+                .map(table -> getName(table).schemaName());
         sendRows(
                 Schemas.GET_SCHEMAS_SCHEMA,
-                isIncluded ? Stream.of(Map.of("db_schema_name", SCHEMA_NAME)) : Stream.empty(),
+                Stream.concat(Stream.of(RelationName.PUBLIC_SCHEMA), names)
+                        .distinct()
+                        .sorted()
+                        .filter(selectSchemas(command.getCatalog(), command.getDbSchemaFilterPattern()))
+                        .map(name -> Map.of("db_schema_name", name)),
                 listener);
     }
 
@@ -150,18 +160,22 @@ abstract class MetadataProducer extends BasicFlightSqlProducer {
         MetadataRows.sendRows(schema, rows.toList(), allocator, listener);
     }
 
-    /** An empty {@code schemaPattern} asks for the tables that need no schema in their names, which is all of them. */
-    private static boolean includesSchema(String catalogName, String schemaPattern) {
-        return catalogName.isEmpty()
-                && (schemaPattern.isEmpty() || compileLikePattern(schemaPattern).findMatch(SCHEMA_NAME, 0));
+    /** An empty {@code schemaPattern} selects all schemas. A temporary one belongs to a PostgreSQL session. */
+    private static Predicate<String> selectSchemas(String catalogName, String schemaPattern) {
+        Regex names = compileLikePattern(schemaPattern.isEmpty() ? "%" : schemaPattern);
+        return name -> catalogName.isEmpty() && !RelationName.isTemporarySchema(name) && names.findMatch(name, 0);
+    }
+
+    private static RelationName getName(TableSchema table) {
+        return RelationName.parseKey(table.name());
     }
 
     private static Map<String, ?> describeTable(TableSchema table) {
         return Map.of(
                 "db_schema_name",
-                SCHEMA_NAME,
+                getName(table).schemaName(),
                 "table_name",
-                table.name(),
+                getName(table).simpleName(),
                 "table_type",
                 TABLE_TYPE,
                 "table_schema",

@@ -1,11 +1,14 @@
 package dev.zaffre.protocol.postgres;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.zaffre.sql.ast.ParsedStatement;
 import dev.zaffre.sql.ast.Query;
 import dev.zaffre.sql.ast.SessionStatement;
 import dev.zaffre.sql.ast.SqlExpression;
 import dev.zaffre.sql.ast.Statement;
 import dev.zaffre.sql.ast.WriteStatement;
+import dev.zaffre.sql.binder.TableResolver;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -62,7 +65,7 @@ sealed interface Command {
             String sql,
             int parameterCount,
             Set<String> tableNames,
-            @Nullable Query syntax) {
+            @Nullable Statement syntax) {
         QueryText(String sql, ParsedStatement statement) {
             this(sql, statement.parameterCount(), statement.tableNames(), null);
         }
@@ -71,19 +74,54 @@ sealed interface Command {
     /** A statement that returns rows. The session applies the {@code settingCalls} before it starts the query. */
     record Select(QueryText query, List<SqlExpression.FunctionCall> settingCalls) implements Command {}
 
-    /** A statement whose result is its row count, which follows the {@code tag} if it {@code reportsRowCount}. */
-    record Write(QueryText query, String commandName, String tag, boolean reportsRowCount) implements Command {
+    /**
+     * A statement whose result is its row count, which follows the {@code tag} if it {@code reportsRowCount}.
+     *
+     * @param commitsItself whether it cannot be a part of a larger transaction
+     */
+    record Write(
+            QueryText query,
+            String commandName,
+            String tag,
+            boolean reportsRowCount,
+            boolean createsTemporary,
+            boolean commitsItself)
+            implements Command {
+        static final Write COMMIT = new Write(
+                new QueryText("COMMIT", 0, Set.of(), new SessionStatement.Commit()),
+                "COMMIT",
+                "COMMIT",
+                false,
+                false,
+                false);
+
         static Write from(QueryText text, WriteStatement statement) {
             String name = statement.getCommandName();
-            return switch (statement) {
-                case WriteStatement.Insert _ -> new Write(text, name, "INSERT 0", true);
-                case WriteStatement.Update _, WriteStatement.Delete _ -> new Write(text, name, name, true);
-                case WriteStatement.CreateTableAs _, WriteStatement.CreateMaterializedView _ ->
-                    new Write(text, name, "SELECT", true);
-                case WriteStatement.CopyFrom _ -> new Write(text, name, "COPY", true);
-                case WriteStatement.Truncate _ -> new Write(text, name, "TRUNCATE TABLE", false);
-                default -> new Write(text, name, name, false);
+            String countedTag = switch (statement) {
+                case WriteStatement.Insert _ -> "INSERT 0";
+                case WriteStatement.Update _, WriteStatement.Delete _ -> name;
+                case WriteStatement.CreateTableAs _, WriteStatement.CreateMaterializedView _ -> "SELECT";
+                case WriteStatement.CopyFrom _ -> "COPY";
+                default -> null;
             };
+            boolean createsTemporary = switch (statement) {
+                case WriteStatement.CreateTable create ->
+                    create.isTemporary() || TableResolver.isTemporaryName(create.name());
+                case WriteStatement.CreateTableAs create ->
+                    create.isTemporary() || TableResolver.isTemporaryName(create.name());
+                case WriteStatement.CreateView create ->
+                    create.isTemporary() || TableResolver.isTemporaryName(create.name());
+                default -> false;
+            };
+            return new Write(
+                    text,
+                    name,
+                    requireNonNullElse(
+                            countedTag, statement instanceof WriteStatement.Truncate ? "TRUNCATE TABLE" : name),
+                    countedTag != null,
+                    createsTemporary,
+                    statement instanceof WriteStatement.AlterTable alter
+                            && alter.alteration() instanceof WriteStatement.SetProperties);
         }
     }
 

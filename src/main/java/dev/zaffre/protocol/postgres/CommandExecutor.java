@@ -73,12 +73,32 @@ final class CommandExecutor {
                 .orElse(List.of());
     }
 
-    void executePortal(Portal portal, long maxRowCount) {
+    /** Adds the steps that commit the transaction, and then run {@code action}. */
+    void commitTransaction(Runnable action) {
+        if (transaction.hasWrites()) {
+            transaction.beginCommit();
+            runner.startQuery(
+                    Write.COMMIT,
+                    List.of(),
+                    runner.getZone(),
+                    result -> result.readUpdateCount(/* commits= */ true, _ -> {}));
+        }
+        steps.addStep(() -> {
+            transaction.endTransaction(/* isCommitted= */ true);
+            action.run();
+        });
+    }
+
+    /** {@code isLastStatement} says that the implicit transaction, if there is one, ends with this portal. */
+    void executePortal(Portal portal, long maxRowCount, boolean isLastStatement) {
         Command command = portal.getStatement().getCommand();
         transaction.checkAllowed(command);
         switch (command) {
             case Select _ -> executeSelect(portal, maxRowCount);
-            case Write write -> executeWrite(portal, write);
+            case Write write -> executeWrite(portal, write, isLastStatement);
+            case SessionCommand(Commit _)
+            when transaction.getStatus() != TransactionStatus.FAILED ->
+                commitTransaction(() -> writer.writeCommandComplete("COMMIT"));
             case SessionCommand(Fetch fetch) -> executeFetch(portal, fetch, maxRowCount);
             case Copy copy -> {
                 portal.startQuery(runner);
@@ -103,8 +123,7 @@ final class CommandExecutor {
     private void executeSessionStatement(SessionStatement statement) {
         switch (statement) {
             case Begin begin -> transaction.beginBlock(begin.modes());
-            case Commit _ -> transaction.endTransaction(transaction.getStatus() != TransactionStatus.FAILED);
-            case Rollback _ -> transaction.endTransaction(/* isCommitted= */ false);
+            case Commit _, Rollback _ -> transaction.endTransaction(/* isCommitted= */ false);
             case Savepoint savepoint -> transaction.addSavepoint(savepoint.name());
             case ReleaseSavepoint release -> transaction.releaseSavepoint(release.name());
             case RollbackToSavepoint rollback -> transaction.rollBackToSavepoint(rollback.name());
@@ -119,7 +138,9 @@ final class CommandExecutor {
             case Deallocate deallocate ->
                 Optional.ofNullable(deallocate.name())
                         .ifPresentOrElse(objects::removeStatement, objects::removeAllStatements);
+            case SessionStatement.DiscardTemp _ -> transaction.discardTemporaryRelations();
             case DiscardAll _ -> {
+                transaction.discardTemporaryRelations();
                 objects.closePortals(_ -> true);
                 objects.removeAllStatements();
                 parameters.resetValues();
@@ -133,8 +154,7 @@ final class CommandExecutor {
 
     private String getCommandTag(SessionStatement statement) {
         return switch (statement) {
-            case Commit _ -> transaction.getStatus() == TransactionStatus.FAILED ? "ROLLBACK" : "COMMIT";
-            case RollbackToSavepoint _ -> "ROLLBACK";
+            case Commit _, RollbackToSavepoint _ -> "ROLLBACK";
             case ReleaseSavepoint _ -> "RELEASE";
             case SetTransaction _ -> "SET";
             case CloseCursor close when close.name() == null -> "CLOSE CURSOR ALL";
@@ -143,16 +163,18 @@ final class CommandExecutor {
         };
     }
 
-    private void executeWrite(Portal portal, Write write) {
-        transaction.checkWritable(write);
+    private void executeWrite(Portal portal, Write write, boolean isLastStatement) {
+        boolean commits = transaction.beginWrite(write, isLastStatement);
         if (portal.isStarted()) {
             throw SqlState.INVALID_CURSOR_NAME.createError(
                     "The portal has already executed its " + write.commandName());
         }
         portal.startQuery(runner);
         steps.addStep(() -> portal.getResult()
-                .readUpdateCount(rowCount -> writer.writeCommandComplete(
-                        write.reportsRowCount() ? write.tag() + " " + rowCount : write.tag())));
+                .readUpdateCount(
+                        commits,
+                        rowCount -> writer.writeCommandComplete(
+                                write.reportsRowCount() ? write.tag() + " " + rowCount : write.tag())));
     }
 
     private void executeSelect(Portal portal, long maxRowCount) {

@@ -2,8 +2,8 @@ package dev.zaffre.protocol.postgres;
 
 import dev.zaffre.common.Configuration;
 import dev.zaffre.coordinator.access.Authenticator;
-import dev.zaffre.coordinator.query.QueryCatalog;
 import dev.zaffre.coordinator.query.QueryRegistry;
+import dev.zaffre.coordinator.write.WriteEngine;
 import dev.zaffre.sql.parser.Parser;
 import dev.zaffre.transport.TransportSettings;
 import dev.zaffre.transport.http.SecondaryProtocol;
@@ -38,13 +38,13 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
     private final CancelKeys cancelKeys = new CancelKeys();
     private final Authenticator authenticator;
     private final QueryRegistry registry;
-    private final QueryCatalog catalog;
+    private final WriteEngine catalog;
     private final SendLimiter sendLimiter;
     private final Duration handshakeTimeout;
     private final Duration idleTimeout;
 
     public PostgresApi(
-            Authenticator authenticator, QueryRegistry registry, QueryCatalog catalog, Configuration configuration) {
+            Authenticator authenticator, QueryRegistry registry, WriteEngine catalog, Configuration configuration) {
         this.authenticator = authenticator;
         this.registry = registry;
         this.catalog = catalog;
@@ -72,7 +72,15 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
                     Session session = new Session(
                             new SessionObjects(registry.openClientHeap(
                                     user, "prepared statements and cursors", /* isInteractive= */ false)),
-                            new QueryRunner(registry, catalog, user, parameters, cancellation, steps, sendLimiter),
+                            new QueryRunner(
+                                    registry,
+                                    catalog,
+                                    user,
+                                    catalog.createTransaction(),
+                                    parameters,
+                                    cancellation,
+                                    steps,
+                                    sendLimiter),
                             parameters,
                             cancellation,
                             steps,

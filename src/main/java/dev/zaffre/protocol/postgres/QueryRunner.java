@@ -15,6 +15,7 @@ import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.StatementDescription;
 import dev.zaffre.sql.ast.ParsedStatement;
 import dev.zaffre.sql.parser.Parser;
+import dev.zaffre.table.transaction.WriteTransaction;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ final class QueryRunner {
     private final QueryRegistry registry;
     private final QueryCatalog catalog;
     private final User user;
+    private final WriteTransaction writes;
     private final SessionParameters parameters;
     private final Cancellation cancellation;
     private final Steps steps;
@@ -47,6 +49,7 @@ final class QueryRunner {
             QueryRegistry registry,
             QueryCatalog catalog,
             User user,
+            WriteTransaction writes,
             SessionParameters parameters,
             Cancellation cancellation,
             Steps steps,
@@ -56,6 +59,7 @@ final class QueryRunner {
         this.registry = registry;
         this.catalog = catalog;
         this.user = user;
+        this.writes = writes;
         this.parameters = parameters;
         this.cancellation = cancellation;
     }
@@ -63,6 +67,10 @@ final class QueryRunner {
     List<Command> parseCommands(ByteBuffer text) {
         String sql = ParameterDecoder.decodeUtf8(text, "The SQL text");
         return sql.length() <= MAX_INLINE_SQL_LENGTH ? parseScript(sql) : runPlanning(sql, () -> parseScript(sql));
+    }
+
+    WriteTransaction getWrites() {
+        return writes;
     }
 
     ZoneId getZone() {
@@ -132,12 +140,8 @@ final class QueryRunner {
         }
         ArrayDecoder.checkValueCount(scalars.size()
                 + arraysByIndex.values().stream().mapToInt(List::size).sum());
-        return new SqlStatement(
-                query.sql(),
-                query.syntax(),
-                scalars,
-                arraysByIndex,
-                parameters.createSession().withLiteralZone(literalZone));
+        var session = parameters.createSession(writes.findTemporarySchema()).withLiteralZone(literalZone);
+        return new SqlStatement(query.sql(), query.syntax(), scalars, arraysByIndex, session, writes);
     }
 
     private <T> T runPlanning(String sql, Supplier<T> task) {

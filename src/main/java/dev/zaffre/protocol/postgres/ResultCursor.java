@@ -83,11 +83,27 @@ final class ResultCursor implements AutoCloseable {
                 rowCountConsumer);
     }
 
-    /** Adds the steps that wait for the commit of a write, and pass its row count on. */
-    void readUpdateCount(LongConsumer rowCountConsumer) {
-        steps.addGuardedStep(
-                () -> requestPage(1, page -> rowCountConsumer.accept(query.readUpdateCount(page))), this::close);
-        steps.addStep(this::close);
+    /** Adds the step that waits for a write, and passes its row count on. Any other error than COMMIT_UNKNOWN has had no effect. */
+    void readUpdateCount(boolean commits, LongConsumer rowCountConsumer) {
+        CompletableFuture<Page> request = cancellation.watchFuture(awaitPage(1));
+        steps.addStepAfter(request, () -> {
+            long rowCount;
+            try (var _ = this) {
+                rowCount = query.readUpdateCount(cancellation.takeResult(request));
+            } catch (RuntimeException e) {
+                if (commits
+                        && query.mayHaveCommitted()
+                        && PostgresException.from(e).getState() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+                    throw new PostgresException(
+                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                            PostgresException.from(e).getMessage()
+                                    + ". Its commit had begun, so it may have taken effect",
+                            e);
+                }
+                throw e;
+            }
+            rowCountConsumer.accept(rowCount);
+        });
     }
 
     void skipRows(long maxRowCount, LongConsumer rowCountConsumer) {

@@ -31,7 +31,7 @@ final class Session implements AutoCloseable {
     private final MessageWriter writer;
     private final Transaction transaction;
     private final CommandExecutor executor;
-    /** An executed write that starts once it is known to be the last statement of its implicit transaction. */
+    /** An executed write that starts once it is known whether it is the last statement of its implicit transaction. */
     private @Nullable Portal pendingWrite;
 
     private boolean isIdle;
@@ -52,7 +52,7 @@ final class Session implements AutoCloseable {
         this.parameters = parameters;
         this.cancellation = cancellation;
         this.writer = writer;
-        transaction = new Transaction(objects, parameters);
+        transaction = new Transaction(objects, parameters, runner.getWrites());
         executor = new CommandExecutor(runner, objects, parameters, transaction, steps, writer);
     }
 
@@ -89,6 +89,10 @@ final class Session implements AutoCloseable {
             transaction.recordFailure();
             isSkippingUntilSync = true;
         }
+        if (endsRequest && transaction.getStatus() == TransactionStatus.IDLE && transaction.hasWrites()) {
+            steps.addStep(() -> executor.commitTransaction(() -> {}));
+            return continueResponse();
+        }
         if (endsRequest) {
             endsRequest = false;
             transaction.commitUnlessInBlock();
@@ -111,7 +115,7 @@ final class Session implements AutoCloseable {
 
     /** Returns whether the client has yet to end a transaction or to close a cursor. */
     boolean hasOpenWork() {
-        return transaction.getStatus() != TransactionStatus.IDLE || objects.hasPortals();
+        return transaction.getStatus() != TransactionStatus.IDLE || transaction.hasWrites() || objects.hasPortals();
     }
 
     void reportFatalError(Throwable cause) {
@@ -121,6 +125,7 @@ final class Session implements AutoCloseable {
     @Override
     public void close() {
         objects.close();
+        runner.getWrites().close();
     }
 
     private void beginStatement(Runnable statement) {
@@ -151,7 +156,7 @@ final class Session implements AutoCloseable {
                 && transaction.getStatus() == TransactionStatus.IDLE) {
             pendingWrite = portal;
         } else {
-            executor.executePortal(portal, maxRowCount);
+            executor.executePortal(portal, maxRowCount, /* isLastStatement= */ false);
         }
     }
 
@@ -161,30 +166,19 @@ final class Session implements AutoCloseable {
             return;
         }
         pendingWrite = null;
-        if (!(nextMessage instanceof Sync || nextMessage instanceof Flush || nextMessage instanceof Close)) {
-            rejectWrite(portal.getStatement().getCommand());
-        }
-        executor.executePortal(portal, Long.MAX_VALUE);
-    }
-
-    /** The failure of a later statement in the same request would have to undo a write. */
-    private static void rejectWrite(Command command) {
-        if (command instanceof Command.Write write) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.createError(
-                    write.commandName()
-                            + " is not supported before another statement of a batch, because it could not be rolled back; send it separately");
-        }
+        executor.executePortal(portal, Long.MAX_VALUE, nextMessage instanceof Sync);
     }
 
     private void runSimpleQuery(SimpleQuery query) {
         List<Command> commands = runner.parseCommands(query.sql());
-        commands.subList(0, commands.size() - 1).forEach(Session::rejectWrite);
-        for (Command command : commands) {
-            steps.addStep(() -> beginStatement(() -> runSimpleCommand(command)));
+        for (int index = 0; index < commands.size(); index++) {
+            Command command = commands.get(index);
+            boolean isLastStatement = index == commands.size() - 1;
+            steps.addStep(() -> beginStatement(() -> runSimpleCommand(command, isLastStatement)));
         }
     }
 
-    private void runSimpleCommand(Command command) {
+    private void runSimpleCommand(Command command, boolean isLastStatement) {
         transaction.checkAllowed(command);
         Portal portal = createSimplePortal(command);
         executor.openPortal("", portal);
@@ -192,7 +186,7 @@ final class Session implements AutoCloseable {
             if (!executor.getColumns(portal).isEmpty()) {
                 describePortal(portal);
             }
-            executor.executePortal(portal, Long.MAX_VALUE);
+            executor.executePortal(portal, Long.MAX_VALUE, isLastStatement);
         });
     }
 
@@ -210,6 +204,7 @@ final class Session implements AutoCloseable {
                     "A prepared statement has " + commands.size() + " commands, expected 1");
         }
         transaction.checkAllowed(commands.getFirst());
+        transaction.prepareCommand(commands.getFirst());
         objects.addStatement(
                 parse.statementName(),
                 new PreparedStatement(

@@ -84,13 +84,14 @@ final class SessionParameters {
         transactionTime = requireNonNullElse(transactionTime, statementTime);
     }
 
-    Session createSession() {
-        return new Session(
+    Session createSession(@Nullable String temporarySchema) {
+        Session session = new Session(
                 userName,
                 zone,
                 requireNonNullElse(transactionTime, statementTime),
                 statementTime,
                 snapshot.currentValues());
+        return temporarySchema == null ? session : session.withSetting(Session.TEMPORARY_SCHEMA_KEY, temporarySchema);
     }
 
     /** Without a {@code value}, it restores the one from the start of the session. */

@@ -17,6 +17,7 @@ enum SqlState {
     INVALID_PARAMETER_VALUE("22023"),
     INVALID_TEXT_REPRESENTATION("22P02"),
     INVALID_BINARY_REPRESENTATION("22P03"),
+    ACTIVE_TRANSACTION("25001"),
     READ_ONLY_TRANSACTION("25006"),
     NO_ACTIVE_TRANSACTION("25P01"),
     IN_FAILED_TRANSACTION("25P02"),
@@ -76,7 +77,7 @@ enum SqlState {
             case MEMORY_LIMIT_EXCEEDED -> OUT_OF_MEMORY;
             case DATA_CORRUPT -> DATA_CORRUPTED;
             case BUSY -> INSUFFICIENT_RESOURCES;
-            case DISK_FULL -> DISK_FULL;
+            case DISK_FULL, STORAGE_LIMIT_EXCEEDED -> DISK_FULL;
             default -> error.getCode().isRetryable() ? SYSTEM_ERROR : INTERNAL_ERROR;
         };
     }

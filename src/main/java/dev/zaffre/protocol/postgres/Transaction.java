@@ -4,22 +4,25 @@ import com.google.common.collect.Lists;
 import dev.zaffre.sql.ast.SessionStatement;
 import dev.zaffre.sql.ast.SessionStatement.TransactionMode;
 import dev.zaffre.sql.system.SessionParameter;
+import dev.zaffre.table.transaction.WriteTransaction;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A session's transaction. It holds no writes, so it decides only how long portals, parameter values and {@code now()} last. */
+/** A session's transaction: its {@code writes}, and how long portals, parameter values and {@code now()} last. */
 final class Transaction {
     private static final int MAX_SAVEPOINT_COUNT = 10_000;
 
     /** {@code count} consecutive equal savepoints, as a driver sets before each statement. */
-    private record SavepointRun(String name, SessionParameters.Snapshot values, long count) {}
+    private record SavepointRun(String name, SessionParameters.Snapshot values, int operationCount, long count) {}
 
     private final SessionObjects objects;
     private final SessionParameters parameters;
+    private final WriteTransaction writes;
     private final List<SavepointRun> savepoints = new ArrayList<>();
     private TransactionStatus status = TransactionStatus.IDLE;
 
-    Transaction(SessionObjects objects, SessionParameters parameters) {
+    Transaction(SessionObjects objects, SessionParameters parameters, WriteTransaction writes) {
+        this.writes = writes;
         this.objects = objects;
         this.parameters = parameters;
     }
@@ -35,16 +38,41 @@ final class Transaction {
         }
     }
 
-    void checkWritable(Command.Write write) {
+    boolean hasWrites() {
+        return writes.getOperationCount() > 0;
+    }
+
+    /** Precedes the start of {@code write}, and returns whether that commits the transaction. */
+    boolean beginWrite(Command.Write write, boolean isLastStatement) {
         if (parameters.isReadOnly()) {
             throw SqlState.READ_ONLY_TRANSACTION.createError(
                     write.commandName() + " is not allowed in a read-only transaction");
         }
-        if (status != TransactionStatus.IDLE) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.createError(
-                    write.commandName()
-                            + " is not supported inside a transaction block, because it could not be rolled back; turn auto-commit on");
+        prepareCommand(write);
+        boolean commits = status == TransactionStatus.IDLE && (isLastStatement || write.commitsItself());
+        writes.setCommitsNextStatement(commits);
+        return commits;
+    }
+
+    /** Precedes the planning of {@code command}. */
+    void prepareCommand(Command command) {
+        if (command instanceof Command.Write write && write.createsTemporary()) {
+            var _ = writes.reserveTemporarySchema();
         }
+    }
+
+    /** Precedes the start of {@link Command.Write#COMMIT}. Its failure ends the transaction too. */
+    void beginCommit() {
+        status = TransactionStatus.IDLE;
+        writes.setCommitsNextStatement(true);
+    }
+
+    void discardTemporaryRelations() {
+        if (writes.findTemporarySchema() != null && (status != TransactionStatus.IDLE || hasWrites())) {
+            throw SqlState.ACTIVE_TRANSACTION.createError(
+                    "DISCARD cannot drop temporary tables inside a transaction block");
+        }
+        writes.discardTemporarySchema();
     }
 
     void requireBlock(String subject) {
@@ -81,26 +109,28 @@ final class Transaction {
         long count = 1;
         if (!savepoints.isEmpty()
                 && savepoints.getLast().name().equals(name)
-                && savepoints.getLast().values().equals(values)) {
+                && savepoints.getLast().values().equals(values)
+                && savepoints.getLast().operationCount() == writes.getOperationCount()) {
             count += savepoints.removeLast().count();
         } else if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
             throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
                     "The transaction has " + MAX_SAVEPOINT_COUNT + " savepoints; release some");
         }
-        savepoints.add(new SavepointRun(name, values, count));
+        savepoints.add(new SavepointRun(name, values, writes.getOperationCount(), count));
     }
 
     void releaseSavepoint(String name) {
         removeSavepointsAfter(name);
         SavepointRun run = savepoints.removeLast();
         if (run.count() > 1) {
-            savepoints.add(new SavepointRun(name, run.values(), run.count() - 1));
+            savepoints.add(new SavepointRun(name, run.values(), run.operationCount(), run.count() - 1));
         }
     }
 
     void rollBackToSavepoint(String name) {
         removeSavepointsAfter(name);
         parameters.restoreSnapshot(savepoints.getLast().values());
+        writes.rollBackTo(savepoints.getLast().operationCount());
         status = TransactionStatus.ACTIVE;
     }
 
@@ -119,7 +149,9 @@ final class Transaction {
         }
     }
 
+    /** The writes of a transaction that {@code isCommitted} are committed already. */
     void endTransaction(boolean isCommitted) {
+        writes.rollBack();
         status = TransactionStatus.IDLE;
         savepoints.clear();
         objects.closePortals(portal -> !portal.retainAfterTransaction(isCommitted));

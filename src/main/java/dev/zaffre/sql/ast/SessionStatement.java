@@ -33,6 +33,8 @@ public sealed interface SessionStatement extends Statement {
 
     record DiscardAll() implements SessionStatement {}
 
+    record DiscardTemp() implements SessionStatement {}
+
     /** Without a {@code name}, it removes all prepared statements. */
     record Deallocate(@Nullable String name) implements SessionStatement {}
 

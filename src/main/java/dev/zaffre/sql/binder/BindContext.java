@@ -38,6 +38,7 @@ final class BindContext {
     final Catalog catalog;
     final SystemCatalog systemCatalog;
     final AccessChecker access;
+    final RelationUses relations;
     final ColumnRegistry columns;
     final UniqueKeys uniqueKeys;
     final Estimator estimator;
@@ -70,6 +71,7 @@ final class BindContext {
 
     BindContext(BindInputs inputs, QueryProperties knownProperties, WithSnapshots withSnapshots) {
         this.catalog = inputs.catalog();
+        this.relations = new RelationUses(new TableResolver(catalog, inputs.session()));
         this.systemCatalog = inputs.systemCatalog();
         this.columns = inputs.columns();
         this.access = new AccessChecker(catalog.getAuthorizer(), columns);

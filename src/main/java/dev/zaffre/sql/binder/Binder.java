@@ -74,6 +74,7 @@ public final class Binder {
                 result.names(),
                 context.isVolatile(),
                 context.repeatability);
-        return new BoundQuery(logical, context.parameters.listDescriptions(), context.integerDivisionCount);
+        return new BoundQuery(
+                logical, context.parameters.listDescriptions(), context.integerDivisionCount, context.relations);
     }
 }

@@ -8,4 +8,5 @@ import java.util.List;
  *
  * @param integerDivisionCount the number of divisions that truncate
  */
-public record BoundQuery(LogicalQuery query, List<ParameterDescription> parameters, int integerDivisionCount) {}
+public record BoundQuery(
+        LogicalQuery query, List<ParameterDescription> parameters, int integerDivisionCount, RelationUses relations) {}

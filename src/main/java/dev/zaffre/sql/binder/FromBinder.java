@@ -2,11 +2,17 @@ package dev.zaffre.sql.binder;
 
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static dev.zaffre.sql.logical.SqlErrors.locateErrors;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.MaterializedView;
+import dev.zaffre.plan.PlainView;
+import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.plan.access.Securable;
@@ -18,13 +24,16 @@ import dev.zaffre.sql.ast.FromItem.NamedTable;
 import dev.zaffre.sql.ast.FromItem.TableFunction;
 import dev.zaffre.sql.ast.Identifier;
 import dev.zaffre.sql.ast.QualifiedName;
+import dev.zaffre.sql.ast.Query;
 import dev.zaffre.sql.binder.Names.Matching;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.parser.Parser;
 import dev.zaffre.sql.view.ViewRelations;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -106,13 +115,13 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
     }
 
     private QueryResult bindNamedTable(QualifiedName name) {
-        WithDefinition definition = name.findQualifier() == null ? findWithQuery(name.getSimpleName()) : null;
+        WithDefinition definition = name.findQualifier() == null ? findWithQuery(name) : null;
         if (definition != null) {
             return new QueryBinder(context).bindWithQuery(definition);
         }
-        SystemCatalog.ConstantTable systemTable = TableResolver.findTable(context.catalog, name) == null
-                ? context.systemCatalog.findRelation(name.findQualifier(), name.getSimpleName())
-                : null;
+        TableSchema table = context.relations.findTable(name);
+        SystemCatalog.ConstantTable systemTable =
+                table == null ? context.systemCatalog.findRelation(name.findQualifier(), name.getSimpleName()) : null;
         if (systemTable != null) {
             context.hasReadSystemCatalog = true;
             List<ColumnReference> fields = systemTable.columns().stream()
@@ -122,7 +131,16 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
                     new BoundRelation(new Relation.Values(fields, systemTable.rows()), fields),
                     systemTable.columns().stream().map(Column::name).toList());
         }
-        TableSchema table = TableResolver.resolveTable(context.catalog, name);
+        if (table == null) {
+            throw TableResolver.createUnknownTableError(name);
+        }
+        TableResolver.requireReadable(table);
+        context.relations.addName(name, table);
+        if (PlainView.isView(table)) {
+            Securable plainView = Securable.ofTable(table);
+            return context.access.requireRead(
+                    plainView, context.access.bindAsOwner(plainView, () -> bindPlainView(table.name())));
+        }
         MaterializedView view = context.catalog.findView(table.name());
         Securable object = Securable.ofTable(table);
         return context.access.requireRead(
@@ -133,6 +151,7 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
     private QueryResult bindMaterializedView(MaterializedView view) {
         context.access.requireSources(view);
         view.tables().forEach(TableResolver::requireReadable);
+        view.tables().forEach(context.relations::addTable);
         // The definition's own aggregation is then answered from the view's states, like any other.
         ViewRelations.Rows rows =
                 new ViewRelations(view.definition(), context.columns).createOutputRows(view.tables(), context.zone);
@@ -141,7 +160,35 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
                 view.definition().listOutputColumns().stream().map(Column::name).toList());
     }
 
+    /** A table may have gained columns since the view was created, which {@code *} must not add to it. */
+    private QueryResult bindPlainView(String key) {
+        PlainView view = requireNonNull(context.catalog.findPlainView(key));
+        Query query = (Query) Parser.parseStatement(view.queryText()).syntax();
+        QueryResult result =
+                context.relations.bindInside(view, () -> new QueryBinder(context).bind(query, Scope.createRoot()));
+        List<String> sourceNames = Lists.transform(view.columns(), PlainView.ViewColumn::sourceName);
+        List<ColumnReference> fields = result.rows().fields();
+        if (!sourceNames.equals(result.names())) {
+            for (String name : sourceNames) {
+                if (Collections.frequency(result.names(), name) != 1) {
+                    throw new ZaffreException(
+                            ErrorCode.INVALID_SQL,
+                            "The query of view %s no longer has one column named %s. Create the view again"
+                                    .formatted(RelationName.formatKey(key), name));
+                }
+            }
+            fields = sourceNames.stream()
+                    .map(result.names()::indexOf)
+                    .map(fields::get)
+                    .toList();
+        }
+        return new QueryResult(
+                new BoundRelation(result.rows().relation(), fields),
+                Lists.transform(view.columns(), PlainView.ViewColumn::name));
+    }
+
     private QueryResult bindScan(TableSchema table) {
+        context.relations.addTable(table);
         Map<ColumnReference, TableColumn> scanColumns = new LinkedHashMap<>();
         table.columns().forEach(column -> scanColumns.put(context.columns.create(table, column), column));
         return new QueryResult(
@@ -149,14 +196,16 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
                 table.columns().stream().map(TableColumn::name).toList());
     }
 
-    private @Nullable WithDefinition findWithQuery(String name) {
-        WithDefinition exactMatch = scope.findWithQuery(name, Matching.EXACT);
-        return exactMatch != null
-                        || !Matching.EXACT
-                                .select(context.catalog.findTables(name), TableSchema::name, name)
-                                .isEmpty()
-                ? exactMatch
-                : scope.findWithQuery(name, Matching.IGNORING_CASE);
+    private @Nullable WithDefinition findWithQuery(QualifiedName name) {
+        WithDefinition exactMatch = scope.findWithQuery(name.getSimpleName(), Matching.EXACT);
+        if (exactMatch != null) {
+            return exactMatch;
+        }
+        WithDefinition match = scope.findWithQuery(name.getSimpleName(), Matching.IGNORING_CASE);
+        TableSchema table = match == null ? null : context.relations.findTable(name);
+        return table != null && RelationName.parseKey(table.name()).simpleName().equals(name.getSimpleName())
+                ? null
+                : match;
     }
 
     private QueryResult bindFunction(TableFunction function) {

@@ -14,7 +14,7 @@ import java.util.function.ToIntFunction;
 import org.apache.commons.text.similarity.LevenshteinDistance;
 
 /** Classifies function calls by their names. */
-final class FunctionNames {
+public final class FunctionNames {
     static final String GROUPING = "grouping";
 
     /** The functions that require OVER. */
@@ -36,7 +36,7 @@ final class FunctionNames {
     }
 
     /** Returns whether {@code call} aggregates a group, as opposed to a window's frame. */
-    static boolean isAggregate(FunctionCall call) {
+    public static boolean isAggregate(FunctionCall call) {
         String name = getName(call);
         return call.window() == null && (FunctionBinder.isAggregate(name) || GROUP_ONLY_NAMES.contains(name));
     }

@@ -1,29 +1,138 @@
 package dev.zaffre.sql.binder;
 
+import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Catalog;
+import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.ast.Identifier;
 import dev.zaffre.sql.ast.QualifiedName;
+import dev.zaffre.sql.function.Session;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the stored and lookup tables by their names in SQL. */
-public final class TableResolver {
-    public static final String SCHEMA_NAME = "public";
+/** Finds the schemas, tables and views of {@code catalog} by their names in the SQL of {@code session}. */
+public record TableResolver(Catalog catalog, Session session) {
     private static final String DATABASE_NAME = "zaffre";
+    private static final String TEMPORARY_SCHEMA_ALIAS = "pg_temp";
+    private static final Pattern NEW_NAME = Pattern.compile("[^/\\p{Cntrl}]{1,128}");
+    private static final Splitter PATH_SPLITTER =
+            Splitter.on(',').trimResults(CharMatcher.anyOf(" \"")).omitEmptyStrings();
 
-    private TableResolver() {}
-
-    /** Returns the readable table with {@code name}, or throws an {@link UnknownTableException}. */
-    public static TableSchema resolveTable(Catalog catalog, QualifiedName name) {
-        TableSchema table = findTable(catalog, name);
+    /** Returns the readable table or view with {@code name}, or throws an {@link UnknownTableException}. */
+    public TableSchema resolveTable(QualifiedName name) {
+        TableSchema table = findTable(name);
         if (table == null) {
-            throw new UnknownTableException(name.position(), "Table '" + name + "' not found");
+            throw createUnknownTableError(name);
         }
         requireReadable(table);
         return table;
+    }
+
+    public @Nullable TableSchema findTable(QualifiedName name) {
+        if (name.getSimpleName().contains("/") || !isInDatabase(name)) {
+            return null;
+        }
+        String qualifier = name.findQualifier();
+        if (qualifier != null) {
+            return findInSchema(expandAlias(qualifier), name);
+        }
+        TableSchema table = findInSchema(session.findTemporarySchema(), name);
+        for (Iterator<String> schemas = listPathNames().iterator(); table == null && schemas.hasNext(); ) {
+            table = findInSchema(expandAlias(schemas.next()), name);
+        }
+        return table;
+    }
+
+    /** Returns the spelling of an existing schema that the session may name. */
+    public @Nullable String findSchema(String name) {
+        String expanded = expandAlias(name);
+        return listSchemas().stream()
+                .filter(schema -> schema.equalsIgnoreCase(expanded))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns {@code public}, the schemas of CREATE SCHEMA, and the session's own temporary one. */
+    public List<String> listSchemas() {
+        return Stream.concat(
+                        Stream.of(RelationName.PUBLIC_SCHEMA),
+                        catalog.listSchemaNames().stream().filter(this::isVisibleSchema))
+                .toList();
+    }
+
+    /** Returns the existing schemas of {@code search_path}. The first one gets the new relations. */
+    public List<String> listSearchedSchemas() {
+        return listPathNames().stream()
+                .map(this::findSchema)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the tables and views, without the temporary ones of other sessions. */
+    public List<TableSchema> listTables() {
+        return catalog.listTables().stream()
+                .filter(table ->
+                        isVisibleSchema(RelationName.parseKey(table.name()).schemaName()))
+                .toList();
+    }
+
+    /** Returns the name that CREATE gives a relation, or throws if its schema does not exist. */
+    public RelationName resolveNewName(QualifiedName name, boolean isTemporary) {
+        String simpleName = requireValidName(name.parts().getLast());
+        String qualifier = name.findQualifier();
+        if (isTemporary || isTemporaryName(name)) {
+            String schemaName = session.findTemporarySchema();
+            if (qualifier != null && !isTemporaryName(name)) {
+                throw createInvalidError(
+                        name.position(), "A temporary table or view cannot be created in the schema " + qualifier);
+            }
+            if (schemaName == null) {
+                throw createUnsupportedError(name.position(), "A temporary table or view needs a PostgreSQL session");
+            }
+            return new RelationName(schemaName, simpleName);
+        }
+        String schemaName = qualifier == null ? Iterables.getFirst(listSearchedSchemas(), null) : findSchema(qualifier);
+        if (schemaName == null || !isInDatabase(name)) {
+            throw createInvalidError(
+                    name.position(),
+                    qualifier == null
+                            ? "No schema of the search_path '" + session.getSearchPath() + "' exists"
+                            : "The schema of '" + name + "' does not exist in the database " + DATABASE_NAME);
+        }
+        return new RelationName(schemaName, simpleName);
+    }
+
+    public static boolean isTemporaryName(QualifiedName name) {
+        return TEMPORARY_SCHEMA_ALIAS.equals(name.findQualifier());
+    }
+
+    /** Returns the text of the name of a new schema or relation. */
+    public static String requireValidName(Identifier name) {
+        if (!NEW_NAME.matcher(name.text()).matches()) {
+            throw name.position()
+                    .createError(
+                            ErrorCode.INVALID_REQUEST,
+                            "Invalid name '" + name + "': expected 1 to 128 characters without a slash");
+        }
+        return name.text();
+    }
+
+    public static UnknownTableException createUnknownTableError(QualifiedName name) {
+        return new UnknownTableException(name.position(), "Table '" + name + "' not found");
     }
 
     static void requireReadable(TableSchema table) {
@@ -34,23 +143,48 @@ public final class TableResolver {
         }
     }
 
-    public static boolean isInPublicSchema(QualifiedName name) {
-        List<Identifier> parts = name.parts();
-        return parts.size() <= 3
-                && (parts.size() < 3
-                        || DATABASE_NAME.equalsIgnoreCase(parts.getFirst().text()))
-                && (parts.size() < 2 || SCHEMA_NAME.equalsIgnoreCase(name.findQualifier()));
+    @Nullable
+    TableSchema findByKey(String key, QualifiedName name) {
+        List<TableSchema> tables = catalog.findTables(key);
+        return Names.findSingle(
+                tables.size() == 1 ? tables : Names.selectBestMatches(tables, TableSchema::name, key),
+                "Table",
+                name.parts().getLast());
     }
 
-    public static @Nullable TableSchema findTable(Catalog catalog, QualifiedName name) {
+    private @Nullable TableSchema findInSchema(@Nullable String schemaName, QualifiedName name) {
+        return schemaName == null || !isVisibleSchema(schemaName.toLowerCase(Locale.ROOT))
+                ? null
+                : findByKey(new RelationName(schemaName, name.getSimpleName()).getKey(), name);
+    }
+
+    private boolean isVisibleSchema(String name) {
+        return !RelationName.isTemporarySchema(name) || name.equals(session.findTemporarySchema());
+    }
+
+    private String expandAlias(String schemaName) {
+        return schemaName.equals(TEMPORARY_SCHEMA_ALIAS)
+                ? requireNonNullElse(session.findTemporarySchema(), schemaName)
+                : schemaName;
+    }
+
+    private List<String> listPathNames() {
+        String path = session.getSearchPath();
+        return path.equals(RelationName.PUBLIC_SCHEMA)
+                ? List.of(path)
+                : PATH_SPLITTER
+                        .splitToStream(path)
+                        .map(name -> name.equals("$user") ? session.user() : name)
+                        .toList();
+    }
+
+    /** A client may also use the database name with which it has connected. */
+    private boolean isInDatabase(QualifiedName name) {
         List<Identifier> parts = name.parts();
-        if (!isInPublicSchema(name)) {
-            return null;
-        }
-        String tableName = name.getSimpleName();
-        return Names.findSingle(
-                Names.selectBestMatches(catalog.findTables(tableName), TableSchema::name, tableName),
-                "Table",
-                parts.getLast());
+        String database = parts.getFirst().text();
+        return parts.size() < 3
+                || (parts.size() == 3
+                        && (DATABASE_NAME.equalsIgnoreCase(database)
+                                || database.equals(session.settings().get("database"))));
     }
 }

@@ -8,6 +8,7 @@ import dev.zaffre.sql.ast.Position;
 import dev.zaffre.sql.ast.Query;
 import dev.zaffre.sql.ast.QueryBody.Select;
 import dev.zaffre.sql.ast.QueryBody.SelectItem;
+import dev.zaffre.sql.ast.SessionStatement;
 import dev.zaffre.sql.ast.SessionStatement.Begin;
 import dev.zaffre.sql.ast.SessionStatement.CloseCursor;
 import dev.zaffre.sql.ast.SessionStatement.Commit;
@@ -61,6 +62,9 @@ final class SessionStatementParser {
             case "reset" -> new Reset(tokens.accept("all") ? null : parseParameterName());
             case "show" -> parseShow();
             case "discard" -> {
+                if (tokens.acceptAnyOf("temp", "temporary")) {
+                    yield new SessionStatement.DiscardTemp();
+                }
                 tokens.expect("all");
                 yield new DiscardAll();
             }

@@ -89,6 +89,7 @@ final class WriteStatementParser {
         boolean orReplace = tokens.accept("or", "replace");
         tokens.acceptAnyOf("local", "global");
         boolean isTemporary = tokens.acceptAnyOf("temp", "temporary");
+        tokens.accept("unlogged");
         ObjectKind kind = parseObjectKind("CREATE");
         if (kind != ObjectKind.VIEW && (orReplace || (isTemporary && kind != ObjectKind.TABLE))) {
             throw tokens.createUnsupportedError((orReplace ? "CREATE OR REPLACE " : "CREATE TEMPORARY ")
@@ -147,7 +148,11 @@ final class WriteStatementParser {
     }
 
     private List<Option> parseProperties() {
-        return tokens.accept("with") ? tokens.readParenthesizedList(this::parseOption) : List.of();
+        List<Option> properties = tokens.accept("with") ? tokens.readParenthesizedList(this::parseOption) : List.of();
+        tokens.rejectUnsupported("on", "commit", "drop");
+        tokens.rejectUnsupported("on", "commit", "delete", "rows");
+        tokens.accept("on", "commit", "preserve", "rows");
+        return properties;
     }
 
     private Option parseOption() {
@@ -183,7 +188,7 @@ final class WriteStatementParser {
     }
 
     private Statement parseAlter() {
-        if (!tokens.accept("table")) {
+        if (!tokens.acceptAnyOf("table", "view") && !tokens.accept("materialized", "view")) {
             throw createUnsupportedVariantError("ALTER");
         }
         boolean ifExists = tokens.accept("if", "exists");

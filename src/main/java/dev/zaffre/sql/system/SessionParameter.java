@@ -40,7 +40,7 @@ public enum SessionParameter {
     LOCK_TIMEOUT("lock_timeout", "0", "\\d+ ?\\w*"),
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "63"),
     MAX_INDEX_KEYS("max_index_keys", "32"),
-    SEARCH_PATH("search_path", "public", ".*\\bpublic\\b.*"),
+    SEARCH_PATH(Session.SEARCH_PATH_KEY, "public", ".*"),
     SERVER_VERSION_NUM("server_version_num", "150000"),
     STATEMENT_TIMEOUT("statement_timeout", "0", "\\d{1,10} ?(ms)?|\\d{1,6} ?(s|min|h)"),
     TRANSACTION_ISOLATION("transaction_isolation", "read committed"),

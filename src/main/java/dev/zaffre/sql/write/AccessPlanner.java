@@ -3,7 +3,6 @@ package dev.zaffre.sql.write;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 
 import com.google.common.collect.Lists;
-import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.access.AccessRules;
 import dev.zaffre.plan.access.Authorizer;
@@ -31,13 +30,13 @@ final class AccessPlanner {
     private static final Pattern ROLE_NAME = Pattern.compile("[^\\p{Cntrl}]{1,64}");
     private static final Set<String> RESERVED_NAMES = Set.of(Grant.PUBLIC, "none", "anonymous");
 
-    private final Catalog catalog;
+    private final TableResolver resolver;
     private final Authorizer authorizer;
     private final AccessRules rules;
 
-    AccessPlanner(Catalog catalog) {
-        this.catalog = catalog;
-        authorizer = catalog.getAuthorizer();
+    AccessPlanner(TableResolver resolver) {
+        this.resolver = resolver;
+        authorizer = resolver.catalog().getAuthorizer();
         rules = authorizer.getRules();
     }
 
@@ -185,7 +184,7 @@ final class AccessPlanner {
     private List<Target> resolveTargets(WriteStatement.GrantScope scope, List<QualifiedName> names) {
         return names.stream()
                 .flatMap(name -> switch (scope) {
-                    case TABLE -> Stream.of(new Target(TableResolver.resolveTable(catalog, name)));
+                    case TABLE -> Stream.of(new Target(resolver.resolveTable(name)));
                     case SCHEMA -> Stream.of(new Target(resolveSchema(name), List.of()));
                     case DATABASE -> Stream.of(new Target(resolveDatabase(name), List.of()));
                     case ALL_TABLES_IN_SCHEMA -> listRelations(resolveSchema(name));
@@ -195,16 +194,17 @@ final class AccessPlanner {
     }
 
     private Stream<Target> listRelations(Securable schema) {
-        return catalog.listTables().stream()
+        return resolver.listTables().stream()
                 .map(Target::new)
                 .filter(target -> schema.equals(target.object().findSchema()));
     }
 
-    private static Securable resolveSchema(QualifiedName name) {
-        if (!name.toString().equals(Securable.PUBLIC_SCHEMA.name())) {
+    private Securable resolveSchema(QualifiedName name) {
+        String schemaName = resolver.findSchema(name.toString());
+        if (schemaName == null) {
             throw createInvalidError(name.position(), "Schema '" + name + "' not found");
         }
-        return Securable.PUBLIC_SCHEMA;
+        return Securable.ofSchema(schemaName);
     }
 
     private static Securable resolveDatabase(QualifiedName name) {

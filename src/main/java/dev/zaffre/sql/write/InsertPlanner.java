@@ -1,96 +1,39 @@
 package dev.zaffre.sql.write;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
-import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression;
-import dev.zaffre.plan.Expression.ColumnReference;
-import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
-import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.sql.QueryPlanner;
 import dev.zaffre.sql.SqlStatement;
-import dev.zaffre.sql.ast.Identifier;
 import dev.zaffre.sql.ast.Query;
 import dev.zaffre.sql.ast.QueryBody;
 import dev.zaffre.sql.ast.SqlExpression;
-import dev.zaffre.sql.ast.TypeReference;
 import dev.zaffre.sql.ast.WriteStatement;
-import dev.zaffre.sql.binder.Names;
 import dev.zaffre.sql.binder.TableResolver;
-import dev.zaffre.sql.function.FunctionBinder;
-import dev.zaffre.sql.function.TypeName;
 import dev.zaffre.sql.logical.Types;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.stream.IntStream;
 
-/** Matches the columns of one INSERT with those of its table. A value converts to its column's type by an assignment cast. */
+/** Matches the values of one INSERT with the columns of its table. Without a column list, a row may omit the last ones. */
 final class InsertPlanner {
     private final WriteStatement.Insert insert;
     private final TableSchema table;
 
-    /** The columns that get the values of a row, in order. Without a column list, a row may omit the last ones. */
-    private final List<TableColumn> targets = new ArrayList<>();
-
-    InsertPlanner(WriteStatement.Insert insert, Catalog catalog) {
+    InsertPlanner(WriteStatement.Insert insert, TableResolver resolver) {
         this.insert = insert;
-        table = TableResolver.resolveTable(catalog, insert.table());
-        if (table.lookupKey() != null) {
-            throw insert.table()
-                    .position()
-                    .createError(ErrorCode.UNSUPPORTED, "The lookup table '" + table.name() + "' is read-only");
-        }
-        if (catalog.findView(table.name()) != null) {
-            throw insert.table()
-                    .position()
-                    .createError(ErrorCode.INVALID_SQL, "The materialized view '" + table.name() + "' is read-only");
-        }
-        for (Identifier name : insert.columnNames()) {
-            List<TableColumn> matches = Names.selectBestMatches(table.columns(), TableColumn::name, name.text());
-            if (matches.size() != 1 || targets.contains(matches.getFirst())) {
-                String reason = matches.isEmpty()
-                        ? "not found in table " + table.name()
-                        : matches.size() > 1 ? "is ambiguous" : "is specified more than once";
-                throw name.position().createError(ErrorCode.INVALID_SQL, "Column '" + name + "' " + reason);
-            }
-            targets.addAll(matches);
-        }
-        if (targets.isEmpty()) {
-            targets.addAll(table.columns());
-        }
+        table = TargetColumns.resolveTable(resolver, insert.table());
+        var _ = TargetColumns.select(
+                table, insert.columnNames(), 0, insert.table().position());
     }
 
     WritePlan planInsertion(QueryPlanner planner, SqlStatement statement) {
-        QueryPlan query = planner.planQuery(createTypedQuery(), statement, this::checkValues);
-        FunctionBinder functions = new FunctionBinder(statement.session());
-        Map<String, Expression> valuesByName = new HashMap<>();
-        for (int index = 0; index < query.columns().size(); index++) {
-            Type type = getTargetType(index);
-            Expression value =
-                    new ColumnReference(index, query.columns().get(index).type());
-            valuesByName.put(
-                    targets.get(index).name(),
-                    value.type().equals(type)
-                            ? value
-                            : functions.coerce(functions.bindCast(value, toTypeName(type)), type));
-        }
-        List<Column> columns = table.columns().stream()
-                .filter(column -> column.type() != null)
-                .map(column -> new Column(column.name(), requireNonNull(column.type())))
-                .toList();
-        List<Expression> values = columns.stream()
-                .map(column -> valuesByName.getOrDefault(column.name(), new Literal(column.type(), null)))
-                .toList();
-        return new WritePlan.Insertion(table.name(), columns, new WritePlan.NewRows(query, values));
+        QueryPlan query = planner.planQuery(createTypedQuery(), statement, this::checkValues)
+                .plan();
+        return new WritePlan.Insertion(
+                table.name(), selectTargets(query.columns().size()).createRows(query, statement.session()));
     }
 
     /** Returns the query. In a list of VALUES, each value has the type of its column instead of one that all rows share. */
@@ -100,13 +43,13 @@ final class InsertPlanner {
                 || !query.orderBy().isEmpty()) {
             return query;
         }
-        List<List<SqlExpression>> rows = new ArrayList<>();
-        for (List<SqlExpression> row : values.rows()) {
-            requireValueCount(row.size());
-            rows.add(IntStream.range(0, row.size())
-                    .mapToObj(index -> castValue(row.get(index), getTargetType(index)))
-                    .toList());
-        }
+        List<Column> targets = selectTargets(
+                        values.rows().stream().mapToInt(List::size).max().orElseThrow())
+                .columns();
+        List<List<SqlExpression>> rows = values.rows().stream()
+                .map(row -> Streams.zip(row.stream(), targets.stream().map(Column::type), TargetColumns::castValue)
+                        .toList())
+                .toList();
         return new Query(
                 query.position(),
                 query.with(),
@@ -119,11 +62,10 @@ final class InsertPlanner {
     }
 
     private void checkValues(List<Expression> values) {
-        requireValueCount(values.size());
+        List<Column> targets = selectTargets(values.size()).columns();
         for (int index = 0; index < values.size(); index++) {
-            Type type = getTargetType(index);
             try {
-                Types.requireAssignable(values.get(index), type);
+                Types.requireAssignable(values.get(index), targets.get(index).type());
             } catch (ZaffreException e) {
                 throw insert.query()
                         .position()
@@ -133,42 +75,17 @@ final class InsertPlanner {
         }
     }
 
-    private void requireValueCount(int valueCount) {
-        if (valueCount > targets.size() || valueCount < insert.columnNames().size()) {
+    private TargetColumns selectTargets(int valueCount) {
+        TargetColumns targets = TargetColumns.select(
+                table, insert.columnNames(), valueCount, insert.table().position());
+        if (valueCount != targets.columns().size()) {
             throw insert.query()
                     .position()
                     .createError(
                             ErrorCode.INVALID_SQL,
-                            "INSERT has %d values for %d target columns".formatted(valueCount, targets.size()));
+                            "INSERT has %d values for %d target columns"
+                                    .formatted(valueCount, targets.columns().size()));
         }
-    }
-
-    private Type getTargetType(int index) {
-        Type type = targets.get(index).type();
-        if (type == null) {
-            throw insert.table()
-                    .position()
-                    .createError(
-                            ErrorCode.UNSUPPORTED,
-                            "Column '" + targets.get(index).name()
-                                    + "' has an unsupported type; list the other columns after the table's name");
-        }
-        return type;
-    }
-
-    /** No column has a default other than NULL. */
-    private static SqlExpression castValue(SqlExpression value, Type type) {
-        TypeName name = toTypeName(type);
-        return new SqlExpression.TypeCast(
-                value.position(),
-                value instanceof SqlExpression.DefaultValue ? new SqlExpression.NullLiteral(value.position()) : value,
-                new TypeReference(value.position(), name.name(), name.parameters(), null, /* isArray= */ false),
-                SqlExpression.CastKind.ASSIGNMENT);
-    }
-
-    private static TypeName toTypeName(Type type) {
-        return type.kind() == Type.Kind.DECIMAL
-                ? new TypeName("decimal", List.of(type.precision(), type.scale()), null)
-                : new TypeName(type.getCastName().toLowerCase(Locale.ROOT));
+        return targets;
     }
 }

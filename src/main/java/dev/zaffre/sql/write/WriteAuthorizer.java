@@ -1,7 +1,7 @@
 package dev.zaffre.sql.write;
 
 import com.google.common.collect.Lists;
-import dev.zaffre.plan.Catalog;
+import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.access.Authorizer;
 import dev.zaffre.plan.access.Privilege;
@@ -13,13 +13,14 @@ import dev.zaffre.sql.ast.WriteStatement;
 import dev.zaffre.sql.binder.Names;
 import dev.zaffre.sql.binder.TableResolver;
 import java.util.List;
+import java.util.Optional;
 
 /** Checks the privileges on the targets of a write statement. The binder checks what the statement reads. */
-record WriteAuthorizer(Catalog catalog, Authorizer authorizer) {
-    static void authorizeStatement(Statement syntax, Catalog catalog) {
-        Authorizer authorizer = catalog.getAuthorizer();
+record WriteAuthorizer(TableResolver resolver, Authorizer authorizer) {
+    static void authorizeStatement(Statement syntax, TableResolver resolver) {
+        Authorizer authorizer = resolver.catalog().getAuthorizer();
         if (syntax instanceof WriteStatement write && !authorizer.getPrincipal().isAdministrator()) {
-            new WriteAuthorizer(catalog, authorizer).authorizeWrite(write);
+            new WriteAuthorizer(resolver, authorizer).authorizeWrite(write);
         }
     }
 
@@ -31,8 +32,11 @@ record WriteAuthorizer(Catalog catalog, Authorizer authorizer) {
                 requireCreation(create.name(), /* isTemporary= */ false);
             case WriteStatement.CreateView create -> {
                 requireCreation(create.name(), create.isTemporary());
-                if (create.orReplace() && !create.isTemporary()) {
-                    requireOwnership(create.name());
+                if (create.orReplace()) {
+                    resolver.catalog()
+                            .findTables(resolver.resolveNewName(create.name(), create.isTemporary())
+                                    .getKey())
+                            .forEach(view -> authorizer.requireOwnership(Securable.ofTable(view)));
                 }
             }
             case WriteStatement.CreateSchema _ -> authorizer.requirePrivilege(Privilege.CREATE, Securable.DATABASE);
@@ -49,8 +53,9 @@ record WriteAuthorizer(Catalog catalog, Authorizer authorizer) {
                 truncate.tables().forEach(name -> requirePrivilege(Privilege.TRUNCATE, name));
             case WriteStatement.AlterTable alter -> {
                 requireOwnership(alter.name());
-                if (alter.alteration() instanceof WriteStatement.RenameTo) {
-                    requireCreation(alter.name(), /* isTemporary= */ false);
+                TableSchema table = resolver.findTable(alter.name());
+                if (table != null && alter.alteration() instanceof WriteStatement.RenameTo) {
+                    requireCreation(RelationName.parseKey(table.name()));
                 }
             }
             case WriteStatement.RefreshMaterializedView refresh -> requireOwnership(refresh.name());
@@ -68,37 +73,42 @@ record WriteAuthorizer(Catalog catalog, Authorizer authorizer) {
         for (QualifiedName name : drop.names()) {
             switch (drop.kind()) {
                 case TABLE, VIEW, MATERIALIZED_VIEW -> requireOwnership(name);
-                case SCHEMA -> authorizer.requireOwnership(Securable.ofSchema(name.getSimpleName()));
+                case SCHEMA ->
+                    Optional.ofNullable(resolver.findSchema(name.toString()))
+                            .map(Securable::ofSchema)
+                            .ifPresent(authorizer::requireOwnership);
                 case ROLE -> {}
             }
         }
     }
 
     private void requireCreation(QualifiedName name, boolean isTemporary) {
-        if (isTemporary) {
+        requireCreation(resolver.resolveNewName(name, isTemporary));
+    }
+
+    private void requireCreation(RelationName name) {
+        if (name.isTemporary()) {
             authorizer.requirePrivilege(Privilege.TEMPORARY, Securable.DATABASE);
         } else {
-            String schemaName = name.findQualifier();
-            authorizer.requirePrivilege(
-                    Privilege.CREATE, schemaName == null ? Securable.PUBLIC_SCHEMA : Securable.ofSchema(schemaName));
+            authorizer.requirePrivilege(Privilege.CREATE, Securable.ofSchema(name.schemaName()));
         }
     }
 
     /** The planner reports a missing relation. */
     private void requireOwnership(QualifiedName name) {
-        TableSchema table = TableResolver.findTable(catalog, name);
+        TableSchema table = resolver.findTable(name);
         if (table != null) {
             authorizer.requireOwnership(Securable.ofTable(table));
         }
     }
 
     private void requirePrivilege(Privilege privilege, QualifiedName name) {
-        authorizer.requirePrivilege(privilege, Securable.ofTable(TableResolver.resolveTable(catalog, name)));
+        authorizer.requirePrivilege(privilege, Securable.ofTable(resolver.resolveTable(name)));
     }
 
     /** No {@code columnNames} stand for all columns. */
     private void requireColumns(Privilege privilege, QualifiedName name, List<Identifier> columnNames) {
-        TableSchema table = TableResolver.resolveTable(catalog, name);
+        TableSchema table = resolver.resolveTable(name);
         List<String> storedNames = Lists.transform(table.columns(), TableSchema.TableColumn::name);
         authorizer.requireColumnPrivilege(
                 privilege,

@@ -1,22 +1,24 @@
 package dev.zaffre.sql.write;
 
+import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Catalog;
-import dev.zaffre.plan.Expression;
-import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.PlainView;
+import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.QueryPlanner;
 import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.StatementDescription;
 import dev.zaffre.sql.ViewPlanner;
-import dev.zaffre.sql.ast.Identifier;
 import dev.zaffre.sql.ast.Option;
 import dev.zaffre.sql.ast.QualifiedName;
 import dev.zaffre.sql.ast.Query;
+import dev.zaffre.sql.ast.SessionStatement;
 import dev.zaffre.sql.ast.Statement;
 import dev.zaffre.sql.ast.TypeReference;
 import dev.zaffre.sql.ast.WriteStatement;
@@ -26,9 +28,7 @@ import dev.zaffre.sql.binder.TableResolver;
 import dev.zaffre.sql.parser.Parser;
 import dev.zaffre.sql.write.WritePlan.NewColumn;
 import dev.zaffre.sql.write.WritePlan.NewRows;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,14 +41,14 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
     /** Decides without parsing the text, so that queries pay nothing for it. */
     public static boolean isWrite(SqlStatement statement) {
         return statement.syntax() != null
-                ? statement.syntax() instanceof WriteStatement
+                ? statement.syntax() instanceof WriteStatement || statement.syntax() instanceof SessionStatement.Commit
                 : Parser.startsWriteStatement(statement.text());
     }
 
     public WritePlan planStatement() {
         Statement syntax = QueryPlanner.parseStatement(statement, /* isDescribed= */ false);
-        WriteAuthorizer.authorizeStatement(syntax, catalog);
-        AccessChange accessChange = new AccessPlanner(catalog).planStatement(syntax);
+        WriteAuthorizer.authorizeStatement(syntax, getResolver());
+        AccessChange accessChange = new AccessPlanner(getResolver()).planStatement(syntax);
         if (accessChange != null) {
             return accessChange;
         }
@@ -62,23 +62,26 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
                         create.properties(),
                         null);
             case WriteStatement.CreateTableAs create -> planCreationFromQuery(create);
-            case WriteStatement.Insert insert -> new InsertPlanner(insert, catalog).planInsertion(planner, statement);
-            case WriteStatement.AlterTable(QualifiedName name, boolean ifExists, WriteStatement.SetProperties change) ->
-                planLayoutChange(name, ifExists, change.properties());
-            case WriteStatement.AlterTable _ ->
-                throw new ZaffreException(
-                        ErrorCode.UNSUPPORTED, "ALTER TABLE supports only SET and RESET of a table's properties");
-            case WriteStatement.Drop drop
-            when drop.kind() == WriteStatement.ObjectKind.TABLE
-                    || drop.kind() == WriteStatement.ObjectKind.MATERIALIZED_VIEW ->
-                new WritePlan.TableRemoval(
-                        drop.names().stream().map(WritePlanner::getTableName).toList(),
-                        drop.kind() == WriteStatement.ObjectKind.MATERIALIZED_VIEW,
-                        drop.ifExists(),
-                        drop.isCascade());
+            case WriteStatement.Insert insert ->
+                new InsertPlanner(insert, getResolver()).planInsertion(planner, statement);
+            case WriteStatement.Update update -> createPlanner(update).planChange(planner, statement);
+            case WriteStatement.Delete delete -> createPlanner(delete).planChange(planner, statement);
+            case WriteStatement.Truncate truncate -> planTruncation(truncate);
+            case WriteStatement.AlterTable alter ->
+                switch (alter.alteration()) {
+                    case WriteStatement.SetProperties change ->
+                        planLayoutChange(alter.name(), alter.ifExists(), change.properties());
+                    case WriteStatement.RenameTo rename ->
+                        new DefinitionPlanner(getResolver()).planRenaming(alter, rename.newName());
+                };
+            case WriteStatement.Drop drop -> new DefinitionPlanner(getResolver()).planRemoval(drop);
+            case WriteStatement.CreateSchema create -> new DefinitionPlanner(getResolver()).planSchemaCreation(create);
+            case WriteStatement.CreateView create ->
+                new DefinitionPlanner(getResolver()).planViewCreation(create, planner, statement);
+            case SessionStatement.Commit _ -> new WritePlan.NoChange();
             case WriteStatement.CreateMaterializedView create ->
                 new WritePlan.ViewCreation(
-                        getTableName(create.name()),
+                        resolveViewName(create.name()),
                         create.ifNotExists(),
                         new ViewPlanner(planner).defineView(create, statement),
                         collectProperties(create.properties()));
@@ -92,82 +95,88 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
     /** The values of the parameters may be absent. */
     public StatementDescription describeStatement() {
         Statement syntax = QueryPlanner.parseStatement(statement, /* isDescribed= */ true);
-        WriteAuthorizer.authorizeStatement(syntax, catalog);
+        WriteAuthorizer.authorizeStatement(syntax, getResolver());
         Query query = switch (syntax) {
             case WriteStatement.CreateTableAs create -> create.query();
-            case WriteStatement.Insert insert -> new InsertPlanner(insert, catalog).createTypedQuery();
+            case WriteStatement.Insert insert -> new InsertPlanner(insert, getResolver()).createTypedQuery();
+            case WriteStatement.Update update -> createPlanner(update).createSourceQuery();
+            case WriteStatement.Delete delete -> createPlanner(delete).createSourceQuery();
             default -> null;
         };
         if (query == null) {
-            var _ = planStatement();
             return new StatementDescription(WritePlan.RESULT_COLUMNS, List.of(), 0);
         }
         StatementDescription source = planner.describe(statement.withSyntax(query));
         return new StatementDescription(WritePlan.RESULT_COLUMNS, source.parameters(), source.integerDivisionCount());
     }
 
+    private TableResolver getResolver() {
+        return new TableResolver(catalog, statement.session());
+    }
+
+    private RowChangePlanner createPlanner(WriteStatement.Update update) {
+        return new RowChangePlanner(update.table(), update.assignments(), update.from(), update.where(), getResolver());
+    }
+
+    private RowChangePlanner createPlanner(WriteStatement.Delete delete) {
+        return new RowChangePlanner(delete.table(), List.of(), delete.using(), delete.where(), getResolver());
+    }
+
+    private WritePlan planTruncation(WriteStatement.Truncate truncate) {
+        return new WritePlan.Truncation(truncate.tables().stream()
+                .map(name -> TargetColumns.resolveTable(getResolver(), name))
+                .distinct()
+                .map(table -> new WritePlan.Deletion(
+                        table.name(), new PlanNode.Scan(table.name(), table.version(), List.of(), null, List.of())))
+                .toList());
+    }
+
     private WritePlan planCreationFromQuery(WriteStatement.CreateTableAs create) {
         QueryPlan query = planner.planQuery(create.query(), statement);
-        List<Identifier> names = create.columnNames();
-        if (names.size() > query.columns().size()) {
-            throw names.getLast()
-                    .position()
-                    .createError(
-                            ErrorCode.INVALID_SQL,
-                            "The table has %d column names, but its query has %d columns"
-                                    .formatted(names.size(), query.columns().size()));
-        }
-        List<NewColumn> columns = new ArrayList<>();
-        List<Expression> values = new ArrayList<>();
-        for (Column column : query.columns()) {
-            String name =
-                    columns.size() < names.size() ? names.get(columns.size()).text() : column.name();
-            columns.add(new NewColumn(new Column(name, column.type()), /* isNotNull= */ false, 0));
-            values.add(new ColumnReference(values.size(), column.type()));
-        }
         return planCreation(
                 create.name(),
                 create.isTemporary(),
                 create.ifNotExists(),
-                columns,
+                DefinitionPlanner.nameColumns(create.name(), query.columns(), create.columnNames()).stream()
+                        .map(column -> new NewColumn(column, /* isNotNull= */ false, 0))
+                        .toList(),
                 create.properties(),
-                create.withData() ? new NewRows(query, values) : null);
+                create.withData() ? NewRows.of(query) : null);
     }
 
-    private static WritePlan planCreation(
+    private WritePlan planCreation(
             QualifiedName name,
             boolean isTemporary,
             boolean ifNotExists,
             List<NewColumn> columns,
             List<Option> properties,
             @Nullable NewRows rows) {
-        if (isTemporary || columns.isEmpty()) {
-            throw name.position()
-                    .createError(
-                            ErrorCode.UNSUPPORTED,
-                            (isTemporary ? "A temporary table" : "A table without columns") + " is not supported");
+        if (columns.isEmpty()) {
+            throw name.position().createError(ErrorCode.UNSUPPORTED, "A table without columns is not supported");
         }
-        Set<String> names = new HashSet<>();
-        for (NewColumn column : columns) {
-            if (!names.add(column.column().name())) {
-                throw name.position()
-                        .createError(
-                                ErrorCode.INVALID_SQL,
-                                "Column '" + column.column().name() + "' is specified more than once");
-            }
-        }
+        var _ = DefinitionPlanner.nameColumns(name, Lists.transform(columns, NewColumn::column), List.of());
         return new WritePlan.TableCreation(
-                getTableName(name), ifNotExists, columns, collectProperties(properties), rows);
+                getResolver().resolveNewName(name, isTemporary).getKey(),
+                ifNotExists,
+                columns,
+                collectProperties(properties),
+                rows);
+    }
+
+    private String resolveViewName(QualifiedName name) {
+        RelationName resolved = getResolver().resolveNewName(name, /* isTemporary= */ false);
+        if (resolved.isTemporary()) {
+            throw name.position().createError(ErrorCode.UNSUPPORTED, "A materialized view cannot be temporary");
+        }
+        return resolved.getKey();
     }
 
     private WritePlan planLayoutChange(QualifiedName name, boolean ifExists, List<Option> properties) {
-        if (ifExists && catalog.findTables(getTableName(name)).isEmpty()) {
+        if (ifExists && getResolver().findTable(name) == null) {
             return new WritePlan.NoChange();
         }
-        TableSchema table = TableResolver.resolveTable(catalog, name);
-        if (table.lookupKey() != null
-                || catalog.findView(table.name()) != null
-                || !TableResolver.isInPublicSchema(name)) {
+        TableSchema table = getResolver().resolveTable(name);
+        if (table.lookupKey() != null || catalog.findView(table.name()) != null || PlainView.isView(table)) {
             throw name.position()
                     .createError(
                             ErrorCode.UNSUPPORTED,
@@ -178,7 +187,7 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
     }
 
     private WritePlan planRefresh(QualifiedName name) {
-        if (catalog.findView(TableResolver.resolveTable(catalog, name).name()) == null) {
+        if (catalog.findView(getResolver().resolveTable(name).name()) == null) {
             throw name.position().createError(ErrorCode.INVALID_SQL, "'" + name + "' is not a materialized view");
         }
         return new WritePlan.NoChange();
@@ -220,15 +229,5 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
                             "A column of type " + type + " keeps microseconds; omit its precision and its fields");
         }
         return new NewColumn(new Column(definition.name().text(), type), definition.isNotNull(), maxLength);
-    }
-
-    private static String getTableName(QualifiedName name) {
-        if (!TableResolver.isInPublicSchema(name)) {
-            throw name.position()
-                    .createError(
-                            ErrorCode.INVALID_SQL,
-                            "Table '" + name + "' is not in the schema zaffre." + TableResolver.SCHEMA_NAME);
-        }
-        return name.getSimpleName();
     }
 }

@@ -8,6 +8,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.storage.StorageSettings;
 import dev.zaffre.storage.file.BlockingHandlers;
 import dev.zaffre.storage.file.DiskMonitor;
@@ -27,6 +28,7 @@ import dev.zaffre.table.transaction.CatalogChange;
 import dev.zaffre.table.transaction.CoordinatorCatalog;
 import dev.zaffre.table.transaction.NodeCatalog;
 import dev.zaffre.table.transaction.VersionPreparer;
+import dev.zaffre.table.transaction.WriteTransaction;
 import dev.zaffre.table.view.MaintenancePlanner;
 import dev.zaffre.table.view.ViewCoverage;
 import dev.zaffre.table.write.StatementWriter;
@@ -86,7 +88,7 @@ public final class CoordinatorStorage implements AutoCloseable {
         reports = new WorkerReports(
                 catalog, pins, replicaLocations, options.configuration().get(StorageSettings.RESTORE_DELAY));
         reports.registerHandler(transport);
-        tableChanges = new TableChanges(transport, catalog::fetchBlob, pins, replicaLocations, catalog::beginChange);
+        tableChanges = new TableChanges(transport, catalog, pins, replicaLocations);
         placement = tableChanges.getPlacement();
         registerHandlers(transport, directory);
         new BackupService(options.configuration(), catalog, pins, replicaLocations).registerHandlers(handlers);
@@ -125,6 +127,13 @@ public final class CoordinatorStorage implements AutoCloseable {
             catalog.requireLease();
         }
         return pinTablesWithoutLease();
+    }
+
+    /** Like {@link #pinTables()}, with the uncommitted writes of the session of {@code statement}. */
+    public TableSnapshot pinTables(SqlStatement statement) {
+        return statement.transaction() instanceof WriteTransaction transaction
+                ? transaction.addOwnWrites(pinTables())
+                : pinTables();
     }
 
     /** Pins the current tables, for work whose plan already names its table versions. */

@@ -22,15 +22,15 @@ public final class AccessUpdater {
     private final CatalogState base;
     private final CatalogUpdate update;
 
-    private AccessUpdater(TableSet tables) {
+    private AccessUpdater(TableSet tables, CatalogUpdate update) {
         access = new CatalogAccess(tables, Map.of());
         base = tables.getState();
-        update = new CatalogUpdate(base);
+        this.update = update;
     }
 
-    /** Returns the update that applies {@code change} to {@code tables}. */
-    public static CatalogUpdate createUpdate(AccessChange change, TableSet tables) {
-        AccessUpdater updater = new AccessUpdater(tables);
+    /** Adds {@code change} to {@code update}, which is based on {@code tables}. */
+    public static void applyChange(AccessChange change, TableSet tables, CatalogUpdate update) {
+        AccessUpdater updater = new AccessUpdater(tables, update);
         change.roleNames().forEach(updater::reviseRole);
         switch (change) {
             case AccessChange.RoleCreation creation -> updater.createRole(creation.name());
@@ -40,7 +40,6 @@ public final class AccessUpdater {
             case AccessChange.GrantChange grants ->
                 grants.objects().forEach(object -> updater.changeGrants(object, grants.isRevoke()));
         }
-        return updater.update;
     }
 
     private void reviseRole(String name) {

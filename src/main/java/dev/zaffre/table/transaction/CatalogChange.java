@@ -8,9 +8,7 @@ import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.transport.Connection;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +26,7 @@ public final class CatalogChange implements AutoCloseable {
 
     private @Nullable Runnable pendingConfirmation;
     private Runnable precondition = () -> {};
-    private final List<UpdateExtension> updateExtensions = new ArrayList<>();
+    private UpdateExtension updateExtension = (_, _) -> {};
 
     CatalogChange(CatalogPublisher publisher, long id, TablePins pins) {
         this.id = id;
@@ -50,8 +48,8 @@ public final class CatalogChange implements AutoCloseable {
         precondition = check;
     }
 
-    public void addUpdateExtension(UpdateExtension extension) {
-        updateExtensions.add(extension);
+    public void setUpdateExtension(UpdateExtension extension) {
+        updateExtension = extension;
     }
 
     /** Like {@link #setClient}, with the client of {@code parent}. */
@@ -101,9 +99,7 @@ public final class CatalogChange implements AutoCloseable {
 
     /** See {@link UpdateExtension#extendUpdate} for {@code releaseLocks}. */
     boolean commitUpdate(CatalogUpdate update, Runnable releaseLocks) throws IOException {
-        for (UpdateExtension extension : updateExtensions) {
-            extension.extendUpdate(update, releaseLocks);
-        }
+        updateExtension.extendUpdate(update, releaseLocks);
         CatalogPublisher.LocalCommit commit = publisher.commitUpdate(id, update, precondition);
         pendingConfirmation = commit.awaitConfirmation();
         return commit.isCommitted();
@@ -134,8 +130,13 @@ public final class CatalogChange implements AutoCloseable {
     /** Also a refusal may depend on tables that other coordinators do not use yet, so it awaits the confirmation. */
     @Override
     public void close() {
+        endChange();
+        awaitConfirmation();
+    }
+
+    /** Like {@link #close}, without the wait. Any thread may call it. */
+    void endChange() {
         publisher.endChange(id);
         snapshot.close();
-        awaitConfirmation();
     }
 }

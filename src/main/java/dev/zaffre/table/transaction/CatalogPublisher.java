@@ -33,7 +33,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -92,8 +91,7 @@ final class CatalogPublisher {
     }
 
     /** Blocks until every lease holder knows of the change, because one that does not lets workers delete its files. The caller closes it. */
-    CatalogChange beginChange() {
-        long changeId = ThreadLocalRandom.current().nextLong();
+    CatalogChange beginChange(long changeId) {
         runningChangeIds.add(changeId);
         try {
             List<CatalogCommand> commands = new ArrayList<>(listWorkerRegistrations());

@@ -7,7 +7,9 @@ import com.google.common.collect.Sets;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.consensus.CatalogCommand;
+import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.access.Securable;
+import dev.zaffre.storage.file.ContentHash;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestCodec;
 import dev.zaffre.table.metadata.ManifestCodec.EncodedManifest;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -60,8 +63,13 @@ public final class CatalogUpdate {
 
     /** Creates or replaces a table, which gets a new id. */
     public void createTable(String tableName, Manifest manifest) throws IOException {
+        createTable(tableName, ThreadLocalRandom.current().nextLong(), manifest);
+    }
+
+    public void createTable(String tableName, long tableId, Manifest manifest) throws IOException {
+        requireUnchanged(EntryKind.VIEW, tableName);
         refuseView(base, tableName);
-        putManifest(tableName, ThreadLocalRandom.current().nextLong(), manifest);
+        putManifest(tableName, tableId, manifest);
         recordCommand(tableName);
     }
 
@@ -112,6 +120,9 @@ public final class CatalogUpdate {
 
     /** Throws if a materialized view of {@code state} has this name, because only its maintenance may write its rows. */
     public static void refuseView(CatalogState state, String name) {
+        if (!state.findNames(EntryKind.VIEW, name).isEmpty()) {
+            throw new ZaffreException(ErrorCode.INVALID_REQUEST, name + " is a view, which has no rows of its own");
+        }
         if (state.isView(name)) {
             throw new ZaffreException(
                     ErrorCode.INVALID_REQUEST,
@@ -129,11 +140,54 @@ public final class CatalogUpdate {
                     "Cannot drop table %s, because the materialized views %s depend on it. Drop them first, or run DROP TABLE ... CASCADE"
                             .formatted(tableName, entry.dependentViewNames()));
         }
+        new Definitions(this).requireNoDependentViews(tableName);
         if (entry != null && entry.isView()) {
-            removeDependentView(tableName);
+            replaceDependentView(tableName, List.of());
         }
-        putEntry(EntryKind.TABLE, tableName, null);
         AccessEntries.removeGrants(this, Securable.ofRelation(tableName));
+        removeTableEntry(tableName);
+    }
+
+    /** Gives another key to the table or materialized view of {@code manifest}, which no materialized view reads. */
+    void renameTable(Manifest manifest, String newName) throws IOException {
+        TableSchema schema = manifest.schema();
+        TableEntry entry = requireNonNull(findTable(schema.name()));
+        replaceDependentView(schema.name(), List.of(newName));
+        removeTableEntry(schema.name());
+        Manifest renamed = new Manifest(
+                new TableSchema(
+                        newName,
+                        ContentHash.compute(UUID.randomUUID().toString()),
+                        schema.columns(),
+                        schema.rowCount(),
+                        null),
+                manifest.replicaCount(),
+                manifest.properties(),
+                manifest.isModified(),
+                manifest.parts(),
+                manifest.durationUnits(),
+                manifest.loadHistory());
+        putEntry(
+                EntryKind.TABLE,
+                newName,
+                new TableEntry(entry.id(), encodeManifest(renamed), entry.viewBlobId(), List.of()));
+        recordCommand(newName);
+    }
+
+    /** Adds the changes and the dependencies of {@code later}, which is based on the result of this update or on an equivalent state. */
+    void addUpdate(CatalogUpdate later) {
+        dependencies.addAll(later.dependencies);
+        valuesByKey.putAll(later.valuesByKey);
+        fencedKeys.addAll(later.fencedKeys);
+        newBlobs.putAll(later.newBlobs);
+    }
+
+    boolean writesEntry(EntryKind<?> kind, String name) {
+        return valuesByKey.containsKey(kind.createKey(name));
+    }
+
+    private void removeTableEntry(String tableName) {
+        putEntry(EntryKind.TABLE, tableName, null);
         if (base.findEntry(EntryKind.IMPORT, tableName) == null
                 && base.findEntry(EntryKind.IMPORT, ImportEntry.DATA_DIRECTORY_NAME) != null) {
             putEntry(EntryKind.IMPORT, tableName, ImportEntry.NONE);
@@ -229,7 +283,7 @@ public final class CatalogUpdate {
     }
 
     /** Visits every table, because the definition of the view may be unreadable. */
-    private void removeDependentView(String viewName) {
+    private void replaceDependentView(String viewName, List<String> newNames) {
         for (String tableName : base.getEntries(EntryKind.TABLE).keySet()) {
             TableEntry table = findTable(tableName);
             if (table != null && table.dependentViewNames().contains(viewName)) {
@@ -237,7 +291,7 @@ public final class CatalogUpdate {
                         EntryKind.TABLE,
                         tableName,
                         table.withDependentViews(table.dependentViewNames().stream()
-                                .filter(name -> !name.equals(viewName))
+                                .flatMap(name -> name.equals(viewName) ? newNames.stream() : Stream.of(name))
                                 .toList()));
             }
         }

@@ -22,6 +22,7 @@ import dev.zaffre.transport.Empty;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ public final class CoordinatorCatalog implements AutoCloseable {
     private final CatalogClient client;
     private final CatalogPublisher publisher;
     private final ClusterBootstrap bootstrap;
+    private final TemporarySchemas temporarySchemas;
 
     public CoordinatorCatalog(
             NodeOptions options,
@@ -82,7 +84,10 @@ public final class CoordinatorCatalog implements AutoCloseable {
         handlers.register(
                 ClusterUpgrade.FINALIZE_CLUSTER,
                 (_, request) -> ClusterUpgrade.finalizeCluster(request, handlers.transport(), this::beginChange));
+
+        temporarySchemas = new TemporarySchemas(handlers.transport().getSelf(), client, pins);
         client.start();
+        handlers.executor().execute(() -> temporarySchemas.runRounds(this));
         handlers.executor().execute(this::runMaintenance);
         handlers.executor().execute(this::runManifestUpgrade);
     }
@@ -140,8 +145,23 @@ public final class CoordinatorCatalog implements AutoCloseable {
     }
 
     public CatalogChange beginChange() {
+        return beginChange(ThreadLocalRandom.current().nextLong());
+    }
+
+    CatalogChange beginChange(long changeId) {
         awaitLease();
-        return publisher.beginChange();
+        return publisher.beginChange(changeId);
+    }
+
+    /** Returns whether the background must leave the files of the table as they are; see {@link RewriteHolds}. */
+    public boolean isRewriteHeld(String tableName) {
+        LoadedVersion loaded = follower.findLoadedVersion();
+        TableEntry table = pins.getCurrent().getState().findEntry(EntryKind.TABLE, tableName);
+        return loaded != null && table != null && RewriteHolds.isHeld(loaded.version(), table.id());
+    }
+
+    public TemporarySchemas getTemporarySchemas() {
+        return temporarySchemas;
     }
 
     /** See {@link CatalogPublisher#resolveUndecidedChanges}. */

@@ -37,11 +37,14 @@ public record EntryKind<T extends Record>(String name, Class<T> valueClass) {
     /** By name, each role and each user that is a member of one. */
     public static final EntryKind<RoleEntry> ROLE = new EntryKind<>("role", RoleEntry.class);
 
+    /** See {@link Definitions}. */
+    static final EntryKind<RevisionEntry> REVISION = new EntryKind<>("revision", RevisionEntry.class);
+
     public static final EntryKind<ClusterUpgrade.VersionEntry> CLUSTER =
             new EntryKind<>("cluster", ClusterUpgrade.VersionEntry.class);
 
     public static final List<EntryKind<?>> ALL =
-            List.of(TABLE, WORKER, IMPORT, NON_VOTER, CLUSTER, SCHEMA, VIEW, GRANTS, ROLE);
+            List.of(TABLE, WORKER, IMPORT, NON_VOTER, CLUSTER, SCHEMA, VIEW, REVISION, GRANTS, ROLE);
 
     private static final char SEPARATOR = '/';
 

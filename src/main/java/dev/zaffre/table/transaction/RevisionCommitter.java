@@ -1,5 +1,6 @@
 package dev.zaffre.table.transaction;
 
+import com.google.common.collect.MapMaker;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.table.metadata.Manifest;
@@ -11,7 +12,6 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -36,7 +36,8 @@ public final class RevisionCommitter {
     }
 
     /** The changes of one coordinator wait for each other instead of conflicting, so that none of them starves. */
-    private final Map<String, Semaphore> locksByTableName = new ConcurrentHashMap<>();
+    private final Map<String, Semaphore> locksByTableName =
+            new MapMaker().weakValues().makeMap();
 
     private final WorkerCalls workerCalls;
 
@@ -96,7 +97,7 @@ public final class RevisionCommitter {
 
     /** Blocks until an update of the table {@code tableName}, and of any other entries, is confirmed. */
     public void commitUpdate(CatalogChange change, String tableName, UpdateSource source) throws IOException {
-        Semaphore lock = locksByTableName.computeIfAbsent(tableName, _ -> new Semaphore(1, true));
+        Semaphore lock = getLock(tableName);
         AtomicBoolean isLocked = new AtomicBoolean();
         Runnable releaseLock = () -> {
             if (isLocked.getAndSet(false)) {
@@ -121,12 +122,24 @@ public final class RevisionCommitter {
         change.awaitConfirmation();
     }
 
+    /** Returns the lock that each commit to the table takes on this coordinator. */
+    public Semaphore getLock(String tableName) {
+        return locksByTableName.computeIfAbsent(tableName, _ -> new Semaphore(1, true));
+    }
+
     private CatalogUpdate createUpdate(CatalogState base, String tableName, ManifestRevision revision)
             throws IOException {
         CatalogUpdate update = new CatalogUpdate(base);
+        addRevision(update, tableName, revision);
+        return update;
+    }
+
+    /** Blocks until the new files of {@code revision} are on eligible workers, and makes it the table's next version. */
+    public void addRevision(CatalogUpdate update, String tableName, ManifestRevision revision) throws IOException {
+        CatalogState base = update.getBase();
         if (revision.isEmpty()) {
             update.fenceTable(tableName);
-            return update;
+            return;
         }
         revision.reassignNewFiles(entries -> workerCalls.evacuateFiles(entries, base.drainedWorkerIds()));
         update.recordRewrites(tableName, revision.listRewrites());
@@ -136,6 +149,5 @@ public final class RevisionCommitter {
         } else {
             update.moveTable(tableName, manifest);
         }
-        return update;
     }
 }

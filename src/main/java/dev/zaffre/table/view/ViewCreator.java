@@ -6,17 +6,18 @@ import dev.zaffre.plan.ViewDefinition;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableSet;
-import dev.zaffre.table.transaction.CatalogChange;
 import dev.zaffre.table.transaction.CatalogUpdate;
+import dev.zaffre.table.transaction.Definitions;
 import dev.zaffre.table.transaction.EntryKind;
-import dev.zaffre.table.transaction.RevisionCommitter;
+import dev.zaffre.table.transaction.Operation;
+import dev.zaffre.table.transaction.TableEntry;
 import dev.zaffre.table.write.StateWriter;
 import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one CREATE MATERIALIZED VIEW. It commits a view that covers nothing, which the {@link ViewUpdater} completes. */
-public final class ViewCreator {
+public final class ViewCreator implements Operation {
     private final WritePlan.ViewCreation creation;
     private final String owner;
     private final StateWriter writer;
@@ -31,35 +32,27 @@ public final class ViewCreator {
         view = StoredView.createEmpty(creation.definition(), creation.propertyValues());
     }
 
-    /** Blocks until the view is confirmed, and returns the number of its stored rows. */
-    public long createView(CatalogChange change, RevisionCommitter committer) throws IOException {
-        committer.commitUpdate(change, creation.definition().getFactTableName(), this::createUpdate);
-        return states == null
+    /** Returns the number of the view's stored rows in {@code tables}; 0 if it existed already. */
+    public long countRows(TableSet tables) {
+        TableEntry entry = tables.getState().findEntry(EntryKind.TABLE, creation.viewName());
+        return entry == null || entry.id() != viewId
                 ? 0
-                : change.readLatestTables()
-                        .findTable(creation.viewName())
-                        .map(table -> table.getManifest().schema().rowCount())
-                        .orElse(0L);
+                : tables.getReadableTable(creation.viewName())
+                        .getManifest()
+                        .schema()
+                        .rowCount();
     }
 
-    private CatalogUpdate createUpdate(TableSet base) throws IOException {
+    @Override
+    public void applyTo(TableSet base, CatalogUpdate update) throws IOException {
         String name = creation.viewName();
-        CatalogUpdate update = new CatalogUpdate(base.getState());
-        if (base.getState().findTableName(name).isPresent()) {
-            if (!creation.ifNotExists()) {
-                throw new ZaffreException(ErrorCode.INVALID_SQL, "A table or view named " + name + " already exists");
+        if (new Definitions(update).reserveKey(name, creation.ifNotExists())) {
+            requireSources(base, creation.definition());
+            if (states == null) {
+                states = ViewLayout.createTable(name, view, owner, base, writer);
             }
-            // The commit confirms that every coordinator has it.
-            update.requireUnchanged(EntryKind.TABLE, name);
-            states = null;
-            return update;
+            update.createView(name, viewId, states, view);
         }
-        requireSources(base, creation.definition());
-        if (states == null) {
-            states = ViewLayout.createTable(name, view, owner, base, writer);
-        }
-        update.createView(name, viewId, states, view);
-        return update;
     }
 
     private static void requireSources(TableSet base, ViewDefinition definition) {

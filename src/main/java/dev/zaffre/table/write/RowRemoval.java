@@ -12,9 +12,12 @@ import dev.zaffre.table.metadata.MatchingFiles;
 import dev.zaffre.table.metadata.TableLayout;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableVersion;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,24 +26,31 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowRemoval {
     private final FileRewrites fileRewrites;
-    private final @Nullable String predicate;
+    private final BiFunction<TableSet, TableSchema, Optional<PlanNode.Scan>> planFilter;
     private final Map<Long, FileRewrites.Rewrite> rewritesByFileId = new HashMap<>();
     private @Nullable TableLayout plannedLayout;
     private PlanNode.@Nullable Scan scan;
 
     /** Without a {@code predicate}, no row is removed. */
     public RowRemoval(FileRewrites fileRewrites, @Nullable String predicate) {
+        this(
+                fileRewrites,
+                (tables, table) -> Optional.ofNullable(predicate)
+                        .flatMap(text -> PredicatePlanner.planPredicate(tables.getSchemas(), table.name(), text)));
+    }
+
+    /** {@code planFilter} returns the scan of the rows to remove from a version of the table, if there can be any. */
+    RowRemoval(FileRewrites fileRewrites, BiFunction<TableSet, TableSchema, Optional<PlanNode.Scan>> planFilter) {
         this.fileRewrites = fileRewrites;
-        this.predicate = predicate;
+        this.planFilter = planFilter;
     }
 
     /** Throws if the predicate is invalid. Another layout may give it another meaning, and discards the rewritten files. */
     public void planPredicate(TableSet tables, TableVersion table) {
         TableSchema schema = table.getManifest().schema();
         TableLayout layout = TableLayout.of(table.getManifest());
-        if (predicate != null && !layout.equals(plannedLayout)) {
-            scan = PredicatePlanner.planPredicate(tables.getSchemas(), schema.name(), predicate)
-                    .orElse(null);
+        if (!layout.equals(plannedLayout)) {
+            scan = planFilter.apply(tables, schema).orElse(null);
             plannedLayout = layout;
             rewritesByFileId.clear();
         }
@@ -56,20 +66,28 @@ public final class RowRemoval {
 
     /** Returns a revision of {@code table} without the rows, once the files that it needs are durable. */
     public ManifestRevision removeRows(TableSet tables, TableVersion table) {
+        ManifestRevision revision = new ManifestRevision(table.getIndex());
+        rewriteFiles(tables, table).forEach(rewrite -> revision.replaceFiles(rewrite.inputs(), rewrite.outputs()));
+        return revision;
+    }
+
+    /** Returns the replacement of each file of {@code table} that has one of the rows. */
+    List<FileRewrites.Rewrite> rewriteFiles(TableSet tables, TableVersion table) {
         MatchingFiles files = findFiles(tables, table);
         Throwable failure = rewriteNewFiles(tables, table, files.undecided());
         if (failure != null) {
             throw ZaffreException.from(failure);
         }
-        ManifestRevision revision = new ManifestRevision(table.getIndex());
-        files.whollyMatching().forEach(entry -> revision.replaceFiles(List.of(entry), List.of()));
+        List<FileRewrites.Rewrite> rewrites = new ArrayList<>();
+        files.whollyMatching()
+                .forEach(entry -> rewrites.add(new FileRewrites.Rewrite(List.of(entry), List.of(), null)));
         for (Manifest.Entry entry : files.undecided()) {
             FileRewrites.Rewrite rewrite = requireNonNull(rewritesByFileId.get(entry.fileId()));
             if (!rewrite.isUnchanged()) {
-                revision.replaceFiles(List.of(entry), rewrite.outputs());
+                rewrites.add(new FileRewrites.Rewrite(List.of(entry), rewrite.outputs(), null));
             }
         }
-        return revision;
+        return rewrites;
     }
 
     private MatchingFiles findFiles(TableSet tables, TableVersion table) {

@@ -1,192 +1,201 @@
 package dev.zaffre.table.write;
 
-import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.sql.write.AccessChange;
+import dev.zaffre.plan.RelationName;
 import dev.zaffre.sql.write.WritePlan;
-import dev.zaffre.storage.file.IoErrors;
-import dev.zaffre.table.load.TableLoader;
-import dev.zaffre.table.metadata.Manifest;
-import dev.zaffre.table.metadata.ManifestRevision;
-import dev.zaffre.table.metadata.TableProperties;
-import dev.zaffre.table.metadata.TableSet;
-import dev.zaffre.table.metadata.TableVersion;
-import dev.zaffre.table.transaction.AccessUpdater;
+import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.transaction.CatalogChange;
-import dev.zaffre.table.transaction.CatalogState;
-import dev.zaffre.table.transaction.CatalogUpdate;
-import dev.zaffre.table.transaction.EntryKind;
+import dev.zaffre.table.transaction.CoordinatorCatalog;
+import dev.zaffre.table.transaction.Definitions;
+import dev.zaffre.table.transaction.Operation;
 import dev.zaffre.table.transaction.RevisionCommitter;
+import dev.zaffre.table.transaction.SchemaEntry;
+import dev.zaffre.table.transaction.UpdateExtension;
+import dev.zaffre.table.transaction.WriteTransaction;
 import dev.zaffre.table.view.ViewCreator;
-import java.io.IOException;
-import java.util.List;
-import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Runs and commits the write statements of SQL. Its methods block. Thread-safe. */
+/** Runs the write statements of SQL in their transactions. Its methods block. Thread-safe. */
 public final class StatementWriter {
+    /** A statement that another one invalidates while it runs is repeated, because it has had no effect. */
+    private static final int MAX_ATTEMPT_COUNT = 20;
+
     private final WriteServices services;
+    private final CoordinatorCatalog catalog;
     private final RevisionCommitter committer;
-    private final Function<WriteJob, CatalogChange> beginChange;
+    private final Function<WriteJob, UpdateExtension> createViewUpdater;
     private final Consumer<String> refuseLookupTable;
 
     StatementWriter(
             WriteServices services,
+            CoordinatorCatalog catalog,
             RevisionCommitter committer,
-            Function<WriteJob, CatalogChange> beginChange,
+            Function<WriteJob, UpdateExtension> createViewUpdater,
             Consumer<String> refuseLookupTable) {
         this.services = services;
+        this.catalog = catalog;
         this.committer = committer;
-        this.beginChange = beginChange;
+        this.createViewUpdater = createViewUpdater;
         this.refuseLookupTable = refuseLookupTable;
     }
 
-    /** Returns the number of stored rows, once every later statement on every coordinator sees the change. */
-    public long runStatement(WritePlan plan, String userName, WriteJob job) {
-        if (plan instanceof WritePlan.LayoutChange layout) {
-            new TableAlteration(job, services, new TableCommits(committer, () -> beginChange.apply(job)))
-                    .runStatement(layout);
+    /** The caller closes it. */
+    public WriteTransaction createTransaction() {
+        return new WriteTransaction(catalog, services.pins(), committer);
+    }
+
+    /**
+     * Returns the number of the statement's rows, once it is staged in {@code transaction}, or else, if {@code ticket} says so, once
+     * every later statement on every coordinator sees the transaction.
+     */
+    public long runStatement(
+            StatementContext.Attempt first,
+            StatementContext context,
+            WriteTransaction transaction,
+            WriteTransaction.Ticket ticket) {
+        WriteJob job = context.getJob();
+        if (first.plan() instanceof WritePlan.LayoutChange layout) {
+            // The files that each batch replaces must not outlive it.
+            first.tables().close();
+            changeLayout(layout, job, ticket.commitsStatement() && transaction.getOperationCount() == 0);
             return 0;
         }
-        try (CatalogChange change = beginChange.apply(job)) {
-            change.setPrecondition(job::beginCommit);
-            return switch (plan) {
-                case WritePlan.TableCreation creation -> createTable(creation, userName, change, job);
-                case WritePlan.Insertion insertion -> insertRows(insertion, change, job);
-                case WritePlan.TableRemoval removal -> dropTables(removal, change);
-                case WritePlan.ViewCreation creation -> {
-                    TableLoader.requireValidName(creation.viewName());
-                    refuseLookupTable.accept(creation.viewName());
-                    yield new ViewCreator(creation, userName, new StateWriter(job, services))
-                            .createView(change, committer);
-                }
-                case AccessChange access -> {
-                    committer.commitUpdate(change, "", tables -> AccessUpdater.createUpdate(access, tables));
-                    yield 0;
-                }
-                case WritePlan.NoChange _ -> 0;
-                default -> throw new IllegalArgumentException("A change of a layout has several commits");
-            };
-        } catch (IOException e) {
-            throw new ZaffreException(
-                    ErrorCode.DATA_UNAVAILABLE,
-                    "Cannot store the manifest: " + IoErrors.describeError(e) + "; no table was changed",
-                    e);
+        transaction.beginChange(ticket);
+        Run run = new Run(context, transaction, ticket, createViewUpdater.apply(job));
+        try {
+            return run.runAttempt(first, /* isRepeated= */ false);
+        } catch (ZaffreException e) {
+            if (e.getCode() != ErrorCode.WRITE_CONFLICT || !first.plan().isRepeatable()) {
+                throw e;
+            }
+            first.tables().close();
+            return repeatStatement(run, ticket.commitsStatement() ? first.plan().findRewrittenTable() : null);
         }
     }
 
-    private long createTable(WritePlan.TableCreation creation, String userName, CatalogChange change, WriteJob job)
-            throws IOException {
-        String name = creation.tableName();
-        TableLoader.requireValidName(name);
-        refuseLookupTable.accept(name);
-        Manifest manifest = null;
-        while (true) {
-            TableSet base = change.readLatestTables();
-            CatalogUpdate update = new CatalogUpdate(base.getState());
-            long rowCount = 0;
-            if (base.getState().findTableName(name).isPresent()) {
-                if (!creation.ifNotExists()) {
-                    throw new ZaffreException(ErrorCode.INVALID_SQL, "Table " + name + " already exists");
-                }
-                // The commit confirms that every coordinator has the table.
-                update.requireUnchanged(EntryKind.TABLE, name);
-            } else {
-                if (manifest == null) {
-                    List<Column> columns = creation.columns().stream()
-                            .map(WritePlan.NewColumn::column)
-                            .toList();
-                    manifest = new QueryWriter(job, services)
-                            .writeRows(createTarget(creation, columns, userName, base), columns, creation.rows());
-                }
-                manifest = manifest.withEntries(services.workerCalls()
-                        .evacuateFiles(manifest.entries(), base.getState().drainedWorkerIds()));
-                update.createTable(name, manifest);
-                rowCount = manifest.schema().rowCount();
-            }
-            if (change.commitUpdate(update)) {
-                return rowCount;
-            }
-        }
-    }
-
-    private WriteTarget createTarget(
-            WritePlan.TableCreation creation, List<Column> columns, String userName, TableSet tables) {
-        Set<String> drainedIds = tables.getState().drainedWorkerIds();
-        int workerCount = services.workerCalls().listEligibleWorkers(drainedIds).size();
-        TableProperties properties = new LayoutProperties(creation.tableName(), columns, tables)
-                .parseProperties(creation.propertyValues(), TableProperties.NONE.withOwner(userName), workerCount)
-                .withConstraints(creation.columns().stream()
-                        .filter(column -> column.isNotNull() || column.maxLength() > 0)
-                        .map(column -> new TableProperties.ColumnConstraint(
-                                column.column().name(), column.isNotNull(), column.maxLength()))
-                        .toList());
-        return WriteTarget.forNewTable(
-                creation.tableName(), properties, TableLoader.chooseReplicaCount(workerCount, tables), drainedIds);
-    }
-
-    private long insertRows(WritePlan.Insertion insertion, CatalogChange change, WriteJob job) throws IOException {
-        String name = insertion.tableName();
-        TableSet base = change.readLatestTables();
-        CatalogUpdate.refuseView(base.getState(), name);
-        TableVersion table = base.findTable(name)
-                .filter(current -> Manifest.listStoredColumns(
-                                current.getManifest().schema().columns())
-                        .equals(insertion.columns()))
-                .orElseThrow(() -> new ZaffreException(
-                        ErrorCode.WRITE_CONFLICT,
-                        "Table " + name
-                                + " was dropped, or its columns changed, before the write began; it had no effect"));
-        Manifest files = new QueryWriter(job, services)
-                .writeRows(
-                        WriteTarget.forExistingTable(table, base.getState().drainedWorkerIds()),
-                        insertion.columns(),
-                        insertion.rows());
-        var _ = committer.commitAppend(change, base, name, (_, latest) -> {
-            ManifestRevision revision = new ManifestRevision(latest.getIndex());
-            if (files.schema().rowCount() > 0) {
-                revision.appendFiles(files);
-            }
-            return revision;
-        });
-        return files.schema().rowCount();
-    }
-
-    /** Drops all tables or views, or none. */
-    private long dropTables(WritePlan.TableRemoval removal, CatalogChange change) throws IOException {
-        while (true) {
-            CatalogState base = change.readLatestTables().getState();
-            CatalogUpdate update = new CatalogUpdate(base);
-            for (String name : removal.tableNames()) {
-                base.findTableName(name).ifPresentOrElse(storedName -> dropTable(removal, storedName, update), () -> {
-                    refuseLookupTable.accept(name);
-                    if (!removal.ifExists()) {
-                        throw new ZaffreException(
-                                ErrorCode.INVALID_SQL,
-                                (removal.dropsViews() ? "Materialized view '" : "Table '") + name + "' not found");
+    /** This coordinator's other commits to {@code lockedTable} wait meanwhile, so that they cannot starve the statement. */
+    private long repeatStatement(Run run, @Nullable String lockedTable) {
+        Semaphore lock = lockedTable == null ? new Semaphore(1) : committer.getLock(lockedTable);
+        lock.acquireUninterruptibly();
+        try {
+            for (int attemptCount = 2; ; attemptCount++) {
+                run.context.getJob().checkCancellation();
+                StatementContext.Attempt attempt = run.context.planAgain();
+                try (var _ = attempt.tables()) {
+                    return run.runAttempt(attempt, /* isRepeated= */ true);
+                } catch (ZaffreException e) {
+                    if (e.getCode() != ErrorCode.WRITE_CONFLICT || attemptCount == MAX_ATTEMPT_COUNT) {
+                        throw e;
                     }
-                    update.fenceTable(name);
-                });
+                }
             }
-            if (change.commitUpdate(update)) {
-                return 0;
-            }
+        } finally {
+            lock.release();
         }
     }
 
-    private static void dropTable(WritePlan.TableRemoval removal, String name, CatalogUpdate update) {
-        if (update.getBase().isView(name) != removal.dropsViews()) {
+    private void changeLayout(WritePlan.LayoutChange layout, WriteJob job, boolean isOnlyStatement) {
+        if (!isOnlyStatement) {
             throw new ZaffreException(
-                    ErrorCode.INVALID_SQL,
-                    removal.dropsViews()
-                            ? name + " is a table; remove it with DROP TABLE"
-                            : name + " is a materialized view; remove it with DROP MATERIALIZED VIEW");
+                    ErrorCode.UNSUPPORTED,
+                    "ALTER TABLE SET cannot run inside a transaction block or a batch, because it commits several times; turn auto-commit on");
         }
-        if (removal.isCascade()) {
-            update.getBase().listDependentViewNames(name).forEach(update::dropTable);
+        Supplier<CatalogChange> beginChange = () -> {
+            CatalogChange change = catalog.beginChange();
+            change.setUpdateExtension(createViewUpdater.apply(job));
+            return change;
+        };
+        new TableAlteration(job, services, new TableCommits(committer, beginChange)).runStatement(layout);
+    }
+
+    /** The attempts of one statement. */
+    private final class Run {
+        final StatementContext context;
+        private final WriteTransaction transaction;
+        private final WriteTransaction.Ticket ticket;
+        private final UpdateExtension viewUpdater;
+
+        Run(
+                StatementContext context,
+                WriteTransaction transaction,
+                WriteTransaction.Ticket ticket,
+                UpdateExtension viewUpdater) {
+            this.context = context;
+            this.transaction = transaction;
+            this.ticket = ticket;
+            this.viewUpdater = viewUpdater;
         }
-        update.dropTable(name);
+
+        long runAttempt(StatementContext.Attempt attempt, boolean isRepeated) {
+            WritePlan plan = attempt.plan();
+            if (isRepeated || !ticket.commitsStatement()) {
+                for (String name : plan.listHeldTables()) {
+                    transaction.holdRewrites(
+                            ticket,
+                            TableIdentity.read(attempt.tables().getTables(), name)
+                                    .id());
+                }
+            }
+            PreparedWrite write = prepareWrite(plan, attempt.tables());
+            Operation operation = addTemporarySchema(plan.findNewRelation(), write.operation());
+            if (ticket.commitsStatement()) {
+                // A repeated statement has the lock of its table already.
+                transaction.commitOperations(
+                        ticket, operation, isRepeated ? UUID.randomUUID().toString() : write.lockName(), change -> {
+                            change.setPrecondition(context.getJob()::beginCommit);
+                            change.setUpdateExtension(viewUpdater);
+                        });
+            } else {
+                context.getJob().checkCancellation();
+                transaction.stageOperation(ticket, operation);
+            }
+            return write.rowCount().getAsLong();
+        }
+
+        private PreparedWrite prepareWrite(WritePlan plan, TableSnapshot tables) {
+            String newKey = plan.findNewRelation();
+            if (newKey != null) {
+                refuseLookupTable.accept(newKey);
+            }
+            RowWriter rows = new RowWriter(tables, context, services, committer, catalog::fetchBlob);
+            return switch (plan) {
+                case WritePlan.TableCreation creation -> rows.createTable(creation);
+                case WritePlan.Insertion insertion -> rows.insertRows(insertion.tableName(), insertion.rows());
+                case WritePlan.Deletion deletion -> rows.deleteRows(deletion, ticket.commitsStatement());
+                case WritePlan.Truncation truncation -> rows.truncateTables(truncation, ticket.commitsStatement());
+                case WritePlan.FilteredUpdate update -> rows.updateRows(update);
+                case WritePlan.KeyedChange change -> rows.changeRows(change);
+                case WritePlan.ViewCreation creation -> {
+                    ViewCreator creator = new ViewCreator(
+                            creation, context.getUserName(), new StateWriter(context.getJob(), services));
+                    yield new PreparedWrite(
+                            creator,
+                            creation.definition().getFactTableName(),
+                            () -> creator.countRows(services.pins().getCurrent()));
+                }
+                default ->
+                    new PreparedWrite(DefinitionOperations.createOperation(
+                            plan, tables.getTables().getState(), context.getUserName()));
+            };
+        }
+
+        /** The first temporary relation of a session creates its schema. */
+        private Operation addTemporarySchema(@Nullable String newKey, Operation operation) {
+            if (newKey == null || !RelationName.parseKey(newKey).isTemporary()) {
+                return operation;
+            }
+            String schemaName = RelationName.parseKey(newKey).schemaName();
+            SchemaEntry schema = catalog.getTemporarySchemas().createEntry(context.getUserName());
+            return (tables, update) -> {
+                new Definitions(update).createSchema(schemaName, schema, /* ifNotExists= */ true);
+                operation.applyTo(tables, update);
+            };
+        }
     }
 }

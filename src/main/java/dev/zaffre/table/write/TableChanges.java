@@ -18,6 +18,7 @@ import dev.zaffre.table.placement.PlacementWriter;
 import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.transaction.CatalogChange;
 import dev.zaffre.table.transaction.CatalogUpdate;
+import dev.zaffre.table.transaction.CoordinatorCatalog;
 import dev.zaffre.table.transaction.RevisionCommitter;
 import dev.zaffre.table.view.MaintenancePlanner;
 import dev.zaffre.table.view.ViewMaintenance;
@@ -57,22 +58,20 @@ public final class TableChanges {
     private volatile @Nullable MaintenancePlanner viewPlanner;
 
     public TableChanges(
-            Transport transport,
-            BlobReader blobs,
-            TablePins pins,
-            ReplicaLocations replicaLocations,
-            Supplier<CatalogChange> beginPlainChange) {
-        this.blobs = blobs;
+            Transport transport, CoordinatorCatalog catalog, TablePins pins, ReplicaLocations replicaLocations) {
+        blobs = catalog::fetchBlob;
         this.pins = pins;
-        this.beginPlainChange = beginPlainChange;
+        beginPlainChange = catalog::beginChange;
         WorkerCalls workerCalls = new WorkerCalls(replicaLocations);
         services = new WriteServices(transport, pins, replicaLocations, workerCalls, new FilePlacement());
         committer = new RevisionCommitter(workerCalls);
-        maintenance = new TableMaintenance(services, this::createJob, new TableCommits(committer, this::beginChange));
+        maintenance = new TableMaintenance(
+                services, this::createJob, new TableCommits(committer, this::beginChange), catalog::isRewriteHeld);
         viewMaintenance =
                 new ViewMaintenance(pins, replicaLocations, beginPlainChange, () -> createViewUpdater(this::createJob));
         placement = new PlacementWriter(pins, replicaLocations, workerCalls, committer, beginPlainChange);
-        statements = new StatementWriter(services, committer, job -> beginChange(() -> job), this::refuseLookupTable);
+        statements = new StatementWriter(
+                services, catalog, committer, job -> createViewUpdater(() -> job), this::refuseLookupTable);
     }
 
     /** Handles the changes of {@link TableAdministration}. */
@@ -178,7 +177,7 @@ public final class TableChanges {
     /** Begins a change whose commit maintains the materialized views, with plans of {@code job}. */
     private CatalogChange beginChange(Supplier<WriteJob> job) {
         CatalogChange change = beginPlainChange.get();
-        change.addUpdateExtension(createViewUpdater(job));
+        change.setUpdateExtension(createViewUpdater(job));
         return change;
     }
 

@@ -3,6 +3,7 @@ package dev.zaffre.table.write;
 import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestIndex;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +41,12 @@ public final class TableMaintenance {
     private final Supplier<WriteJob> createJob;
     private final TableCommits commits;
 
-    TableMaintenance(WriteServices services, Supplier<WriteJob> createJob, TableCommits commits) {
+    /** Accepts the name of each table whose files a transaction relies on. */
+    private final Predicate<String> isHeld;
+
+    TableMaintenance(
+            WriteServices services, Supplier<WriteJob> createJob, TableCommits commits, Predicate<String> isHeld) {
+        this.isHeld = isHeld;
         this.services = services;
         this.createJob = createJob;
         this.commits = commits;
@@ -67,6 +74,9 @@ public final class TableMaintenance {
     private boolean maintainTable(TableSet tables, TableVersion table) {
         if (table.getView() != null) {
             return true;
+        }
+        if (isHeld.test(table.getManifest().schema().name())) {
+            return false;
         }
         try {
             List<Manifest.Entry> candidates = Compaction.listCandidates(table.getIndex());
@@ -101,7 +111,7 @@ public final class TableMaintenance {
         LayoutRewrite rewrite = new LayoutRewrite(
                 createJob.get(),
                 services,
-                commits,
+                new TableCommits(commits.committer(), () -> beginChange(table)),
                 tables,
                 table,
                 table.getManifest().properties());
@@ -112,14 +122,16 @@ public final class TableMaintenance {
                 isCommitted = rewrite.rewriteBatch();
             } while (isCommitted && !rewrite.isComplete());
         } catch (ZaffreException e) {
-            files.forEach(file -> failedFileIds.put(file.fileId(), true));
+            if (e.getCode() != ErrorCode.WRITE_CONFLICT) {
+                files.forEach(file -> failedFileIds.put(file.fileId(), true));
+            }
             throw e;
         }
     }
 
     private void mergeFiles(TableSet tables, TableVersion table, List<List<Manifest.Entry>> inputGroups)
             throws IOException {
-        try (CatalogChange change = commits.beginChange().get()) {
+        try (CatalogChange change = beginChange(table)) {
             List<FileRewrites.Rewrite> rewrites =
                     new FileRewrites(createJob.get(), services).mergeFiles(tables, table, inputGroups);
             commits.committer()
@@ -128,6 +140,16 @@ public final class TableMaintenance {
                             table.getManifest().schema().name(),
                             (_, latest) -> replaceInputs(latest.getIndex(), rewrites));
         }
+    }
+
+    private CatalogChange beginChange(TableVersion table) {
+        CatalogChange change = commits.beginChange().get();
+        change.setPrecondition(() -> {
+            if (isHeld.test(table.getManifest().schema().name())) {
+                throw new ZaffreException(ErrorCode.WRITE_CONFLICT, "a transaction has begun to remove rows");
+            }
+        });
+        return change;
     }
 
     private List<Manifest.Entry> retainRewritable(TableSet tables, List<Manifest.Entry> files) {

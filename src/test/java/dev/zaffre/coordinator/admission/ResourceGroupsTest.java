@@ -33,7 +33,14 @@ class ResourceGroupsTest {
         assertThat(groups.getGroup("ann").queryClass()).isEqualTo(QueryClass.INTERACTIVE);
         assertThat(groups.getGroup("anna"))
                 .isEqualTo(new ResourceGroup(
-                        "analysts", 1, QueryClass.AUTOMATIC, 2, 1L << 30, 2L << 30, Duration.ofMinutes(10)));
+                        "analysts",
+                        1,
+                        QueryClass.AUTOMATIC,
+                        2,
+                        1L << 30,
+                        2L << 30,
+                        Long.MAX_VALUE,
+                        Duration.ofMinutes(10)));
         assertThat(groups.getGroup("bob")).isEqualTo(ResourceGroup.DEFAULT);
     }
 

@@ -62,8 +62,8 @@ final class ForegroundWriteTest {
                     .isInstanceOf(SQLException.class)
                     .hasMessageContaining("absent");
 
-            assertThatThrownBy(() -> statement.executeUpdate("ALTER TABLE " + protocol + " RENAME TO renamed"))
-                    .hasMessageContaining("supports only SET and RESET");
+            assertThatThrownBy(() -> statement.executeUpdate("ALTER TABLE " + protocol + " ADD COLUMN added int"))
+                    .hasMessageContaining("is not supported");
 
             assertThat(prepared.executeUpdate()).isZero();
             assertThat(cluster.countFiles(protocol)).isEqualTo(2);

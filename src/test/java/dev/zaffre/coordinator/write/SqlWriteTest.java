@@ -125,7 +125,6 @@ final class SqlWriteTest {
             CREATE TEMP TABLE other (id int)                                     | UNSUPPORTED
             CREATE TABLE other (at timestamp(0))                                 | UNSUPPORTED
             DROP TABLE guarded, absent                                           | INVALID_SQL
-            UPDATE guarded SET id = 1                                            | UNSUPPORTED
             """)
     void aFailedStatementChangesNothingAndLeavesNoFiles(String sql, ErrorCode expectedCode) throws IOException {
         runWrite("CREATE TABLE IF NOT EXISTS guarded (id bigint NOT NULL, code varchar(2)) WITH (file_rows = 20000)");

@@ -57,6 +57,11 @@ final class PostgresServer implements AutoCloseable {
                 .filter(line -> !line.isEmpty() && !line.startsWith("--"));
     }
 
+    /** Returns another connection, which the caller closes. */
+    Connection openConnection() throws SQLException {
+        return DriverManager.getConnection(connection.getMetaData().getURL());
+    }
+
     Connection getConnection() {
         return connection;
     }

@@ -211,7 +211,7 @@ class PostgresClientsTest {
             SELECT 1 FROM pg_class WHERE oid = 'missing'::regclass | 42P01
             SELECT * FROM missing                | 42P01
             SELECT 1 / (quantity * 0) FROM sales | 22012
-            DELETE FROM sales                    | 0A000
+            VACUUM sales                    | 0A000
             COPY sales FROM STDIN                | 0A000
             BEGIN ISOLATION LEVEL SERIALIZABLE   | 0A000
             FETCH BACKWARD 1 FROM c              | 0A000

@@ -17,11 +17,11 @@ class SessionParametersTest {
         parameters.beginStatement();
         now = now.plusSeconds(5);
         parameters.beginStatement();
-        assertThat(parameters.createSession().transactionTime()).isEqualTo(Instant.EPOCH);
-        assertThat(parameters.createSession().statementTime()).isEqualTo(now);
+        assertThat(parameters.createSession(null).transactionTime()).isEqualTo(Instant.EPOCH);
+        assertThat(parameters.createSession(null).statementTime()).isEqualTo(now);
         parameters.endTransaction(/* isCommitted= */ true);
         parameters.beginStatement();
-        assertThat(parameters.createSession().transactionTime()).isEqualTo(now);
+        assertThat(parameters.createSession(null).transactionTime()).isEqualTo(now);
     }
 
     @Test

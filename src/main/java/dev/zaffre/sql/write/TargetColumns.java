@@ -1,0 +1,118 @@
+package dev.zaffre.sql.write;
+
+import com.google.common.collect.Streams;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.PlainView;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.RelationName;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.sql.ast.Identifier;
+import dev.zaffre.sql.ast.Position;
+import dev.zaffre.sql.ast.QualifiedName;
+import dev.zaffre.sql.ast.SqlExpression;
+import dev.zaffre.sql.ast.TypeReference;
+import dev.zaffre.sql.binder.Names;
+import dev.zaffre.sql.binder.TableResolver;
+import dev.zaffre.sql.function.FunctionBinder;
+import dev.zaffre.sql.function.Session;
+import dev.zaffre.sql.function.TypeName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** The {@code columns} of {@code table} that a statement assigns, in its order. A value converts to a column's type by an assignment cast. */
+record TargetColumns(TableSchema table, List<Column> columns) {
+    /** Returns the stored table that a statement may change. */
+    static TableSchema resolveTable(TableResolver resolver, QualifiedName name) {
+        TableSchema table = resolver.resolveTable(name);
+        String text = "'" + RelationName.formatKey(table.name()) + "' is read-only";
+        if (table.lookupKey() != null) {
+            throw name.position().createError(ErrorCode.UNSUPPORTED, "The lookup table " + text);
+        }
+        if (PlainView.isView(table)) {
+            throw name.position().createError(ErrorCode.UNSUPPORTED, "The view " + text);
+        }
+        if (resolver.catalog().findView(table.name()) != null) {
+            throw name.position().createError(ErrorCode.INVALID_SQL, "The materialized view " + text);
+        }
+        return table;
+    }
+
+    /** Without {@code names}, it selects the first {@code maxCount} columns. */
+    static TargetColumns select(TableSchema table, List<Identifier> names, int maxCount, Position position) {
+        List<TableColumn> targets = new ArrayList<>();
+        for (Identifier name : names) {
+            List<TableColumn> matches = Names.selectBestMatches(table.columns(), TableColumn::name, name.text());
+            if (matches.size() != 1 || targets.contains(matches.getFirst())) {
+                String reason = matches.isEmpty()
+                        ? "not found in table " + RelationName.formatKey(table.name())
+                        : matches.size() > 1 ? "is ambiguous" : "is specified more than once";
+                throw name.position().createError(ErrorCode.INVALID_SQL, "Column '" + name + "' " + reason);
+            }
+            targets.addAll(matches);
+        }
+        if (names.isEmpty()) {
+            table.columns().stream().limit(maxCount).forEach(targets::add);
+        }
+        for (TableColumn target : targets) {
+            if (target.type() == null) {
+                throw position.createError(
+                        ErrorCode.UNSUPPORTED,
+                        "Column '" + target.name()
+                                + "' has an unsupported type; list the other columns after the table's name");
+            }
+        }
+        return new TargetColumns(table, listStoredColumns(targets));
+    }
+
+    static List<Column> listStoredColumns(List<TableColumn> columns) {
+        return columns.stream()
+                .flatMap(column -> Stream.ofNullable(column.type()).map(type -> new Column(column.name(), type)))
+                .toList();
+    }
+
+    /** Returns the rows of {@code query}, which has a value for each of {@link #columns}, with NULL in the table's other columns. */
+    WritePlan.NewRows createRows(QueryPlan query, Session session) {
+        List<Expression> values = convertValues(query, columns, session);
+        return new WritePlan.NewRows(
+                query,
+                listStoredColumns(table.columns()).stream()
+                        .map(column -> columns.contains(column)
+                                ? values.get(columns.indexOf(column))
+                                : new Expression.Literal(column.type(), null))
+                        .toList());
+    }
+
+    /** Returns each column of {@code query} with the type of the one of {@code targets} at its index. */
+    static List<Expression> convertValues(QueryPlan query, List<Column> targets, Session session) {
+        FunctionBinder functions = new FunctionBinder(session);
+        return Streams.zip(
+                        WritePlan.NewRows.of(query).values().stream(),
+                        targets.stream().map(Column::type),
+                        (value, type) -> value.type().equals(type)
+                                ? value
+                                : functions.coerce(functions.bindCast(value, toTypeName(type)), type))
+                .toList();
+    }
+
+    /** No column has a default other than NULL. */
+    static SqlExpression castValue(SqlExpression value, Type type) {
+        TypeName name = toTypeName(type);
+        return new SqlExpression.TypeCast(
+                value.position(),
+                value instanceof SqlExpression.DefaultValue ? new SqlExpression.NullLiteral(value.position()) : value,
+                new TypeReference(value.position(), name.name(), name.parameters(), null, /* isArray= */ false),
+                SqlExpression.CastKind.ASSIGNMENT);
+    }
+
+    private static TypeName toTypeName(Type type) {
+        return type.kind() == Type.Kind.DECIMAL
+                ? new TypeName("decimal", List.of(type.precision(), type.scale()), null)
+                : new TypeName(type.getCastName().toLowerCase(Locale.ROOT));
+    }
+}

@@ -1,0 +1,105 @@
+package dev.zaffre.table.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.file.IoErrors;
+import dev.zaffre.table.metadata.ManifestCodec.BlobReader;
+import dev.zaffre.table.metadata.TableSet;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The uncommitted result of some operations on one version of the catalog. Immutable. */
+public final class CatalogDraft {
+    private final TableSet base;
+    private final CatalogUpdate update;
+    private final BlobReader blobs;
+    private final Supplier<TableSet> tables;
+
+    public CatalogDraft(TableSet base, BlobReader blobs) {
+        this.base = base;
+        this.blobs = blobs;
+        update = new CatalogUpdate(base.getState());
+        tables = () -> base;
+    }
+
+    private CatalogDraft(TableSet base, CatalogUpdate update, BlobReader blobs) {
+        this.base = base;
+        this.update = update;
+        this.blobs = blobs;
+        tables = Suppliers.memoize(this::loadTables);
+    }
+
+    /** Returns the tables after the operations. To scan them, pin them while the base is pinned. */
+    public TableSet getTables() {
+        return tables.get();
+    }
+
+    public CatalogDraft applyOperation(Operation operation) {
+        CatalogUpdate step = new CatalogUpdate(getTables().getState());
+        try {
+            operation.applyTo(getTables(), step);
+        } catch (IOException e) {
+            throw createManifestError(e);
+        }
+        CatalogUpdate combined = copyUpdate(base);
+        combined.getNewBlobs().keySet().retainAll(listUsedBlobIds());
+        combined.addUpdate(step);
+        return new CatalogDraft(base, combined, blobs);
+    }
+
+    /** Returns the same changes to {@code latest}, or null if the operations must be applied to it again. */
+    @Nullable
+    CatalogDraft tryRebase(TableSet latest) {
+        if (latest.equals(base)) {
+            return this;
+        }
+        return update.conflictsWith(latest.getState()) ? null : new CatalogDraft(latest, copyUpdate(latest), blobs);
+    }
+
+    CatalogUpdate createUpdate() {
+        return copyUpdate(base);
+    }
+
+    public static ZaffreException createManifestError(IOException cause) {
+        return new ZaffreException(
+                ErrorCode.DATA_UNAVAILABLE,
+                "Cannot store the manifest: " + IoErrors.describeError(cause) + "; no table was changed",
+                cause);
+    }
+
+    private CatalogUpdate copyUpdate(TableSet newBase) {
+        CatalogUpdate copy = new CatalogUpdate(newBase.getState());
+        copy.addUpdate(update);
+        return copy;
+    }
+
+    /** Leaves out the manifests that a later operation has replaced. */
+    private Set<String> listUsedBlobIds() {
+        Set<String> blobIds = new HashSet<>();
+        if (!update.getNewBlobs().isEmpty()) {
+            for (String name : getTables().getState().listChangedNames(EntryKind.TABLE, base.getState())) {
+                getTables().findTable(name).ifPresent(table -> blobIds.addAll(table.listBlobIds()));
+            }
+        }
+        return blobIds;
+    }
+
+    private TableSet loadTables() {
+        try {
+            return base.advanceTo(
+                    update.applyTo(base.getState()),
+                    id -> update.getNewBlobs().containsKey(id)
+                            ? requireNonNull(update.getNewBlobs().get(id))
+                            : blobs.readBlob(id),
+                    !base.getUnloadedNames().isEmpty());
+        } catch (IOException e) {
+            throw createManifestError(e);
+        }
+    }
+}

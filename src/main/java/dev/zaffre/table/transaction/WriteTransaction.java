@@ -1,0 +1,274 @@
+package dev.zaffre.table.transaction;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.sql.SqlStatement;
+import dev.zaffre.table.metadata.ManifestCodec.BlobReader;
+import dev.zaffre.table.metadata.TablePins;
+import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.table.metadata.TableSnapshot;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The uncommitted writes of one session, or of one statement without a session. Each statement stores its files and stages an {@link
+ * Operation}. It reads the latest committed tables with the staged operations applied, and one commit publishes them all. After a
+ * commit or a rollback, the object holds the session's next transaction. Thread-safe.
+ */
+public final class WriteTransaction implements SqlStatement.TransactionHandle, AutoCloseable {
+    /** A rollback invalidates it, so that a cancelled statement that is still running stages nothing. */
+    public record Ticket(long rollbackCount, boolean commitsStatement) {}
+
+    private final CoordinatorCatalog catalog;
+    private final TablePins pins;
+    private final BlobReader blobs;
+    private final RevisionCommitter committer;
+
+    @GuardedBy("this")
+    private final List<Operation> operations = new ArrayList<>();
+
+    /** See {@link RewriteHolds}. */
+    @GuardedBy("this")
+    private final Map<Long, CatalogChange> holdsByTableId = new HashMap<>();
+
+    /** Keeps the stored files from being deleted. */
+    @GuardedBy("this")
+    private @Nullable CatalogChange change;
+
+    /** The result of {@link #operations}, if it is known. */
+    @GuardedBy("this")
+    private @Nullable CatalogDraft draft;
+
+    @GuardedBy("this")
+    private long rollbackCount;
+
+    @GuardedBy("this")
+    private boolean commitsNextStatement = true;
+
+    @GuardedBy("this")
+    private @Nullable String temporarySchema;
+
+    @GuardedBy("this")
+    private boolean isTemporarySchemaCommitted;
+
+    public WriteTransaction(CoordinatorCatalog catalog, TablePins pins, RevisionCommitter committer) {
+        this.catalog = catalog;
+        this.pins = pins;
+        this.committer = committer;
+        blobs = catalog::fetchBlob;
+    }
+
+    /** Says whether the next write is the last statement of its transaction, and so commits it. */
+    public synchronized void setCommitsNextStatement(boolean commits) {
+        commitsNextStatement = commits;
+    }
+
+    public synchronized Ticket createTicket() {
+        return new Ticket(rollbackCount, commitsNextStatement);
+    }
+
+    /** Returns a value for {@link #rollBackTo}, which is 0 if there is nothing to commit. */
+    public synchronized int getOperationCount() {
+        return operations.size();
+    }
+
+    /** Returns the name for the session's temporary relations. The first of them creates the schema. */
+    public synchronized String reserveTemporarySchema() {
+        if (temporarySchema == null) {
+            temporarySchema = catalog.getTemporarySchemas().reserveName();
+        }
+        return temporarySchema;
+    }
+
+    public synchronized @Nullable String findTemporarySchema() {
+        return temporarySchema;
+    }
+
+    /** The background drops the temporary relations. */
+    public synchronized void discardTemporarySchema() {
+        if (temporarySchema != null) {
+            catalog.getTemporarySchemas().releaseName(temporarySchema);
+        }
+        temporarySchema = null;
+        isTemporarySchemaCommitted = false;
+    }
+
+    /** Returns what a statement reads, in place of {@code committed}. Throws WRITE_CONFLICT if the transaction can no longer commit. */
+    public synchronized TableSnapshot addOwnWrites(TableSnapshot committed) {
+        if (operations.isEmpty() && !isTemporarySchemaCommitted) {
+            return committed;
+        }
+        try (committed) {
+            requireTemporarySchema(committed.getTables().getState());
+            return new TableSnapshot(
+                    pins,
+                    operations.isEmpty()
+                            ? null
+                            : rebaseDraft(committed.getTables()).getTables());
+        }
+    }
+
+    /** Blocks until the files that a statement then stores are safe from the garbage collector. */
+    public void beginChange(Ticket ticket) {
+        synchronized (this) {
+            requireValid(ticket);
+            if (change != null) {
+                return;
+            }
+        }
+        CatalogChange opened = catalog.beginChange();
+        synchronized (this) {
+            if (change == null && ticket.rollbackCount() == rollbackCount) {
+                change = opened;
+                return;
+            }
+            opened.close();
+            requireValid(ticket);
+        }
+    }
+
+    /** Blocks until no compaction starts to replace the files of the table, up to the end of the transaction. */
+    public void holdRewrites(Ticket ticket, long tableId) {
+        synchronized (this) {
+            if (holdsByTableId.containsKey(tableId)) {
+                return;
+            }
+        }
+        CatalogChange hold = catalog.beginChange(RewriteHolds.createChangeId(tableId));
+        synchronized (this) {
+            if (ticket.rollbackCount() != rollbackCount || holdsByTableId.putIfAbsent(tableId, hold) != null) {
+                hold.close();
+            }
+        }
+    }
+
+    /** Throws, and stages nothing, if {@code operation} refuses the latest tables. */
+    public synchronized void stageOperation(Ticket ticket, Operation operation) {
+        requireValid(ticket);
+        draft = rebaseDraft(pins.getCurrent()).applyOperation(operation);
+        operations.add(operation);
+    }
+
+    /**
+     * Commits the staged operations and then {@code last}, and blocks until every later statement on every coordinator sees them. If
+     * it throws before the attempt to commit, the transaction is as it was.
+     *
+     * @param lockName the commits of this coordinator with one such name wait for each other instead of conflicting
+     * @param prepareChange adds the precondition and the extensions
+     */
+    public void commitOperations(
+            Ticket ticket, Operation last, String lockName, Consumer<CatalogChange> prepareChange) {
+        List<Operation> staged;
+        CatalogChange open;
+        synchronized (this) {
+            requireValid(ticket);
+            staged = List.copyOf(operations);
+            open = requireNonNull(change);
+        }
+        prepareChange.accept(open);
+        try {
+            committer.commitUpdate(
+                    open,
+                    lockName,
+                    latest -> replayOperations(latest, staged)
+                            .applyOperation(last)
+                            .createUpdate());
+        } catch (IOException e) {
+            throw CatalogDraft.createManifestError(e);
+        }
+        synchronized (this) {
+            isTemporarySchemaCommitted |= temporarySchema != null
+                    && pins.getCurrent().getState().findEntry(EntryKind.SCHEMA, temporarySchema) != null;
+            if (ticket.rollbackCount() == rollbackCount) {
+                rollBack();
+            }
+        }
+    }
+
+    /** Discards the operations after the first {@code operationCount}. Their files are deleted when the transaction ends. */
+    public synchronized void rollBackTo(int operationCount) {
+        rollbackCount++;
+        if (operationCount < operations.size()) {
+            operations.subList(operationCount, operations.size()).clear();
+            draft = null;
+        }
+    }
+
+    /** Ends the transaction without a commit, unless one has begun. It does not block. */
+    public synchronized void rollBack() {
+        rollBackTo(0);
+        draft = null;
+        holdsByTableId.values().forEach(CatalogChange::endChange);
+        holdsByTableId.clear();
+        if (change != null) {
+            change.endChange();
+            change = null;
+        }
+    }
+
+    @Override
+    public void close() {
+        rollBack();
+        discardTemporarySchema();
+    }
+
+    @GuardedBy("this")
+    private CatalogDraft rebaseDraft(TableSet latest) {
+        CatalogDraft rebased = draft == null ? null : draft.tryRebase(latest);
+        draft = rebased == null ? replayOperations(latest, operations) : rebased;
+        return draft;
+    }
+
+    /** Each of {@code staged} has succeeded once, so a refusal is the result of a concurrent change. */
+    private CatalogDraft replayOperations(TableSet latest, List<Operation> staged) {
+        List<Operation> merged = new ArrayList<>();
+        for (Operation operation : staged) {
+            Operation both = merged.isEmpty() ? null : merged.getLast().mergeWith(operation);
+            if (both != null) {
+                merged.removeLast();
+            }
+            merged.add(requireNonNullElse(both, operation));
+        }
+        CatalogDraft result = new CatalogDraft(latest, blobs);
+        try {
+            for (Operation operation : merged) {
+                result = result.applyOperation(operation);
+            }
+        } catch (ZaffreException e) {
+            throw e.getCode() == ErrorCode.INVALID_SQL || e.getCode() == ErrorCode.INVALID_REQUEST
+                    ? new ZaffreException(
+                            ErrorCode.WRITE_CONFLICT,
+                            "A concurrent change has invalidated an earlier statement of the transaction: "
+                                    + e.getMessage(),
+                            e)
+                    : e;
+        }
+        return result;
+    }
+
+    /** Without this error, the name of a lost temporary table could denote a permanent one. */
+    @GuardedBy("this")
+    private void requireTemporarySchema(CatalogState state) {
+        if (isTemporarySchemaCommitted && state.findEntry(EntryKind.SCHEMA, requireNonNull(temporarySchema)) == null) {
+            throw new ZaffreException(
+                    ErrorCode.DATA_UNAVAILABLE,
+                    "The temporary tables of this session were dropped while its coordinator had no catalog lease. Reconnect, or run DISCARD ALL");
+        }
+    }
+
+    @GuardedBy("this")
+    private void requireValid(Ticket ticket) {
+        if (ticket.rollbackCount() != rollbackCount) {
+            throw new ZaffreException(ErrorCode.CANCELLED, "The transaction was rolled back; no table was changed");
+        }
+    }
+}

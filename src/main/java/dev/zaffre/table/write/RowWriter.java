@@ -1,0 +1,236 @@
+package dev.zaffre.table.write;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.sql.write.WritePlan;
+import dev.zaffre.table.load.TableLoader;
+import dev.zaffre.table.metadata.Manifest;
+import dev.zaffre.table.metadata.ManifestCodec;
+import dev.zaffre.table.metadata.ManifestRevision;
+import dev.zaffre.table.metadata.TableProperties;
+import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.metadata.TableVersion;
+import dev.zaffre.table.transaction.CatalogUpdate;
+import dev.zaffre.table.transaction.Definitions;
+import dev.zaffre.table.transaction.EntryKind;
+import dev.zaffre.table.transaction.Operation;
+import dev.zaffre.table.transaction.RevisionCommitter;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Stores the files of the statements that add or remove rows. All read {@code tables}. Its methods block. */
+record RowWriter(
+        TableSnapshot tables,
+        StatementContext context,
+        WriteServices services,
+        RevisionCommitter committer,
+        ManifestCodec.BlobReader blobs) {
+    PreparedWrite createTable(WritePlan.TableCreation creation) {
+        String name = creation.tableName();
+        if (Definitions.findRelationKey(tables.getTables().getState(), name).isPresent()) {
+            // The commit confirms that every coordinator has the relation.
+            var _ = new Definitions(new CatalogUpdate(tables.getTables().getState()))
+                    .reserveKey(name, creation.ifNotExists());
+            return new PreparedWrite((_, update) -> update.requireUnchanged(EntryKind.TABLE, name));
+        }
+        List<Column> columns = Lists.transform(creation.columns(), WritePlan.NewColumn::column);
+        Manifest files = createQueryWriter().writeRows(createTarget(creation, columns), columns, creation.rows());
+        long tableId = ThreadLocalRandom.current().nextLong();
+        AtomicLong rowCount = new AtomicLong();
+        StorageQuota quota = getQuota();
+        WorkerCalls workerCalls = services.workerCalls();
+        boolean ifNotExists = creation.ifNotExists();
+        Operation operation = (latest, update) -> {
+            boolean isNew = new Definitions(update).reserveKey(name, ifNotExists);
+            rowCount.set(isNew ? files.schema().rowCount() : 0);
+            if (isNew) {
+                quota.requireSpace(latest, files.properties().owner(), StorageQuota.countBytes(files.entries()));
+                update.createTable(
+                        name,
+                        tableId,
+                        files.withEntries(workerCalls.evacuateFiles(
+                                files.entries(), latest.getState().drainedWorkerIds())));
+            }
+        };
+        return new PreparedWrite(operation, name, rowCount::get);
+    }
+
+    PreparedWrite insertRows(String tableName, WritePlan.NewRows rows) {
+        TableIdentity table = TableIdentity.read(tables.getTables(), tableName);
+
+        Manifest files = writeRows(table, rows);
+        return new PreparedWrite(createChange(table, List.of(), files), tableName, files.schema()::rowCount);
+    }
+
+    /** With {@code isCommitted}, it also removes the matching rows that other transactions append before the commit. */
+    PreparedWrite deleteRows(WritePlan.Deletion deletion, boolean isCommitted) {
+        TableIdentity table = TableIdentity.read(tables.getTables(), deletion.tableName());
+        RowRemoval removal = createRemoval(table, deletion.filter());
+        if (!isCommitted) {
+            FileChange change = createChange(table, removal.rewriteFiles(tables.getTables(), getVersion(table)), null);
+            return new PreparedWrite(change, table.name(), change::countRemovedRows);
+        }
+        removal.rewriteInAdvance(tables.getTables(), getVersion(table));
+        AtomicLong rowCount = new AtomicLong();
+        Operation operation = (latest, update) -> {
+            ManifestRevision revision = removal.removeRows(latest, table.resolveIn(latest));
+            rowCount.set(revision.getRemovedRowCount());
+            committer.addRevision(update, table.name(), revision);
+        };
+        return new PreparedWrite(operation, table.name(), rowCount::get);
+    }
+
+    PreparedWrite truncateTables(WritePlan.Truncation truncation, boolean isCommitted) {
+        List<PreparedWrite> writes = truncation.deletions().stream()
+                .map(deletion -> deleteRows(deletion, isCommitted))
+                .toList();
+        return new PreparedWrite(
+                (latest, update) -> {
+                    for (PreparedWrite write : writes) {
+                        write.operation().applyTo(latest, update);
+                    }
+                },
+                writes.getFirst().lockName(),
+                () -> 0);
+    }
+
+    PreparedWrite updateRows(WritePlan.FilteredUpdate update) {
+        TableIdentity table = TableIdentity.read(tables.getTables(), update.tableName());
+        Manifest newRows = writeRows(table, update.rows());
+        List<FileRewrites.Rewrite> rewrites = newRows.schema().rowCount() == 0
+                ? List.of()
+                : createRemoval(table, update.filter()).rewriteFiles(tables.getTables(), getVersion(table));
+        return prepareRewrite(table, update.filter(), update.readTableNames(), rewrites, newRows);
+    }
+
+    PreparedWrite changeRows(WritePlan.KeyedChange change) {
+        TableIdentity table = TableIdentity.read(tables.getTables(), change.tableName());
+        List<Column> columns = Streams.mapWithIndex(
+                        change.rows().values().stream(), (value, index) -> new Column("c" + index, value.type()))
+                .toList();
+        Manifest matchFiles = createQueryWriter().writeRows(createScratchTarget(table), columns, change.rows());
+        if (matchFiles.schema().rowCount() == 0) {
+            return prepareRewrite(table, null, change.readTableNames(), List.of(), null);
+        }
+        try (ScratchTable matches = ScratchTable.open(tables, matchFiles, services.pins(), blobs)) {
+            KeyedRewrite rewrite = new KeyedRewrite(change, table, matches, context, services);
+            List<FileRewrites.Rewrite> rewrites = rewrite.removeRows();
+            Manifest newRows = change.assignedNames().isEmpty() ? null : rewrite.writeUpdatedRows(listInputs(rewrites));
+            return prepareRewrite(table, null, change.readTableNames(), rewrites, newRows);
+        }
+    }
+
+    /** The operation is valid while the files of {@code table} in which {@code filter} may be true, and {@code readNames}, are unchanged. */
+    private PreparedWrite prepareRewrite(
+            TableIdentity table,
+            PlanNode.@Nullable Scan filter,
+            Set<String> readNames,
+            List<FileRewrites.Rewrite> rewrites,
+            @Nullable Manifest newRows) {
+        Manifest target = getVersion(table).getManifest();
+        Map<TableIdentity, Manifest> readTables = Maps.toMap(
+                readNames.stream()
+                        .map(name -> TableIdentity.read(tables.getTables(), name))
+                        .toList(),
+                read -> getVersion(read).getManifest());
+        // A source file whose rows were updated is still loaded.
+        FileChange change = createChange(
+                table,
+                rewrites,
+                newRows == null
+                        ? null
+                        : newRows.withEntries(InputSlice.inheritLineage(
+                                InputSlice.ofEntries(listInputs(rewrites)), newRows.entries())));
+        long rowCount = change.countRemovedRows();
+        checkState(
+                newRows == null || newRows.schema().rowCount() == rowCount,
+                "An UPDATE has removed %s rows, but has written another number",
+                rowCount);
+        Operation operation = (latest, update) -> {
+            table.requireSameRows(target, latest, update, filter);
+            readTables.forEach((read, manifest) -> read.requireSameRows(manifest, latest, update, null));
+            change.applyTo(latest, update);
+        };
+        return new PreparedWrite(operation, table.name(), () -> rowCount);
+    }
+
+    private RowRemoval createRemoval(TableIdentity table, PlanNode.@Nullable Scan filter) {
+        return new RowRemoval(new FileRewrites(context.getJob(), services), (_, latest) -> {
+            if (!Manifest.listStoredColumns(latest.columns()).equals(table.columns())) {
+                throw table.createConflict("got other columns");
+            }
+            return Optional.ofNullable(filter);
+        });
+    }
+
+    private FileChange createChange(
+            TableIdentity table, List<FileRewrites.Rewrite> rewrites, @Nullable Manifest newRows) {
+        return new FileChange(
+                table,
+                rewrites,
+                newRows == null || newRows.schema().rowCount() == 0 ? List.of() : List.of(newRows),
+                committer,
+                getQuota());
+    }
+
+    private Manifest writeRows(TableIdentity table, WritePlan.NewRows rows) {
+        return createQueryWriter()
+                .writeRows(WriteTarget.forExistingTable(getVersion(table), getDrainedIds()), table.columns(), rows);
+    }
+
+    private WriteTarget createScratchTarget(TableIdentity table) {
+        return WriteTarget.forNewTable(
+                ScratchTable.createName(),
+                TableProperties.NONE,
+                getVersion(table).getManifest().replicaCount(),
+                getDrainedIds());
+    }
+
+    private WriteTarget createTarget(WritePlan.TableCreation creation, List<Column> columns) {
+        int workerCount =
+                services.workerCalls().listEligibleWorkers(getDrainedIds()).size();
+        TableProperties properties = new LayoutProperties(creation.tableName(), columns, tables.getTables())
+                .parseProperties(
+                        creation.propertyValues(), TableProperties.NONE.withOwner(context.getUserName()), workerCount)
+                .withConstraints(creation.columns().stream()
+                        .filter(column -> column.isNotNull() || column.maxLength() > 0)
+                        .map(column -> new TableProperties.ColumnConstraint(
+                                column.column().name(), column.isNotNull(), column.maxLength()))
+                        .toList());
+        return WriteTarget.forNewTable(
+                creation.tableName(),
+                properties,
+                TableLoader.chooseReplicaCount(workerCount, tables.getTables()),
+                getDrainedIds());
+    }
+
+    private Set<String> getDrainedIds() {
+        return services.pins().getCurrent().getState().drainedWorkerIds();
+    }
+
+    private QueryWriter createQueryWriter() {
+        return new QueryWriter(context.getJob(), services);
+    }
+
+    private StorageQuota getQuota() {
+        return context.getStorageQuota();
+    }
+
+    private static List<Manifest.Entry> listInputs(List<FileRewrites.Rewrite> rewrites) {
+        return rewrites.stream().map(rewrite -> rewrite.inputs().getFirst()).toList();
+    }
+
+    private TableVersion getVersion(TableIdentity table) {
+        return table.resolveIn(tables.getTables());
+    }
+}

@@ -1,0 +1,25 @@
+package dev.zaffre.table.write;
+
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.sql.write.WritePlan;
+import dev.zaffre.table.metadata.TableSnapshot;
+import java.util.Map;
+
+/** What a coordinator supplies to one write statement. */
+public interface StatementContext {
+    /** A {@code plan}, and the {@code tables} that it reads. */
+    record Attempt(WritePlan plan, TableSnapshot tables) {}
+
+    String getUserName();
+
+    WriteJob getJob();
+
+    /** Plans the statement for the latest tables, which the caller closes. */
+    Attempt planAgain();
+
+    /** Plans {@code sql} without a check of privileges. Its only tables are {@code tablesByName}, which are versions of {@code tables}. */
+    QueryPlan planInternalQuery(TableSnapshot tables, Map<String, TableSchema> tablesByName, String sql);
+
+    StorageQuota getStorageQuota();
+}

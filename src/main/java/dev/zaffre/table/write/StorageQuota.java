@@ -1,0 +1,41 @@
+package dev.zaffre.table.write;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Units;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.table.metadata.Manifest;
+import dev.zaffre.table.metadata.TableSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Enforces the {@code storage_limit} of resource groups: the bytes of one copy of the tables and materialized views that a user owns. */
+public record StorageQuota(ToLongFunction<String> getLimit) {
+    static long countBytes(List<Manifest.Entry> files) {
+        return files.stream().mapToLong(Manifest.Entry::size).sum();
+    }
+
+    /** A table without an {@code owner} has no limit. */
+    void requireSpace(TableSet tables, @Nullable String owner, long addedByteCount) {
+        long limit = owner == null ? Long.MAX_VALUE : getLimit.applyAsLong(owner);
+        if (limit == Long.MAX_VALUE || addedByteCount <= 0) {
+            return;
+        }
+        long usedByteCount = tables.listTables().stream()
+                .filter(table ->
+                        Objects.equals(owner, table.getManifest().properties().owner()))
+                .mapToLong(table -> table.getIndex().countBytes())
+                .sum();
+        if (addedByteCount > limit - usedByteCount) {
+            throw new ZaffreException(
+                    ErrorCode.STORAGE_LIMIT_EXCEEDED,
+                    "The tables of user %s take %s, and the write would add %s, which exceeds the storage_limit=%s of the user's resource group. Drop a table or delete rows"
+                            .formatted(
+                                    owner,
+                                    Units.formatSize(usedByteCount),
+                                    Units.formatSize(addedByteCount),
+                                    Units.formatSize(limit)));
+        }
+    }
+}

@@ -1,0 +1,156 @@
+-- Each line is sent as one request, in the session "a" unless it names another.
+
+-- Schemas and the search path
+CREATE SCHEMA shop
+CREATE SCHEMA shop
+CREATE SCHEMA IF NOT EXISTS shop
+CREATE TABLE absent.t (id int)
+CREATE TABLE shop.t (id int NOT NULL, name varchar(5), price decimal(6, 2))
+CREATE TABLE t AS SELECT 7 AS id
+INSERT INTO shop.t VALUES (1, 'a', 1.5), (2, 'b', NULL), (3, NULL, 3), (3, NULL, 3)
+SELECT shop.t.id, t.name FROM postgres.shop.t
+SELECT * FROM t
+SET search_path = absent, shop, public
+SELECT * FROM t
+CREATE TABLE u AS SELECT id AS k, id * 10 AS v FROM t WHERE id < 3
+b: SELECT * FROM t
+b: SELECT * FROM u
+b: SELECT * FROM shop.u
+DROP SCHEMA shop
+
+-- UPDATE
+UPDATE t SET price = price * 1.005, name = DEFAULT WHERE id = 1
+UPDATE t SET id = id + 10 WHERE name IS NULL
+UPDATE t AS x SET id = x.id - 10 WHERE x.id > 10
+UPDATE t SET id = NULL WHERE id = 2
+UPDATE t SET name = 'too long'
+UPDATE t SET id = 1, id = 2
+UPDATE t SET absent = 1
+UPDATE t SET id = true
+UPDATE u SET k = sum(k), v = max(v)
+UPDATE u SET k = row_number() OVER ()
+UPDATE t SET id = 0 WHERE false
+UPDATE t SET id = 0 WHERE count(*) > 0
+UPDATE u SET k = v, v = k
+SELECT * FROM u
+UPDATE u SET k = v, v = k
+UPDATE t SET price = v FROM u WHERE k = id
+UPDATE t SET name = 'many' FROM u, u w WHERE id = 3
+UPDATE t SET price = (SELECT v + 1 FROM u WHERE k = id)
+UPDATE t SET price = (SELECT v FROM u)
+UPDATE t SET price = 9 WHERE price IS NULL AND EXISTS (SELECT 1 FROM u)
+UPDATE t SET id = o.id + 100 FROM t o WHERE o.id = t.id AND t.id = 1
+UPDATE t SET name = 'all' WHERE random() < 2
+UPDATE t SET name = x.name FROM (VALUES (2, 'two')) x(id, name) WHERE x.id = t.id
+SELECT * FROM t
+
+-- DELETE and TRUNCATE
+CREATE TABLE d AS SELECT nullif(i % 10, 0) AS k, i / 4.0::float8 AS f, interval '1 day' * (i % 3) AS span, i % 2 = 0 AS flag FROM generate_series(1, 100) i
+DELETE FROM d WHERE k NOT IN (SELECT k FROM d)
+DELETE FROM d WHERE k IN (SELECT k FROM u)
+DELETE FROM d WHERE NOT EXISTS (SELECT 1 FROM d o WHERE o.k = d.k) AND f < 10
+DELETE FROM d USING u WHERE d.f = u.v / 4.0 + 0.75
+DELETE FROM d WHERE span = (SELECT interval '24 hours') AND flag
+DELETE FROM d WHERE (k, flag) IN (SELECT 3, false)
+DELETE FROM d WHERE f IN (SELECT f FROM d ORDER BY f DESC LIMIT 5)
+DELETE FROM d WHERE EXISTS (SELECT 1 FROM u WHERE k = 99)
+DELETE FROM d WHERE 1 / (k - 4) > 0
+DELETE FROM d WHERE k > 7
+SELECT * FROM d
+DELETE FROM d USING u
+INSERT INTO d (k) VALUES (1)
+TRUNCATE d, absent
+SELECT count(*) FROM d
+TRUNCATE TABLE d, d
+DELETE FROM d
+
+-- Views
+CREATE VIEW v (number) AS SELECT id, name FROM t WHERE id < 100
+CREATE VIEW public.w AS SELECT a.number, count(*) AS n FROM v a JOIN v b USING (number) GROUP BY 1
+CREATE VIEW t AS SELECT 1
+CREATE TABLE v (id int)
+CREATE VIEW twice AS SELECT 1 AS a, 2 AS a
+b: SELECT * FROM w
+b: WITH t AS (SELECT 1 AS id), v AS (SELECT 2 AS number) SELECT * FROM w
+CREATE OR REPLACE VIEW v (number) AS SELECT id, name, price FROM t
+CREATE OR REPLACE VIEW v (number) AS SELECT id FROM t
+SELECT * FROM v
+INSERT INTO w VALUES (1, 1)
+DELETE FROM d WHERE k IN (SELECT number FROM w)
+DROP TABLE t
+DROP VIEW v
+DROP TABLE v
+DROP VIEW t
+ALTER TABLE t RENAME TO u
+ALTER TABLE t RENAME TO old
+CREATE TABLE t AS SELECT 5 AS id, 'new' AS name
+ALTER VIEW v RENAME TO v2
+ALTER TABLE IF EXISTS absent RENAME TO other
+SELECT * FROM w
+SELECT * FROM v
+DROP TABLE old CASCADE
+SELECT * FROM w
+DROP VIEW IF EXISTS w, v2
+
+-- Transactions
+BEGIN
+INSERT INTO t VALUES (6, 'six')
+CREATE TABLE fresh AS SELECT * FROM t
+UPDATE fresh SET id = id * 2
+SELECT * FROM fresh JOIN t USING (name)
+b: SELECT * FROM shop.t
+b: SELECT * FROM shop.fresh
+b: INSERT INTO shop.t VALUES (7, 'seven')
+SELECT * FROM t
+SAVEPOINT p
+DELETE FROM t
+DROP TABLE fresh
+SELECT 1 / 0
+SELECT 1
+ROLLBACK TO p
+SELECT * FROM fresh
+DELETE FROM t WHERE id = 5
+b: INSERT INTO shop.t VALUES (5, 'late')
+COMMIT
+b: SELECT * FROM shop.t
+b: SELECT * FROM shop.fresh
+BEGIN
+TRUNCATE t
+DROP SCHEMA shop CASCADE
+ROLLBACK
+SELECT * FROM t
+BEGIN
+INSERT INTO t VALUES (8, 'eight')
+INSERT INTO t VALUES ('x', 'bad')
+COMMIT
+INSERT INTO t VALUES (9, 'nine'); SELECT 1 / 0
+INSERT INTO t VALUES (10, 'ten'); INSERT INTO t VALUES (11, 'one'); SELECT 1
+INSERT INTO t VALUES (12, 'two'); COMMIT; INSERT INTO t VALUES (13, 'three'); DELETE FROM absent
+INSERT INTO t VALUES (14, 'four'); DELETE FROM t WHERE id >= 12
+b: SELECT * FROM shop.t
+BEGIN READ ONLY; DELETE FROM t
+ROLLBACK
+BEGIN; CREATE TABLE next AS SELECT 1 AS id; ALTER TABLE t RENAME TO backup; ALTER TABLE next RENAME TO t; INSERT INTO t VALUES (2); COMMIT
+b: SELECT * FROM shop.t
+b: SELECT count(*) FROM shop.backup
+
+-- Temporary tables and views
+CREATE LOCAL TEMPORARY TABLE t ("ID" integer) ON COMMIT PRESERVE ROWS
+b: CREATE TEMP TABLE t AS SELECT 'b' AS session
+INSERT INTO t VALUES (42)
+CREATE TEMP VIEW tv AS SELECT * FROM t, shop.t p
+CREATE TEMP TABLE shop.other (id int)
+SELECT * FROM tv
+SELECT * FROM pg_temp.t
+b: SELECT * FROM t
+b: SELECT * FROM tv
+c: SELECT * FROM t
+c: BEGIN; CREATE TEMP TABLE t AS SELECT 1; ROLLBACK
+c: SELECT * FROM t
+b: DISCARD TEMP
+b: SELECT * FROM t
+DROP TABLE t CASCADE
+SELECT * FROM t
+DROP SCHEMA shop CASCADE
+SELECT * FROM t
+DROP SCHEMA IF EXISTS shop
