@@ -335,7 +335,7 @@ public final class DirectoryImport {
     /** The cluster already serves, so a command may arrive during the import. */
     private CatalogChange beginImport(String name, @Nullable ImportEntry entry) {
         CatalogChange change = beginChange.get();
-        change.setUpdateExtension((update, _) -> {
+        change.addUpdateExtension((update, _) -> {
             if (update.getBase().isChangedByCommand(name)) {
                 throw new ZaffreException(ErrorCode.BUSY, "A command changed table " + name + " during its import");
             }

@@ -45,7 +45,7 @@ public final class TableLoader {
         WrittenTable table =
                 request.action() == Action.DROP ? null : writeTable(name, requireNonNull(request.source()), base);
         if (request.isPrivate()) {
-            change.setUpdateExtension((update, _) ->
+            change.addUpdateExtension((update, _) ->
                     AccessEntries.makePrivate(update, Securable.ofRelation(resolveName(request, update.getBase()))));
         }
         do {

@@ -9,6 +9,7 @@ import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.transport.Connection;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ public final class CatalogChange implements AutoCloseable {
 
     private @Nullable Runnable pendingConfirmation;
     private Runnable precondition = () -> {};
-    private UpdateExtension updateExtension = (_, _) -> {};
+    private final Set<UpdateExtension> updateExtensions = new LinkedHashSet<>();
 
     CatalogChange(CatalogPublisher publisher, long id, TablePins pins) {
         this.id = id;
@@ -48,8 +49,8 @@ public final class CatalogChange implements AutoCloseable {
         precondition = check;
     }
 
-    public void setUpdateExtension(UpdateExtension extension) {
-        updateExtension = extension;
+    public void addUpdateExtension(UpdateExtension extension) {
+        updateExtensions.add(extension);
     }
 
     /** Like {@link #setClient}, with the client of {@code parent}. */
@@ -99,7 +100,9 @@ public final class CatalogChange implements AutoCloseable {
 
     /** See {@link UpdateExtension#extendUpdate} for {@code releaseLocks}. */
     boolean commitUpdate(CatalogUpdate update, Runnable releaseLocks) throws IOException {
-        updateExtension.extendUpdate(update, releaseLocks);
+        for (UpdateExtension extension : updateExtensions) {
+            extension.extendUpdate(update, releaseLocks);
+        }
         CatalogPublisher.LocalCommit commit = publisher.commitUpdate(id, update, precondition);
         pendingConfirmation = commit.awaitConfirmation();
         return commit.isCommitted();

@@ -135,7 +135,7 @@ public final class ViewMaintenance {
         try (CatalogChange change = beginChange.get()) {
             ViewUpdater updater = createUpdater.get();
             updater.requestMaintenance(name, request);
-            change.setUpdateExtension(updater);
+            change.addUpdateExtension(updater);
             boolean isCommitted = false;
             while (!isCommitted) {
                 isCommitted = change.commitUpdate(

@@ -108,7 +108,7 @@ public final class StatementWriter {
         }
         Supplier<CatalogChange> beginChange = () -> {
             CatalogChange change = catalog.beginChange();
-            change.setUpdateExtension(createViewUpdater.apply(job));
+            change.addUpdateExtension(createViewUpdater.apply(job));
             return change;
         };
         new TableAlteration(job, services, new TableCommits(committer, beginChange)).runStatement(layout);
@@ -149,7 +149,7 @@ public final class StatementWriter {
                 transaction.commitOperations(
                         ticket, operation, isRepeated ? UUID.randomUUID().toString() : write.lockName(), change -> {
                             change.setPrecondition(context.getJob()::beginCommit);
-                            change.setUpdateExtension(viewUpdater);
+                            change.addUpdateExtension(viewUpdater);
                         });
             } else {
                 context.getJob().checkCancellation();

@@ -177,7 +177,7 @@ public final class TableChanges {
     /** Begins a change whose commit maintains the materialized views, with plans of {@code job}. */
     private CatalogChange beginChange(Supplier<WriteJob> job) {
         CatalogChange change = beginPlainChange.get();
-        change.setUpdateExtension(createViewUpdater(job));
+        change.addUpdateExtension(createViewUpdater(job));
         return change;
     }
 
