@@ -19,6 +19,10 @@ final class BacklogMeter {
         lastUpdateNanos = nowNanos;
     }
 
+    double getFraction() {
+        return backlogFraction;
+    }
+
     /** Returns whether the queue hardly ever drains. */
     boolean isSaturated() {
         return backlogFraction > SATURATED_FRACTION;

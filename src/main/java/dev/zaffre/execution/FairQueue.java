@@ -75,9 +75,20 @@ final class FairQueue<T> {
 
     /** Removes the next element of a queue that is not empty. Its leaf must get one {@link #chargeTime} for it. */
     T remove() {
+        return removeExcept(null);
+    }
+
+    /** Returns whether a child other than the one with {@code skippedKey} has an element. */
+    boolean hasElementExcept(@Nullable Object skippedKey) {
+        FairQueue<T> skipped = children.get(skippedKey);
+        return queuedCount > (skipped == null ? 0 : skipped.queuedCount);
+    }
+
+    /** Like {@link #remove}, if {@link #hasElementExcept} is true. The skipped child accumulates no credit. */
+    T removeExcept(@Nullable Object skippedKey) {
         queuedCount--;
         runningCount++;
-        return elements.isEmpty() ? chooseChild().remove() : elements.remove();
+        return elements.isEmpty() ? chooseChild(skippedKey).remove() : elements.remove();
     }
 
     /** Charges this leaf and its ancestors for an element that has run for {@code nanos}. */
@@ -89,12 +100,14 @@ final class FairQueue<T> {
     }
 
     /** Also removes unused children, unless one is ahead of others that compete for time. */
-    private FairQueue<T> chooseChild() {
+    private FairQueue<T> chooseChild(@Nullable Object skippedKey) {
         FairQueue<T> next = null;
         int firstLevel = Integer.MAX_VALUE;
         for (Iterator<FairQueue<T>> iterator = children.values().iterator(); iterator.hasNext(); ) {
             FairQueue<T> child = iterator.next();
-            if (child.queuedCount > 0) {
+            if (child.key.equals(skippedKey)) {
+                child.virtualNanos = Math.max(child.virtualNanos, childVirtualNanos);
+            } else if (child.queuedCount > 0) {
                 next = next == null || child.virtualNanos < next.virtualNanos ? child : next;
                 firstLevel = child.key instanceof Priority(int level) ? Math.min(firstLevel, level) : firstLevel;
             } else if (child.runningCount == 0 && (child.virtualNanos <= childVirtualNanos || queuedCount == 0)) {

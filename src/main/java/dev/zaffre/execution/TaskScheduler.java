@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The CPU is divided by weight among the {@link WorkClass}es, then among users, then among a user's applications, and then
  * among levels. A query moves up a level whenever its CPU time quadruples, and the lowest level that has work gets most of
  * the time, so short queries go first at any data size and long ones keep a share. Within a level the oldest query runs
- * first, in turns of several seconds, which keeps few queries half done and holding memory.
+ * first, in turns of several seconds, which keeps few queries half done and holding memory. {@link BatchThreadLimit} keeps
+ * batch tasks off some threads.
  */
 public final class TaskScheduler implements AutoCloseable {
     private static final long SHORT_SLICE_NANOS = 1_000_000;
@@ -36,8 +37,12 @@ public final class TaskScheduler implements AutoCloseable {
             FairQueue<Entry> leaf,
             long rank,
             long sequence,
-            boolean interactive,
-            long queuedNanos) {}
+            WorkClass workClass,
+            long queuedNanos) {
+        boolean isInteractive() {
+            return workClass == WorkClass.INTERACTIVE;
+        }
+    }
 
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition workAvailable = lock.newCondition();
@@ -57,6 +62,14 @@ public final class TaskScheduler implements AutoCloseable {
     private final ArrayDeque<Runnable> preparations = new ArrayDeque<>();
 
     @GuardedBy("lock")
+    private final BatchThreadLimit batchLimit;
+
+    @GuardedBy("lock")
+    private int runningBatchCount;
+
+    private volatile boolean exceedsBatchLimit;
+
+    @GuardedBy("lock")
     private long nextSequence;
 
     @GuardedBy("lock")
@@ -64,6 +77,7 @@ public final class TaskScheduler implements AutoCloseable {
 
     public TaskScheduler(int threadCount) {
         this.threadCount = threadCount;
+        batchLimit = new BatchThreadLimit(threadCount, System.nanoTime());
         for (int index = 0; index < threadCount; index++) {
             Thread.ofPlatform().name("execution-" + index).daemon().start(this::runTasks);
         }
@@ -132,12 +146,15 @@ public final class TaskScheduler implements AutoCloseable {
         Workload workload = urgent ? Workload.SYSTEM : account.getWorkload();
         boolean interactive = workClass == WorkClass.INTERACTIVE;
         addQueuedInteractiveCount(interactive ? 1 : 0);
+        if (interactive && !urgent) {
+            batchLimit.recordInteractiveTask(System.nanoTime());
+        }
         FairQueue<Entry> leaf = queue.getChild(workClass, getWeight(workClass))
                 .getChild(workload.user(), workload.weight())
                 .getChild(workload.application(), !interactive && account.isStreaming() ? STREAMING_WEIGHT : 1)
                 .getChild(new FairQueue.Priority(urgent ? 0 : computeLevel(account.getUsedNanos())));
         long rank = urgent ? Long.MIN_VALUE : account.getTurnStartNanos();
-        leaf.add(new Entry(task, account, leaf, rank, nextSequence++, interactive, System.nanoTime()));
+        leaf.add(new Entry(task, account, leaf, rank, nextSequence++, workClass, System.nanoTime()));
     }
 
     @GuardedBy("lock")
@@ -160,6 +177,14 @@ public final class TaskScheduler implements AutoCloseable {
         interactiveBacklog.recordState(queuedInteractiveCount.getAndAdd(addedCount) > 0, System.nanoTime());
     }
 
+    /** Returns the class whose tasks may not start now, if any. */
+    @GuardedBy("lock")
+    private @Nullable WorkClass updateBatchLimit() {
+        int limit = batchLimit.computeLimit(System.nanoTime());
+        exceedsBatchLimit = runningBatchCount > limit;
+        return runningBatchCount >= limit ? WorkClass.BATCH : null;
+    }
+
     private void runTasks() {
         AllocationMeter.ThreadMeter meter = allocations.addThread();
         Entry entry = takeEntry(null, 0, false);
@@ -173,8 +198,8 @@ public final class TaskScheduler implements AutoCloseable {
             meter.endSlice();
             long elapsedNanos = System.nanoTime() - startNanos;
             entry.account().endSlice(startNanos, elapsedNanos);
-            event.endSlice(entry.task(), entry.interactive(), entry.queuedNanos());
-            if (entry.interactive() && !isRunnable && queuedInteractiveCount.get() == 0) {
+            event.endSlice(entry.task(), entry.isInteractive(), entry.queuedNanos());
+            if (entry.isInteractive() && !isRunnable && queuedInteractiveCount.get() == 0) {
                 burstEndListener.run();
             }
             entry = takeEntry(entry, elapsedNanos, isRunnable);
@@ -193,8 +218,17 @@ public final class TaskScheduler implements AutoCloseable {
         }
     }
 
+    @GuardedBy("lock")
+    private void awaitHigherBatchLimit() {
+        try {
+            var _ = workAvailable.awaitNanos(BatchThreadLimit.BURST_NANOS / 2);
+        } catch (InterruptedException _) {
+            // Only close ends an execution thread.
+        }
+    }
+
     private long getSliceNanos() {
-        return queuedInteractiveCount.get() > 0 ? SHORT_SLICE_NANOS : LONG_SLICE_NANOS;
+        return queuedInteractiveCount.get() > 0 || exceedsBatchLimit ? SHORT_SLICE_NANOS : LONG_SLICE_NANOS;
     }
 
     /**
@@ -206,6 +240,7 @@ public final class TaskScheduler implements AutoCloseable {
         try {
             if (previous != null) {
                 previous.leaf().chargeTime(elapsedNanos);
+                runningBatchCount -= previous.workClass() == WorkClass.BATCH ? 1 : 0;
                 if (isPreviousRunnable) {
                     addEntry(previous.task(), previous.account(), false);
                 }
@@ -215,15 +250,20 @@ public final class TaskScheduler implements AutoCloseable {
                     runPreparation();
                     continue;
                 }
-                if (!queue.isEmpty()) {
-                    Entry entry = queue.remove();
-                    addQueuedInteractiveCount(entry.interactive() ? -1 : 0);
+                WorkClass heldClass = updateBatchLimit();
+                if (queue.hasElementExcept(heldClass)) {
+                    Entry entry = queue.removeExcept(heldClass);
+                    runningBatchCount += entry.workClass() == WorkClass.BATCH ? 1 : 0;
+                    addQueuedInteractiveCount(entry.isInteractive() ? -1 : 0);
                     return entry;
                 }
-                if (closed) {
+                if (!queue.isEmpty()) {
+                    awaitHigherBatchLimit();
+                } else if (closed) {
                     return null;
+                } else {
+                    workAvailable.awaitUninterruptibly();
                 }
-                workAvailable.awaitUninterruptibly();
             }
         } finally {
             lock.unlock();
