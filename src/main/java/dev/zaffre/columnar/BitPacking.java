@@ -8,6 +8,11 @@ public final class BitPacking {
     /** A wider value may not fit the word at its first byte, so the next width is 64. */
     static final int MAX_UNALIGNED_WIDTH = 56;
 
+    /** The Vector API is very slow until it is compiled, so the small frames of interactive queries avoid it. */
+    private static final int MIN_SIMD_COUNT = 1024;
+
+    private static final int MAX_REGISTER_BITS = 2048;
+
     private BitPacking() {}
 
     public static int countBits(long unsignedValue) {
@@ -32,9 +37,29 @@ public final class BitPacking {
     static void unpack(long source, int width, int firstIndex, int count, long base, Buffer target) {
         if (width == 0) {
             fillWords(base, count, target);
-        } else {
-            unpackUnaligned(source, width, (long) width * firstIndex, count, base, target);
+            return;
         }
+        // The SIMD kernel reads and writes whole registers, so the last values are left to the scalar one.
+        int simdCount = count < MIN_SIMD_COUNT || width > PackedBits.MAX_SIMD_WIDTH
+                ? 0
+                : Math.max(0, count - MAX_REGISTER_BITS / width) & -Long.SIZE;
+        if (simdCount > 0) {
+            PackedBits.unpack(
+                    source,
+                    width,
+                    firstIndex,
+                    simdCount,
+                    base,
+                    target.slice(0, 8L * simdCount).address());
+        }
+        int restCount = count - simdCount;
+        unpackUnaligned(
+                source,
+                width,
+                (long) width * (firstIndex + simdCount),
+                restCount,
+                base,
+                target.slice(8L * simdCount, 8L * restCount));
     }
 
     private static void packWords(Buffer values, int count, long base, Buffer target) {

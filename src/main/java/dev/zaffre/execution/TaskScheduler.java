@@ -219,6 +219,7 @@ public final class TaskScheduler implements AutoCloseable {
     }
 
     @GuardedBy("lock")
+    @SuppressWarnings("WaitNotInLoop") // The loop is the caller's.
     private void awaitHigherBatchLimit() {
         try {
             var _ = workAvailable.awaitNanos(BatchThreadLimit.BURST_NANOS / 2);

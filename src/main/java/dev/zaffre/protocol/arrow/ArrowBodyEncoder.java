@@ -1,5 +1,6 @@
 package dev.zaffre.protocol.arrow;
 
+import com.google.flatbuffers.FlatBufferBuilder;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Packing;
@@ -8,19 +9,37 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.arrow.flatbuf.MessageHeader;
+import org.apache.arrow.flatbuf.RecordBatch;
 import org.apache.arrow.vector.ipc.message.ArrowBuffer;
 import org.apache.arrow.vector.ipc.message.ArrowFieldNode;
+import org.apache.arrow.vector.ipc.message.FBSerializables;
+import org.apache.arrow.vector.ipc.message.IpcOption;
+import org.apache.arrow.vector.ipc.message.MessageSerializer;
 
-/** Writes a batch with flat strings as the body of an Arrow record batch. One thread at a time uses it. */
+/** Writes a batch with flat strings as the body of an Arrow record batch, and builds its metadata. One thread at a time uses it. */
 public final class ArrowBodyEncoder {
     /** The last string offset, and the alignment of three buffers. */
     private static final int MAX_COLUMN_OVERHEAD = 32;
 
+    private static final int MAX_FIXED_METADATA_SIZE = 128;
+    /** A field node and up to three buffers. */
+    private static final int MAX_COLUMN_METADATA_SIZE = 4 * 16;
+
     private final List<ArrowFieldNode> nodes = new ArrayList<>();
     private final List<ArrowBuffer> buffers = new ArrayList<>();
+    private final FlatBufferBuilder builder = new FlatBufferBuilder();
     private long bodyAddress;
+    private long bodySize;
+    private int batchRowCount;
+
+    /** Returns an upper bound of the size of {@link #buildMetadata}, which is a multiple of 8. */
+    public static int getMaxMetadataSize(int columnCount) {
+        return MAX_FIXED_METADATA_SIZE + MAX_COLUMN_METADATA_SIZE * columnCount;
+    }
 
     /** Returns an upper bound of the bytes that {@link #encodeBatch} writes or overwrites. */
     public static long getMaxEncodedSize(Batch batch) {
@@ -44,17 +63,21 @@ public final class ArrowBodyEncoder {
         for (Vector column : batch.columns()) {
             endAddress = encodeValues(column, batch.rowCount(), encodeValidity(column, batch.rowCount(), endAddress));
         }
+        batchRowCount = batch.rowCount();
+        bodySize = endAddress - address;
         return endAddress;
     }
 
-    /** Returns the field nodes of the last batch, valid until the next. */
-    public List<ArrowFieldNode> getNodes() {
-        return nodes;
-    }
-
-    /** Returns the ranges of the last body's buffers, valid until the next batch. */
-    public List<ArrowBuffer> getBuffers() {
-        return buffers;
+    /** Returns the IPC message header of the last batch, valid until the next call. */
+    public ByteBuffer buildMetadata() {
+        builder.clear();
+        RecordBatch.startNodesVector(builder, nodes.size());
+        int nodesOffset = FBSerializables.writeAllStructsToVector(builder, nodes);
+        RecordBatch.startBuffersVector(builder, buffers.size());
+        int buffersOffset = FBSerializables.writeAllStructsToVector(builder, buffers);
+        int batchOffset = RecordBatch.createRecordBatch(builder, batchRowCount, nodesOffset, buffersOffset, 0, 0);
+        return MessageSerializer.serializeMessage(
+                builder, MessageHeader.RecordBatch, batchOffset, bodySize, IpcOption.DEFAULT);
     }
 
     private static long getMaxValueSize(Type type) {

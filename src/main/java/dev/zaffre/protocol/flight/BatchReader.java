@@ -129,6 +129,17 @@ final class BatchReader implements AutoCloseable {
         releaseMemory();
     }
 
+    /** Returns the unread rows of the open page; absent if the client has set the row count of batches. */
+    @Nullable
+    Page getDivisibleRows() {
+        return batchRowCount.isPresent() ? null : page.skipTo(nextRow);
+    }
+
+    void skipRows(long rowCount) {
+        closeCursor();
+        nextRow += rowCount;
+    }
+
     boolean isAtFirstRow() {
         return nextRow == 0;
     }

@@ -84,10 +84,10 @@ public final class FlightApi implements AutoCloseable {
         sender = new ResultSender(registry, allocator, options.configuration());
         StatementProducer producer = new StatementProducer(registry, catalog, sender, allocator);
         // It replaces the service of the same name that Arrow's builder adds first.
-        ServerServiceDefinition service = ParameterUpload.replaceUploadMethods(
+        ServerServiceDefinition service = DownloadCalls.exposeCalls(ParameterUpload.replaceUploadMethods(
                 producer,
                 FlightGrpcUtils.createFlightService(allocator, producer, ServerAuthHandler.NO_OP, callExecutor)
-                        .bindService());
+                        .bindService()));
         SslContext sslContext = TlsIdentity.load(options)
                 .map(identity -> identity.createServerContext(GrpcSslContexts::configure))
                 .orElse(null);

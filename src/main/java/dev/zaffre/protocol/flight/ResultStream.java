@@ -25,6 +25,9 @@ final class ResultStream {
     private static final long MEMORY_POLL_MILLIS = 50;
     private static final Duration FIRST_BATCH_TIMEOUT = Duration.ofSeconds(20);
 
+    /** A smaller part would take less time than handing it to another thread. */
+    private static final long MIN_PART_BYTES = 512 << 10;
+
     /** Why a stream has ended. */
     enum Outcome {
         /** It is complete, has failed or was cancelled. */
@@ -38,6 +41,7 @@ final class ResultStream {
     private final Query query;
     private final BatchReader reader;
     private final BatchWriter writer;
+    private final SendWindow window;
     private final ServerStreamListener listener;
     private final Executor executor;
     private final Consumer<Outcome> endAction;
@@ -49,6 +53,11 @@ final class ResultStream {
     private long blockedBatchBytes;
 
     private long blockedSinceNanos;
+    private @Nullable ParallelEncoding encoding;
+    private long encodingRowCount;
+    /** The encoded size of a row of the last batch that a step has encoded itself; 0 if the next step must do that. */
+    private long rowBytes;
+
     private boolean isStarted;
     private volatile boolean isEnded;
     private volatile boolean isCancelled;
@@ -64,6 +73,7 @@ final class ResultStream {
         this.query = query;
         this.reader = reader;
         this.writer = writer;
+        window = writer.getWindow();
         this.listener = listener;
         this.executor = executor;
         this.endAction = endAction;
@@ -106,6 +116,9 @@ final class ResultStream {
 
     /** Does the next piece of work, and returns whether more can follow at once. */
     private boolean advanceStream() {
+        if (encoding != null && !tryFinishEncoding(encoding)) {
+            return false;
+        }
         if (isCancelled) {
             releaseResources(Outcome.CLOSED);
             return false;
@@ -117,7 +130,7 @@ final class ResultStream {
         }
         if (reader.isFinished()) {
             reader.close();
-            if (writer.isWindowEmpty()) {
+            if (window.isEmpty()) {
                 releaseResources(Outcome.CLOSED);
                 listener.completed();
             }
@@ -127,8 +140,8 @@ final class ResultStream {
     }
 
     private boolean sendBatch() {
-        if (!writer.canWriteBatch()) {
-            if (!writer.isWithinBudget()) {
+        if (!window.isOpen()) {
+            if (!window.isWithinBudget()) {
                 reader.releaseMemory();
             }
             return false;
@@ -136,6 +149,9 @@ final class ResultStream {
         if (blockedBatchBytes > 0 && !writer.tryReserve(blockedBatchBytes)) {
             scheduleRetry();
             return false;
+        }
+        if (tryStartEncoding()) {
+            return true;
         }
         Batch batch = reader.readBatch();
         long size = ArrowBodyEncoder.getMaxEncodedSize(batch);
@@ -151,14 +167,56 @@ final class ResultStream {
             }
         }
         blockedBatchBytes = 0;
-        writer.writeBatch(batch, size, query.createOutputMemory(), this::handleSentBatch);
+        rowBytes = Math.ceilDiv(size, batch.rowCount());
+        writer.sendMessage(writer.encodeBatch(batch, size, query.createOutputMemory(), this::handleSentBatch));
+        query.recordActivity();
+        return true;
+    }
+
+    /** Encodes in parallel only for a client that keeps up with one thread, and while memory is plentiful. */
+    private boolean tryStartEncoding() {
+        Page rows = reader.getDivisibleRows();
+        if (rows == null || rowBytes == 0 || !window.isWithinBudget() || !window.isHalfEmpty()) {
+            return false;
+        }
+        int partCount = (int) Math.min(ParallelEncoding.MAX_PART_COUNT, rows.rowCount() * rowBytes / MIN_PART_BYTES);
+        encodingRowCount = Math.min(rows.rowCount(), partCount * (ParallelEncoding.MAX_PART_BYTES / 2 / rowBytes));
+        if (partCount < 2
+                || encodingRowCount < partCount
+                || !window.tryReserveBatches(partCount * ParallelEncoding.MAX_PART_BYTES)) {
+            return false;
+        }
+        encoding = new ParallelEncoding(
+                query,
+                new Page(rows.offset(), encodingRowCount, false, rows.inMemory()),
+                partCount,
+                writer,
+                executor,
+                this::handleSentBatch);
+        var _ = encoding.whenEnded().whenComplete((_, _) -> scheduleStep());
+        return true;
+    }
+
+    private boolean tryFinishEncoding(ParallelEncoding parts) {
+        if (!parts.whenEnded().isDone()) {
+            return false;
+        }
+        encoding = null;
+        window.releaseBatchReservation();
+        if (isCancelled) {
+            parts.discardMessages();
+            return true;
+        }
+        long sentRowCount = parts.sendRows(writer);
+        reader.skipRows(sentRowCount);
+        rowBytes = sentRowCount == encodingRowCount ? rowBytes : 0;
         query.recordActivity();
         return true;
     }
 
     /** Polls for memory that other streams hold. A stream with unsent batches continues when those are sent. */
     private void scheduleRetry() {
-        if (!writer.isWindowEmpty()) {
+        if (!window.isEmpty()) {
             return;
         }
         if (reader.isAtFirstRow() && System.nanoTime() - blockedSinceNanos > FIRST_BATCH_TIMEOUT.toNanos()) {
@@ -177,7 +235,7 @@ final class ResultStream {
     /** Waking a thread for each batch would cost about as much as encoding it. */
     private void handleSentBatch() {
         query.recordActivity();
-        if (writer.isWindowHalfEmpty()) {
+        if (window.isHalfEmpty()) {
             scheduleStep();
         }
     }

@@ -1,5 +1,6 @@
 package dev.zaffre.protocol.flight;
 
+import com.google.common.primitives.Longs;
 import dev.zaffre.coordinator.admission.FairQuota;
 import dev.zaffre.coordinator.admission.FairQuota.Reservation;
 import dev.zaffre.coordinator.admission.QueryOwner;
@@ -26,6 +27,7 @@ final class SendWindow {
     /** It stays reserved between batches, so that streams that start later cannot block this one. */
     private long largestBatchBytes;
 
+    private long minReservedBytes;
     private boolean isEnded;
 
     /** {@code sharedFreeBytes} is the rest of the budget, which can be negative. Beyond {@code maxDeficit}, a window is one batch. */
@@ -63,6 +65,17 @@ final class SendWindow {
         return isEmpty() && byteCount <= 2 * largestBatchBytes;
     }
 
+    /** Returns whether the quota allows several batches of {@code byteCount} bytes in all, until {@link #releaseBatchReservation}. */
+    synchronized boolean tryReserveBatches(long byteCount) {
+        boolean isReserved = resizeReservation(unsentBytes.get() + byteCount);
+        minReservedBytes = isReserved ? unsentBytes.get() + byteCount : 0;
+        return isReserved;
+    }
+
+    synchronized void releaseBatchReservation() {
+        minReservedBytes = 0;
+    }
+
     /** Releases the reservation as soon as no bytes are unsent. */
     synchronized void endStream() {
         isEnded = true;
@@ -84,8 +97,8 @@ final class SendWindow {
     }
 
     private boolean resizeReservation(long byteCount) {
-        return reservation.tryResize(
-                Math.clamp(Math.max(byteCount, largestBatchBytes) - UNRESERVED_BYTES, 0, maxReservedBytes));
+        return reservation.tryResize(Math.clamp(
+                Longs.max(byteCount, largestBatchBytes, minReservedBytes) - UNRESERVED_BYTES, 0, maxReservedBytes));
     }
 
     private long getLimit() {

@@ -1,5 +1,6 @@
 package dev.zaffre.storage.segment;
 
+import dev.zaffre.columnar.PackedBits;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
 

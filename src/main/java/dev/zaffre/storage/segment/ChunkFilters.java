@@ -1,5 +1,6 @@
 package dev.zaffre.storage.segment;
 
+import dev.zaffre.columnar.PackedBits;
 import dev.zaffre.memory.NativeMemory;
 
 /** Conditions on a {@link Chunk} that are evaluated without decoding it. They read only blocks that have a selected row. */

@@ -3,6 +3,7 @@ package dev.zaffre.storage.segment;
 import dev.zaffre.columnar.CommonStep;
 import dev.zaffre.columnar.Dictionary;
 import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.PackedBits;
 import dev.zaffre.columnar.Packing;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;

@@ -1,5 +1,6 @@
 package dev.zaffre.storage.segment;
 
+import dev.zaffre.columnar.PackedBits;
 import dev.zaffre.execution.rows.ScratchArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,9 @@
-package dev.zaffre.storage.segment;
+package dev.zaffre.columnar;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.ULE;
 
-import dev.zaffre.columnar.BitPacking;
 import dev.zaffre.memory.NativeMemory;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -21,7 +20,7 @@ import jdk.incubator.vector.VectorSpecies;
  * a lane and then shift it, so they read and write whole registers, into the padding of the buffers. Each
  * repeats those steps, because a vector that crosses a call which is not inlined is allocated on the heap.
  */
-final class PackedBits {
+public final class PackedBits {
     private static final MemorySegment MEMORY = NativeMemory.ALL;
     private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
@@ -29,6 +28,8 @@ final class PackedBits {
 
     /** A lane is shifted by its own bit offset and by that of the register, each up to 7. */
     private static final int MAX_SHIFT = 14;
+
+    static final int MAX_SIMD_WIDTH = Long.SIZE - MAX_SHIFT;
 
     /** Eight lanes or more end at a byte boundary, so the registers of a filter have no bit offset. */
     private static final int MAX_INT_WIDTH = Integer.SIZE - (INTS.length() >= Byte.SIZE ? MAX_SHIFT / 2 : MAX_SHIFT);
@@ -48,23 +49,23 @@ final class PackedBits {
     private PackedBits() {}
 
     /** Returns whether {@link #compact} beats {@link #gather}. A CPU with narrow registers has no instruction for it. */
-    static boolean isCompactionFaster(int selectedCount, int rowCount) {
+    public static boolean isCompactionFaster(int selectedCount, int rowCount) {
         return INTS.length() >= Byte.SIZE && (long) selectedCount * INTS.length() >= rowCount;
     }
 
     /** Returns the smallest supported width that holds the unsigned {@code maximum}. */
-    static int getWidth(long maximum) {
+    public static int getWidth(long maximum) {
         int bitCount = BitPacking.countBits(maximum);
-        return bitCount <= Long.SIZE - MAX_SHIFT ? bitCount : Math.ceilDiv(bitCount, Byte.SIZE) * Byte.SIZE;
+        return bitCount <= MAX_SIMD_WIDTH ? bitCount : Math.ceilDiv(bitCount, Byte.SIZE) * Byte.SIZE;
     }
 
     /** Returns the bytes of {@code count} integers, padded to a multiple of 64 integers. */
-    static int getByteCount(int width, int count) {
+    public static int getByteCount(int width, int count) {
         return Long.BYTES * width * Math.ceilDiv(count, Long.SIZE);
     }
 
     /** Writes {@code base} plus each of {@code count} integers from {@code firstIndex} on, as longs. */
-    static void unpack(long source, int width, int firstIndex, int count, long base, long target) {
+    public static void unpack(long source, int width, int firstIndex, int count, long base, long target) {
         ByteVector byteIndexes = ByteVector.fromArray(BYTES, LONG_BYTE_INDEXES[width], 0);
         LongVector shifts = LongVector.fromArray(LONGS, LONG_SHIFTS[width], 0);
         long valueMask = getValueMask(width);
@@ -85,7 +86,8 @@ final class PackedBits {
      * Writes {@code base} plus the integer of {@code rows[i]} to long {@code i} of {@code target}, from {@code index} on. Returns
      * the first index that is {@code count} or whose row is not below {@code endRow}. {@code origin} is the address of row 0.
      */
-    static int gather(long origin, long width, long base, int[] rows, int index, int count, int endRow, long target) {
+    public static int gather(
+            long origin, long width, long base, int[] rows, int index, int count, int endRow, long target) {
         long valueMask = getValueMask((int) width);
         for (; index < count && rows[index] < endRow; index++) {
             long bitIndex = width * rows[index];
@@ -99,7 +101,7 @@ final class PackedBits {
      * Writes {@code base} plus each integer that {@code mask} selects, as longs, and returns their number. The integers start at
      * {@code firstWord} of the mask.
      */
-    static int compact(long source, int width, long base, long[] mask, int firstWord, int endWord, long target) {
+    public static int compact(long source, int width, long base, long[] mask, int firstWord, int endWord, long target) {
         long origin = source - 8L * width * firstWord;
         if (width > MAX_INT_WIDTH) {
             return compactLongs(origin, width, base, mask, firstWord, endWord, target);
@@ -113,7 +115,7 @@ final class PackedBits {
      * Clears the bit of each integer that is not from {@code low} to {@code low + span}, or that is if {@code negated}. The
      * integers start at {@code firstWord} of {@code mask}.
      */
-    static void retainRange(
+    public static void retainRange(
             long source, int width, long low, long span, boolean negated, long[] mask, int firstWord, int endWord) {
         long origin = source - 8L * width * firstWord;
         long inversion = negated ? -1 : 0;
