@@ -83,6 +83,11 @@ public final class LocalAttempt {
         }
     }
 
+    /** See {@link dev.zaffre.execution.CpuAccount#markLookups}. */
+    public void markLookups() {
+        fragment.cpuAccount().markLookups();
+    }
+
     public void cancel() {
         tasks.forEach(Task::cancel);
     }
