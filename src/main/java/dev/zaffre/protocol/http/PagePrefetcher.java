@@ -9,11 +9,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes the next page of a client that fetches large pages of one size, one at a time, while it reads the current one.
+ * Encodes the next page of a client that fetches large pages of one size, while it reads the earlier ones.
  * A prefetched page is sent only for a request that the spool has validated, and rows never change once some have been
  * delivered. Thread-safe.
  */
@@ -23,8 +24,11 @@ final class PagePrefetcher {
 
     private static final long MIN_PART_VALUE_COUNT = 1 << 16;
     private static final int MAX_PART_COUNT = 8;
+    private static final Page NO_PAGE = new Page(0, 0, false, false);
 
-    /** The request that a query's client is expected to send next. */
+    private record PageStart(Query query, long offset) {}
+
+    /** A request that a query's client is expected to send, or has just sent. */
     private static final class Prediction {
         final Page page;
         final String format;
@@ -46,8 +50,7 @@ final class PagePrefetcher {
         }
 
         boolean matches(Request request) {
-            return page.offset() == request.page().offset()
-                    && page.rowCount() == request.page().rowCount()
+            return page.rowCount() == request.page().rowCount()
                     && !request.page().endOfResults()
                     && format.equals(request.format());
         }
@@ -76,7 +79,9 @@ final class PagePrefetcher {
         }
     }
 
-    private final Map<Query, Prediction> predictions = new ConcurrentHashMap<>();
+    private final Map<PageStart, Prediction> predictions = new ConcurrentHashMap<>();
+    private final AtomicInteger activeSendCount = new AtomicInteger();
+    private final int cpuCount;
     private final FairExecutor executor;
     private final FairQuota quota;
     private final int maxPartCount;
@@ -84,47 +89,61 @@ final class PagePrefetcher {
     PagePrefetcher(FairExecutor executor, int cpuCount, FairQuota quota) {
         this.executor = executor;
         this.quota = quota;
+        this.cpuCount = cpuCount;
         maxPartCount = Math.min(MAX_PART_COUNT, cpuCount);
     }
 
     void sendPage(Request request) {
-        Prediction prediction = predictions.remove(request.query());
+        // Parallel requests arrive in any order. This entry matches none, and keeps the page from being predicted
+        // again.
+        Prediction received = new Prediction(NO_PAGE, "", CompletableFuture.completedFuture(null), false);
+        PageStart start = new PageStart(request.query(), request.page().offset());
+        Prediction prediction = predictions.put(start, received);
+        scheduleExpiry(start, received);
         if (prediction == null || !prediction.matches(request)) {
             if (prediction != null) {
                 prediction.discard();
             }
-            sendAndPredict(request, request.createBody(), /* isSequential= */ false, /* allowsPrefetch= */ true);
+            sendAndPredict(request, request.createBody(), /* isWorthwhile= */ false, /* allowsPrefetch= */ true);
             return;
         }
-        boolean isSequential = prediction.previousSend.isDone();
+        // Parallel fetches already use one thread each, so they gain only from further idle ones.
+        boolean isWorthwhile = prediction.previousSend.isDone() || 2 * (activeSendCount.get() + 1) <= cpuCount;
         PrefetchedPage prefetched = prediction.prefetched;
         if (prefetched == null) {
-            sendAndPredict(request, request.createBody(), isSequential, prediction.allowsPrefetch);
+            sendAndPredict(request, request.createBody(), isWorthwhile, prediction.allowsPrefetch);
             return;
         }
         var _ = prefetched.whenEncoded().whenComplete((_, failure) -> {
             if (failure != null) {
                 prefetched.close();
             }
-            sendAndPredict(request, failure == null ? prefetched : request.createBody(), isSequential, failure == null);
+            sendAndPredict(request, failure == null ? prefetched : request.createBody(), isWorthwhile, failure == null);
         });
     }
 
-    private void sendAndPredict(Request request, ChunkSource body, boolean isSequential, boolean allowsPrefetch) {
+    private void sendAndPredict(Request request, ChunkSource body, boolean isWorthwhile, boolean allowsPrefetch) {
         Query query = request.query();
         CompletableFuture<Boolean> send = new CompletableFuture<>();
-        if (!request.page().endOfResults()) {
+        PageStart nextStart = new PageStart(query, request.page().getNextOffset());
+        if (!request.page().endOfResults() && !predictions.containsKey(nextStart)) {
             Page nextPage =
                     new Page(request.page().getNextOffset(), request.page().rowCount(), false, false);
             Prediction next = new Prediction(nextPage, request.format(), send, allowsPrefetch);
             // The rest of the quota is for the pages that clients are waiting for.
             boolean hasMemory = quota.getReservedAmount() < quota.getCapacity() / 4;
-            if (isSequential && allowsPrefetch && hasMemory && query.getRowCount() > nextPage.getNextOffset()) {
+            if (isWorthwhile && allowsPrefetch && hasMemory && query.getRowCount() > nextPage.getNextOffset()) {
                 next.prefetched = prefetchPage(query, nextPage, request.encoders());
             }
-            addPrediction(query, next);
+            if (predictions.putIfAbsent(nextStart, next) == null) {
+                scheduleExpiry(nextStart, next);
+            } else {
+                next.discard();
+            }
         }
-        var _ = request.sender().apply(body).thenRun(() -> send.complete(true));
+        var _ = request.sender().apply(body).whenComplete((_, _) -> send.complete(true));
+        activeSendCount.incrementAndGet();
+        var _ = send.thenRun(activeSendCount::decrementAndGet);
     }
 
     private PrefetchedPage prefetchPage(Query query, Page page, Function<Page, PageEncoder> encoders) {
@@ -138,13 +157,9 @@ final class PagePrefetcher {
                 quota.openReservation(query.getResourceOwner(), /* isInteractive= */ false));
     }
 
-    private void addPrediction(Query query, Prediction prediction) {
-        Prediction replaced = predictions.put(query, prediction);
-        if (replaced != null) {
-            replaced.discard();
-        }
+    private void scheduleExpiry(PageStart start, Prediction prediction) {
         EXPIRY.execute(() -> {
-            if (predictions.remove(query, prediction)) {
+            if (predictions.remove(start, prediction)) {
                 prediction.discard();
             }
         });

@@ -92,6 +92,26 @@ class PagePrefetchTest {
         }
     }
 
+    @Test
+    void parallelFetchesInAnyOrderGetTheirOwnPages() {
+        try (ApiHarness api = new ApiHarness(directory, "node.cpu_count=8")) {
+            String queryId = spoolPages(api, 9);
+            for (List<Integer> pageIndexes : List.of(List.of(0, 1, 2), List.of(4, 3, 5), List.of(6, 8, 7))) {
+                var replies = pageIndexes.stream()
+                        .map(index -> api.fetchAsync(
+                                queryId, "limit=" + PAGE_ROW_COUNT + "&offset=" + index * PAGE_ROW_COUNT))
+                        .toList();
+                for (int index = 0; index < replies.size(); index++) {
+                    replies.get(index)
+                            .join()
+                            .assertPage((long) pageIndexes.get(index) * PAGE_ROW_COUNT, PAGE_ROW_COUNT, false);
+                }
+            }
+            api.deleteQuery(queryId);
+            api.waitUntilEmpty();
+        }
+    }
+
     private static String spoolPages(ApiHarness api, int pageCount) {
         String queryId =
                 api.submitQuery(FakeQuery.createProducing((long) pageCount * PAGE_ROW_COUNT + 1), ",\"retain\":true");
