@@ -47,7 +47,7 @@ public final class CatalogClient {
      *
      * @param version a committed version that includes the commands
      * @param committedChangeIds the changes whose {@link CatalogCommand.Commit} was valid
-     * @param localConfirmation completes once this coordinator uses that version, and {@code confirmation} can no longer fail
+     * @param localConfirmation completes once this coordinator uses that version, and no unlimited lease lacks it
      * @param confirmation completes once every lease holder uses that version
      */
     public record Outcome(
@@ -222,6 +222,7 @@ public final class CatalogClient {
             case ValidationResponse response -> validator.receiveResponse(senderId, response);
             case ApplyRequest(VersionDelta delta) -> acknowledgeVersion(senderId, delta, isRelayed);
             case ApplyResponse(long generation) -> confirmations.recordAppliedGeneration(senderId, generation);
+            case Envelope.NoticeResponse(long generation) -> confirmations.recordNotice(senderId, generation);
             case RecoveryResponse response -> {
                 if (recovery == null || !recovery.tryAddResponse(senderId, response)) {
                     node.sendMessage(senderId, new Envelope.RecoveryRequest(response.recoveryId(), true));

@@ -384,6 +384,8 @@ public final class CatalogNode {
             voter.serveRequest(senderId, request);
         } else if (body instanceof ValidationRequest request && voter != null) {
             voter.answerValidation(senderId, request);
+        } else if (body instanceof Envelope.ExpiryNotice notice && voter != null) {
+            voter.receiveNotice(senderId, notice);
         } else if (body instanceof LogResponse response && !response.clientId().equals(self.id())) {
             sendMessage(response.clientId(), response);
         } else if (body instanceof Heartbeat heartbeat && heartbeat.requestsReply()) {

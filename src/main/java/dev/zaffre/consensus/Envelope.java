@@ -72,6 +72,11 @@ record Envelope(
     /** A voter answers only if its log ends with the sender's {@code lease}. See {@link LeaseValidator}. */
     record ValidationRequest(long requestId, Lease lease) implements Body {}
 
-    /** {@code lastGeneration} is the newest in the voter's durable log, committed or not. */
-    record ValidationResponse(long requestId, long lastGeneration) implements ClientMessage {}
+    /** {@code noticedGeneration} is that of the newest {@link ExpiryNotice} that the voter has received. */
+    record ValidationResponse(long requestId, long noticedGeneration) implements ClientMessage {}
+
+    /** Asks a voter to validate no more leases of holders that lack the committed {@code generation}. */
+    record ExpiryNotice(long generation) implements Body {}
+
+    record NoticeResponse(long generation) implements ClientMessage {}
 }

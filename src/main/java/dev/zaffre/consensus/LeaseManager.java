@@ -137,7 +137,7 @@ final class LeaseManager {
         }
     }
 
-    /** {@code readState} returns a state whose version and own lease no commit before its call has superseded. */
+    /** {@code readState} returns a state whose version no confirmation, and whose own lease no commit, before its call has superseded. */
     private CompletableFuture<?> renewLease(Supplier<CompletableFuture<LogState>> readState) {
         long expiryNanos = environment.getNanos() + Lease.DURATION.toNanos();
         long expectedInvalidationCount = invalidationCount;

@@ -10,8 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 
 /**
- * Validates a lease without a leader and without a write. Every majority has a voter whose durable log contains all earlier
- * commits. So if no log of a majority changes the lease, ends the group or has a later version, then no such commit exists.
+ * Validates a lease without a leader and without a write. If no durable log of a majority changes the lease or ends the group,
+ * then no such commit exists. A later version does not matter, committed or not, until a writer counts on the lease's expiry, and
+ * {@link Confirmations} first tells a majority of that.
  */
 final class LeaseValidator {
     private record Validation(
@@ -25,7 +26,7 @@ final class LeaseValidator {
     }
 
     /**
-     * Returns a committed state with every version that was committed before this call. Times out if {@code lease}, which is
+     * Returns a committed state with every version that was confirmed before this call. Times out if {@code lease}, which is
      * this node's in a committed state of {@code group}, was replaced before this call, or if the node leaves {@code group}.
      */
     CompletableFuture<LogState> validateLease(VoterGroup group, Lease lease) {
@@ -44,7 +45,7 @@ final class LeaseValidator {
     void receiveResponse(String voterId, ValidationResponse response) {
         Validation validation = validationsByRequestId.get(response.requestId());
         if (validation != null) {
-            validation.generationsByVoterId().put(voterId, response.lastGeneration());
+            validation.generationsByVoterId().put(voterId, response.noticedGeneration());
         }
         completeValidations();
     }

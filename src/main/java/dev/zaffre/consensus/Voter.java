@@ -52,6 +52,9 @@ final class Voter {
     private boolean hasWriteFailed;
     private boolean isFenced;
 
+    /** It needs no write, because a restarted voter validates no lease. */
+    private long noticedGeneration;
+
     /** {@code lastState} is the state after {@code appliedLog}, so each entry is applied once. */
     private VoterLog appliedLog = VoterLog.EMPTY;
 
@@ -183,10 +186,13 @@ final class Voter {
         }
         LogState state = getLastState();
         if (!state.isFinal() && request.lease().equals(state.leases().get(senderId))) {
-            node.sendMessage(
-                    senderId,
-                    new ValidationResponse(request.requestId(), state.version().generation()));
+            node.sendMessage(senderId, new ValidationResponse(request.requestId(), noticedGeneration));
         }
+    }
+
+    void receiveNotice(String senderId, Envelope.ExpiryNotice notice) {
+        noticedGeneration = Math.max(noticedGeneration, notice.generation());
+        node.sendMessage(senderId, new Envelope.NoticeResponse(notice.generation()));
     }
 
     /** On the leader, tries to end the group in favor of one that names the current processes of the same voters. */

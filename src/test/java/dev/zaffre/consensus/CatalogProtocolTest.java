@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scripted faults in simulated time. {@link AppendHistory} checks every read throughout. */
 @ParameterizedClass
@@ -72,7 +71,31 @@ class CatalogProtocolTest {
     }
 
     @Test
-    void votersWithALaterVersionExtendNoLease() {
+    void votersWithANoticeOfALaterVersionExtendNoLease() {
+        CompletableFuture<?> append = commitWithoutReachingTheOtherCoordinator();
+        // The voters get the notice, but the version that they relay is lost.
+        cluster.listMachines().forEach(machine -> cluster.blockLink(machine, getCoordinator(1)));
+        history.runFor(Duration.ofMillis(400));
+        cluster.dropBlockedMessages();
+        cluster.healNetwork();
+
+        isolateWriterAndDelayTheElection();
+
+        history.runFor(RESUMPTION_LIMIT);
+        assertThat(append).isCompleted();
+    }
+
+    @Test
+    void aWriterWhoseNoticeIsLostConfirmsNothing() {
+        CompletableFuture<?> append = commitWithoutReachingTheOtherCoordinator();
+
+        isolateWriterAndDelayTheElection();
+
+        history.runFor(RESUMPTION_LIMIT);
+        assertThat(append).isCompletedExceptionally();
+    }
+
+    private CompletableFuture<?> commitWithoutReachingTheOtherCoordinator() {
         startCluster(2, 3, 0);
         CatalogNode writer = getCoordinator(0).getNode();
         LogState initialState = writer.getCommittedState();
@@ -81,12 +104,12 @@ class CatalogProtocolTest {
         assertThat(history.runUntil(
                         COMMIT_LIMIT, () -> !writer.getCommittedState().equals(initialState)))
                 .isTrue();
+        return append;
+    }
 
+    private void isolateWriterAndDelayTheElection() {
         cluster.partitionNetwork(List.of(getCoordinator(0)));
         cluster.listMachines().subList(1, 5).forEach(machine -> machine.writeDuration = Duration.ofSeconds(3));
-
-        history.runFor(RESUMPTION_LIMIT);
-        assertThat(append).isCompleted();
     }
 
     @Test
@@ -283,14 +306,13 @@ class CatalogProtocolTest {
                 .isFalse();
     }
 
-    @Test
-    @ExpectedToFail(
-            "Only the next leader can tell whether the last entry is committed, and its election takes several writes")
-    void statementsContinueAfterALeadersLossDuringACommitIfWritesTakeSeconds() {
+    @ParameterizedTest
+    @ValueSource(ints = {500, 1_000, 2_000})
+    void statementsContinueAfterALeadersLossDuringACommitIfWritesTakeSeconds(int writeMillis) {
         startCluster(2, 3, 0);
-        cluster.listMachines().forEach(machine -> machine.writeDuration = Duration.ofSeconds(2));
+        cluster.listMachines().forEach(machine -> machine.writeDuration = Duration.ofMillis(writeMillis));
         var _ = history.appendToken(getCoordinator(0));
-        history.runFor(Duration.ofSeconds(1));
+        history.runFor(Duration.ofMillis(writeMillis / 2));
 
         getCoordinator(0).kill();
 

@@ -15,7 +15,6 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recoveries and diverged histories in simulated time. {@link AppendHistory} checks every read throughout. */
 @ParameterizedClass
@@ -109,12 +108,23 @@ class CatalogRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "A fenced voter cannot tell a dead coordinator from one that has started an epoch behind a partition")
-    void anInterruptedRecoveryEndsWithoutAnOperator() {
-        interruptRecovery();
+    void fencedVotersWaitForASilentRecoveryBecauseItMayContinue() {
+        workers.forEach(Machine::pause);
+        workers.getFirst().restart(workers.getFirst().disk);
+        CompletableFuture<Boolean> recovery = first.getClient().recoverCluster(Set.of());
+        history.runFor(Duration.ofSeconds(6));
+        // To the others, this is the crash of interruptRecovery. A commit of theirs would be missing from the logs that
+        // it has read.
+        first.pause();
+        workers.forEach(Machine::resume);
+        history.runFor(TIMEOUT);
 
+        assertThat(history.tryAppend(second, TIMEOUT)).isFalse();
+
+        first.resume();
         assertAppends(second);
+        assertThat(recovery).isDone();
+        assertAppends(first);
     }
 
     @ParameterizedTest

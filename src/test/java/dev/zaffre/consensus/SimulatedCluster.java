@@ -104,6 +104,11 @@ final class SimulatedCluster {
         }
     }
 
+    /** Loses the messages that are held back, as a connection that is reset does. */
+    void dropBlockedMessages() {
+        blockedDeliveries.clear();
+    }
+
     void healNetwork() {
         blockedLinks.clear();
         blockedDeliveries.forEach(delivery -> addEvent(random.nextLong(50_000_000), delivery));
