@@ -1,5 +1,7 @@
 package dev.zaffre.dispatch;
 
+import dev.zaffre.execution.expression.UnnestOperator;
+
 import com.google.common.collect.Iterables;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.dispatch.layout.TaskGroup;
@@ -153,7 +155,8 @@ final class PipelineAssembler {
         return switch (step) {
             case PlanNode.Values values -> context -> new ValuesOperator(values, context);
             case PlanNode.Project project -> new ProjectOperatorFactory(project);
-            case PlanNode.RandomColumn _ -> RandomColumnOperator::new;
+            case PlanNode.Unnest unnest -> context -> new UnnestOperator(unnest, context);
+case PlanNode.RandomColumn _ -> RandomColumnOperator::new;
             case PlanNode.Expand expand -> new ExpandOperatorFactory(expand);
             case PlanNode.Aggregate aggregate -> new AggregateFactory(aggregate);
             case PlanNode.Sort sort -> new SortFactory(sort);

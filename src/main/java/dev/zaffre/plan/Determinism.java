@@ -117,7 +117,7 @@ public record Determinism(boolean hasSameRows, Order order, Set<Integer> volatil
             case PlanNode.Limit _ -> new Determinism(hasSameRows && isSorted(), order, volatileColumns);
             case PlanNode.Aggregate aggregate ->
                 reorderRows(aggregate.calls().stream().allMatch(Determinism::ignoresRowOrder));
-            case PlanNode.Expand _, PlanNode.ImageRows _, PlanNode.PartitionedJoin _ ->
+            case PlanNode.Expand _, PlanNode.Unnest _, PlanNode.ImageRows _, PlanNode.PartitionedJoin _ ->
                 reorderRows(/* isDeterministic= */ true);
             default -> reorderRows(/* isDeterministic= */ false);
         };

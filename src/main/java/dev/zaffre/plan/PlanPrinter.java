@@ -78,7 +78,8 @@ public final class PlanPrinter {
             case PlanNode.RemoteSource source -> "RemoteSource fragments=" + source.fragmentIds();
             case PlanNode.Project project ->
                 "Project " + formatAll(project.projections()) + formatOption("filter", project.filter());
-            case PlanNode.RandomColumn _ -> "RandomColumn";
+            case PlanNode.Unnest _ -> "Unnest";
+case PlanNode.RandomColumn _ -> "RandomColumn";
             case PlanNode.Expand expand -> "Expand " + format(expand.projectionLists(), PlanPrinter::formatAll);
             case PlanNode.BroadcastJoin join ->
                 "BroadcastJoin " + join.joinType() + " image=" + join.imageId() + formatJoinOptions(join);

@@ -109,7 +109,12 @@ public enum ScalarFunction {
     CHR,
     /** The digest of the bytes, in hexadecimal. */
     MD5,
-    /** (string, pattern literal): whether the pattern matches anywhere. */
+    /** (argument..., name literal): that {@code TextFunction} of strings and integers. It may return NULL. */
+TEXT_FUNCTION,
+/** Two integers, as is BITWISE_OR. */
+BITWISE_AND,
+BITWISE_OR,
+/** (string, pattern literal): whether the pattern matches anywhere. */
     REGEXP_LIKE,
     /** (string, pattern literal, replacement literal, flags literal). */
     REGEXP_REPLACE,

@@ -148,7 +148,7 @@ class SessionTest {
 
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", quoteCharacter = '`', textBlock = """
-            SELECT array_agg(relname) FROM pg_class => array_agg is not supported
+            SELECT max(relacl) FROM pg_class => have no order
             SELECT missing FROM pg_index => missing
             SELECT set_config('jit', 'on', false) FROM numbers => set_config is supported only
             SELECT current_setting('missing') => Unknown session parameter

@@ -62,11 +62,13 @@ class RefusalTest {
             SELECT to_char(sale_date, 'DDth') FROM sales         | The pattern 'DDth' of to_char
             SELECT regexp_replace('a', 'a', 'b', 'x')            | The flags of regexp_replace are 'x'
             SELECT lag(amount, quantity) OVER () FROM sales      | The offset of lag
-            SELECT * FROM events                                 | Column 'tags' of table 'Events'
+            SELECT tags FROM events                              | Column 'tags' of table 'Events'
             SELECT count(*) FROM customer_profile                | on its key 'customer_id'
             SELECT 1 FROM sales JOIN customer_profile ON city = channel | on its key 'customer_id'
             SELECT 1 FROM customer_profile LEFT JOIN sales USING (customer_id) | on its key 'customer_id'
-            SELECT 1, generate_series(1, 3)                      | generate_series outside FROM
+            SELECT 1 WHERE generate_series(1, 3) = 1             | generate_series returns rows
+            SELECT ARRAY[quantity] FROM sales ORDER BY 1         | INTEGER[] have no order
+            SELECT ARRAY[ARRAY[1]]                               | several dimensions
             """)
     void unsupportedSqlNamesTheFeature(String sql, String expectedMessage) {
         assertRefused(sql, ErrorCode.UNSUPPORTED, expectedMessage);

@@ -1,5 +1,10 @@
 package dev.zaffre.sql;
 
+import dev.zaffre.plan.access.Securable;
+import dev.zaffre.plan.access.Authorizer;
+import dev.zaffre.plan.access.AccessRules;
+import dev.zaffre.plan.access.Principal;
+
 import dev.zaffre.common.Configuration;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.MaterializedView;
@@ -83,10 +88,11 @@ final class ViewCatalog implements Catalog {
                         view.definition().listOutputColumns().stream()
                                 .map(column -> RetailCatalog.createColumn(column.name(), column.type(), 0))
                                 .toArray(TableColumn[]::new)));
-        return Stream.concat(tables.listTables().stream(), views)
-                .filter(table -> !hiddenNames.contains(table.name()))
-                .toList();
-    }
+        return Stream.concat(tables.listTables().stream(), views).toList(); }
+
+@Override public Authorizer getAuthorizer() {
+ return new Authorizer(new Principal("reader", false, Set.of()), new AccessRules() {
+  @Override public String findOwner(Securable object) { return hiddenNames.contains(object.name()) ? null : "reader"; } }); }
 
     @Override
     public List<MaterializedView> listViews(TableSchema table) {
@@ -97,7 +103,7 @@ final class ViewCatalog implements Catalog {
 
     @Override
     public MaterializedView findView(String name) {
-        return hiddenNames.contains(name) ? null : viewsByName.get(name);
+        return viewsByName.get(name);
     }
 
     @Override

@@ -251,11 +251,9 @@ class ViewRewriteTest {
     void visibilityAppliesToTheQueryAsWritten() {
         catalog.hiddenNames.add("by_product");
         assertThat(listFactSources(BY_CHANNEL)).containsExactly("by_product");
-        assertThatThrownBy(() -> listFactSources("SELECT * FROM by_product")).hasMessageContaining("not found");
+        assertThatThrownBy(() -> listFactSources("SELECT * FROM by_product")).hasMessageContaining("lacks the SELECT");
         catalog.hiddenNames.add("sales");
-        assertThat(catalog.explain(new SqlStatement("SELECT * FROM by_customer")))
-                .contains("Scan by_customer[");
-        assertThatThrownBy(() -> listFactSources(BY_CHANNEL)).hasMessageContaining("not found");
+        assertThatThrownBy(() -> listFactSources(BY_CHANNEL)).hasMessageContaining("lacks the SELECT");
     }
 
     @Test

@@ -3,7 +3,7 @@ package dev.zaffre.protocol.postgres;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.zaffre.sql.parser.ArrayText;
+import dev.zaffre.common.ArrayText;
 import dev.zaffre.sql.system.PostgresType;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;

@@ -13,7 +13,7 @@ record DescribedColumns(int columnCount, long nameAndTypeHash, long scaleHash) {
         Hasher scales = Hashing.murmur3_128().newHasher();
         for (Column column : columns) {
             namesAndTypes
-                    .putInt(PostgresType.from(column.type()).getOid())
+                    .putInt(PostgresType.getOid(column.type()))
                     .putInt(column.name().length())
                     .putUnencodedChars(column.name());
             scales.putInt(column.type().scale());

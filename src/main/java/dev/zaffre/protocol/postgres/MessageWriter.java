@@ -111,12 +111,11 @@ final class MessageWriter {
             buffer.writeShort(columns.size());
             for (int index = 0; index < columns.size(); index++) {
                 Column column = columns.get(index);
-                PostgresType type = PostgresType.from(column.type());
+                
                 writeString(column.name());
                 // The source table and column are unknown.
                 buffer.writeInt(0).writeShort(0);
-                buffer.writeInt(type.getOid())
-                        .writeShort(type.getSize())
+                buffer.writeInt(PostgresType.getOid(column.type())).writeShort(PostgresType.getSize(column.type()))
                         .writeInt(hasFixedScales ? PostgresType.computeModifier(column.type()) : -1);
                 buffer.writeShort(formats.isBinary(index) ? 1 : 0);
             }

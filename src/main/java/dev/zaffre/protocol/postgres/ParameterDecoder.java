@@ -1,5 +1,7 @@
 package dev.zaffre.protocol.postgres;
 
+import dev.zaffre.execution.expression.function.TextTypes;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -98,7 +100,7 @@ final class ParameterDecoder {
             case DATE, TIMESTAMP, TIMESTAMPTZ -> parseDateTime(type, text, zone);
             case INTERVAL -> Literal.of(Type.INTERVAL, IntervalParser.parse(text, "second"));
             case UUID -> Uuids.normalizeText(text);
-            case NAME, TEXT, BPCHAR, VARCHAR, OID -> text;
+            case NAME, TEXT, BPCHAR, VARCHAR, OID, TIME, JSON, JSONB -> text;
         };
     }
 
@@ -131,7 +133,9 @@ final class ParameterDecoder {
             case FLOAT8 -> input.getDouble();
             case NUMERIC -> readNumeric(input);
             case BYTEA -> readRemainder(input);
-            case NAME, TEXT, BPCHAR, VARCHAR -> UserText.decodeUtf8(readRemainder(input), subject);
+            case NAME, TEXT, BPCHAR, VARCHAR, JSON -> UserText.decodeUtf8(readRemainder(input), subject);
+case JSONB -> { checkArgument(input.get() == BinaryFormat.JSONB_VERSION); yield UserText.decodeUtf8(readRemainder(input), subject); }
+case TIME -> TextTypes.formatTime(input.getLong());
             case UUID -> new UUID(input.getLong(), input.getLong()).toString();
             case INTERVAL -> {
                 long micros = input.getLong();

@@ -91,7 +91,7 @@ final class AggregateBinder {
                 groupKeys,
                 inputOrder,
                 accumulators,
-                calls.stream().map(BoundCall::name).toList(),
+                calls.stream().map(call -> CollectingAggregates.NAMES.contains(call.name()) ? "string_agg" : call.name()).toList(),
                 calls.stream().anyMatch(BoundCall::isDistinct));
         Relation input = inputs.extend(binder.getInput(0));
         Projection arguments = new Projection(columns, input);
@@ -165,9 +165,10 @@ final class AggregateBinder {
         ColumnReference filter = call.filter();
         Function<Expression, ColumnReference> addArgument =
                 value -> arguments.assign(filter == null ? value : createCase(filter, value));
-        if (name.equals("array_agg")) {
-            return bindArrayAggregate(addArgument.apply(Scalars.TRUE));
-        }
+if (CollectingAggregates.NAMES.contains(name)) { return new CollectingAggregates(context.functions, orderedAggregates, addArgument).bind(syntax, call.operands()); }
+if (name.startsWith("percentile_") && call.operands().getFirst() instanceof Literal fractions && fractions.type().isArray() && fractions.text() != null) {
+ return context.functions.bindFunction("array", ArrayElements.parseText(fractions.text(), syntax.position()).stream()
+   .map(fraction -> orderedAggregates.bind(name, syntax.withinGroup(), List.of(fraction, call.operands().getLast()), syntax.isDistinct(), addArgument)).toList()); }
         if (OrderedAggregates.NAMES.contains(name)) {
             return orderedAggregates.bind(
                     name,
@@ -181,8 +182,10 @@ final class AggregateBinder {
         }
         List<Expression> operands = call.operands()
                 .subList(0, call.operands().size() - syntax.orderBy().size());
-        if (name.equals("count")
-                && operands.isEmpty()
+        if (name.equals("approx_distinct") && operands.size() == 2) {
+// The count is exact, so it meets any standard error.
+operands = operands.subList(0, 1); }
+if (name.equals("count") && operands.isEmpty()
                 && filter == null
                 && groupingSets.getSets().size() == 1) {
             return accumulators.add(AggregateCall.Function.COUNT_ROWS, null, false, Type.BIGINT);
@@ -198,18 +201,6 @@ final class AggregateBinder {
                                 && primitive != AggregateCall.Function.MIN
                                 && primitive != AggregateCall.Function.MAX,
                         type));
-    }
-
-    /** Arrays are not values, but tools aggregate them over empty system relations. There it fails only if {@code marker} has a value. */
-    private Expression bindArrayAggregate(ColumnReference marker) {
-        String message = "array_agg is not supported";
-        if (!context.hasReadSystemCatalog) {
-            throw createUnsupportedError(message);
-        }
-        Expression count = accumulators.add(AggregateCall.Function.COUNT, marker, false, Type.BIGINT);
-        return createCase(
-                createPredicate(ScalarFunction.GREATER_THAN, count, Literal.of(Type.BIGINT, 0)),
-                Scalars.raise(Type.VARCHAR, ErrorCode.UNSUPPORTED, message));
     }
 
     private Expression bindGrouping(List<SqlExpression> arguments) {

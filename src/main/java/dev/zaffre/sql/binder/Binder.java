@@ -42,9 +42,7 @@ public final class Binder {
 
     /** Returns the type of a column that is declared as {@code type}. */
     public static Type resolveType(TypeReference type) {
-        if (type.isArray()) {
-            throw createUnsupportedError(type.position(), "Array types are not supported");
-        }
+        
         return locateErrors(type.position(), () -> FunctionBinder.resolveType(ExpressionBinder.toTypeName(type)));
     }
 

@@ -105,7 +105,7 @@ record DomainJoin(Relation relation, Map<ColumnReference, ColumnReference> domai
                                     .map(list -> input.rewrite(Relations.<Expression>concatenate(list, outerColumns)))
                                     .toList()));
                 case Aggregate aggregate -> rebuildAggregate(aggregate, input);
-                case RandomColumn random -> input.withRelation(Relations.mapInputs(random, _ -> input.relation));
+                case RandomColumn _, Relation.Unnest _ -> input.withRelation(Relations.mapInputs(relation, _ -> input.relation));
                 case Window window ->
                     input.withRelation(new Window(
                             input.relation,
@@ -115,13 +115,20 @@ record DomainJoin(Relation relation, Map<ColumnReference, ColumnReference> domai
                             window.calls(),
                             null));
                 case Sort sort when !sort.dropsRows() -> input;
-                default ->
-                    throw createUnsupportedError(
-                            "LIMIT and OFFSET in a correlated subquery are supported only as a final LIMIT 1 or in EXISTS");
+case Sort sort -> limitEachGroup(sort, input);
+ default -> throw new IllegalArgumentException("The relation " + relation.getClass() + " cannot be correlated");
             };
         }
 
-        private DomainJoin rebuildAggregate(Aggregate aggregate, DomainJoin input) {
+        /** Applies OFFSET and LIMIT to the rows of each value of the domain. */
+private DomainJoin limitEachGroup(Sort sort, DomainJoin input) {
+ WindowBuilder windows = new WindowBuilder(columns, _ -> false);
+ ColumnReference number = windows.addRowNumber(new WindowBuilder.Keys(input.listColumns(), sort.order()));
+ return input.withRelation(new Filter(windows.build(input.relation), List.of(
+   createPredicate(ScalarFunction.GREATER_THAN, number, toLiteral(sort.offset())),
+   createPredicate(ScalarFunction.LESS_THAN_OR_EQUAL, number, toLiteral(sort.getEnd()))))); }
+
+private DomainJoin rebuildAggregate(Aggregate aggregate, DomainJoin input) {
             Aggregate groups = new Aggregate(
                     input.relation, concatenate(aggregate.keys(), input.listColumns()), aggregate.aggregations());
             if (!aggregate.keys().isEmpty()) {

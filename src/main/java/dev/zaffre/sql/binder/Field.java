@@ -14,14 +14,18 @@ final class Field {
     /** Whether the letter case of the name comes from a stored table instead of the statement. */
     final boolean hasStoredName;
 
-    private final @Nullable Supplier<ZaffreException> denial;
+    /** False for a stored column of a nested or otherwise unsupported type. */
+final boolean hasSqlType;
+
+private final @Nullable Supplier<ZaffreException> denial;
 
     Field(String name, Expression value, ColumnRegistry columns) {
         this.name = name;
         this.value = value;
         ColumnRegistry.Origin origin = columns.findOrigin(value);
         this.hasStoredName = origin != null && origin.column().name().equals(name);
-        this.denial = columns.findDenial(value);
+        this.hasSqlType = origin == null || origin.column().type() != null;
+this.denial = columns.findDenial(value);
     }
 
     /** Throws PERMISSION_DENIED if the user may not read the column. */

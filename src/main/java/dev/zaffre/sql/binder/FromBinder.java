@@ -68,8 +68,7 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
         return switch (item) {
             case NamedTable table ->
                 nameTable(bindNamedTable(table.name()), table.name().parts().getLast(), table.alias());
-            case DerivedTable table
-            when table.isLateral() -> throw createUnsupportedError(item.position(), "LATERAL is not supported");
+            
             case DerivedTable table ->
                 nameTable(new QueryBinder(context).bind(table.query(), scope), null, table.alias());
             case TableFunction function ->
@@ -123,13 +122,7 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
         SystemCatalog.ConstantTable systemTable =
                 table == null ? context.systemCatalog.findRelation(name.findQualifier(), name.getSimpleName()) : null;
         if (systemTable != null) {
-            context.hasReadSystemCatalog = true;
-            List<ColumnReference> fields = systemTable.columns().stream()
-                    .map(column -> context.columns.create(column.type()))
-                    .toList();
-            return new QueryResult(
-                    new BoundRelation(new Relation.Values(fields, systemTable.rows()), fields),
-                    systemTable.columns().stream().map(Column::name).toList());
+return bindConstantTable(systemTable);
         }
         if (table == null) {
             throw TableResolver.createUnknownTableError(name);
@@ -209,20 +202,12 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
     }
 
     private QueryResult bindFunction(TableFunction function) {
-        String name = FunctionNames.getName(function.call());
-        if (!name.equals(SeriesRows.FUNCTION_NAME) || function.hasOrdinality()) {
-            throw createUnsupportedError(
-                    function.position(),
-                    function.hasOrdinality()
-                            ? "WITH ORDINALITY is not supported"
-                            : "Table functions other than generate_series are not supported");
-        }
-        List<Expression> arguments = new ExpressionBinder(
-                        context, scope.createChild(Namespace.EMPTY), context.createSingleRow())
-                .bindAll(function.call().arguments());
-        BoundRelation rows = locateErrors(
-                function.position(), () -> SeriesRows.create(context, context.functions.bindSeries(arguments)));
-        Alias alias = function.alias();
-        return new QueryResult(rows, List.of(alias == null ? name : alias.name().text()));
-    }
+ SystemCatalog.ConstantTable systemTable = function.call().arguments().isEmpty() ? context.systemCatalog.findFunctionRows(FunctionNames.getName(function.call())) : null;
+ return systemTable != null ? bindConstantTable(systemTable)
+  : new SetCalls(context, new ComputedValues(scope.createChild(Namespace.EMPTY)), context.createSingleRow()).bindTableFunction(function, /* isAlone= */ true); }
+
+ private QueryResult bindConstantTable(SystemCatalog.ConstantTable table) {
+  context.hasReadSystemCatalog = true;
+  List<ColumnReference> fields = table.columns().stream().map(column -> context.columns.create(column.type())).toList();
+  return new QueryResult(new BoundRelation(new Relation.Values(fields, table.rows()), fields), table.columns().stream().map(Column::name).toList()); }
 }

@@ -24,7 +24,7 @@ public final class FunctionNames {
 
     /** The aggregates that cannot have OVER. */
     static final Set<String> GROUP_ONLY_NAMES = Set.copyOf(Sets.union(
-            OrderedAggregates.NAMES, Set.of(GROUPING, "array_agg", "approx_distinct", "approx_count_distinct")));
+            Sets.union(OrderedAggregates.NAMES, CollectingAggregates.NAMES), Set.of(GROUPING, "approx_distinct", "approx_count_distinct")));
 
     private FunctionNames() {}
 

@@ -1,5 +1,9 @@
 package dev.zaffre.sql.binder;
 
+import org.jspecify.annotations.Nullable;
+import dev.zaffre.plan.Expression.ColumnReference;
+import static java.util.Objects.requireNonNull;
+
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.locateErrors;
@@ -56,17 +60,36 @@ final class JoinBinder {
         if (item instanceof JoinedTable join && needsEarlierTables(join, earlier.names())) {
             return joinRightSide(multiply(earlier, join.left()), join, earlier.names());
         }
-        Source later = from.bindItem(item).removeOrder();
-        return new Source(createProduct(earlier.rows(), later.rows()), later.names());
-    }
+        Sides sides = bindRightSide(earlier, item, Namespace.EMPTY, /* isInner= */ true);
+return new Source(sides.createProduct(), sides.rightNames()); }
+
+/** The inputs of a join. Without {@code right}, {@code left} already has the columns of both. */
+private record Sides(Relation left, @Nullable Relation right, List<Expression> conditions, List<ColumnReference> fields, Namespace rightNames) {
+ BoundRelation createProduct() { return new BoundRelation(right == null ? left : new Join(JoinKind.INNER, left, right, conditions), fields); } }
+
+/** Binds {@code item}, which may read the columns of {@code left} and {@code earlierNames} if it is lateral. */
+private Sides bindRightSide(Source left, FromItem item, Namespace earlierNames, boolean isInner) {
+ Scope scope = isLateral(item) ? from.scope().createChild(left.names(), earlierNames) : from.scope();
+ int readCount = scope.getReadCount();
+ Source right = new FromBinder(context, scope, from.countedTables()).bindItem(item).removeOrder();
+ Relation leftRows = left.rows().relation();
+ if (!isLateral(item) || scope.getReadCount() == readCount) {
+  return new Sides(leftRows, right.rows().relation(), List.of(), concatenate(left.rows().fields(), right.rows().fields()), right.names()); }
+ if (isInner && item instanceof FromItem.TableFunction function) {
+  // Applying the function to each row needs no join.
+  right = from.nameTable(new SetCalls(context, new ComputedValues(scope), left.rows()).bindTableFunction(function, /* isAlone= */ false), function.call().name().parts().getLast(), function.alias());
+  return new Sides(right.rows().relation(), null, List.of(), concatenate(left.rows().fields(), right.rows().fields()), right.names()); }
+ Join join = new Decorrelator(context, leftRows).joinRows(JoinKind.INNER, right.rows().relation(), null);
+ return new Sides(join.left(), join.right(), join.conditions(), concatenate(left.rows().fields(), right.rows().fields()), right.names()); }
+
+private static boolean isLateral(FromItem item) { return item instanceof FromItem.TableFunction || (item instanceof FromItem.DerivedTable table && table.isLateral()); }
 
     private static boolean needsEarlierTables(JoinedTable join, Namespace earlierNames) {
         if (join.alias() != null || join.kind() == FromItem.JoinKind.RIGHT || join.kind() == FromItem.JoinKind.FULL) {
             return false;
         }
         SqlExpression condition = join.condition();
-        return (condition != null
-                        && Syntax.contains(
+        return isLateral(join.right()) || isLateral(join.left()) || (condition != null && Syntax.contains(
                                 condition, node -> Syntax.isSubquery(node) || isColumnOf(node, earlierNames)))
                 || (join.left() instanceof JoinedTable left && needsEarlierTables(left, earlierNames));
     }
@@ -81,24 +104,18 @@ final class JoinBinder {
                 : names.tables().stream().anyMatch(table -> table.name().equalsIgnoreCase(tableName));
     }
 
-    private static BoundRelation createProduct(BoundRelation left, BoundRelation right) {
-        return new BoundRelation(
-                new Join(JoinKind.INNER, left.relation(), right.relation(), List.of()),
-                concatenate(left.fields(), right.fields()));
-    }
-
     private Source joinRightSide(Source left, JoinedTable join, Namespace earlierNames) {
         context.countQueryBlock();
-        Source right = from.bindItem(join.right()).removeOrder();
-        Namespace names = left.names().concatenate(right.names(), join.right().position());
-        BoundRelation product = createProduct(left.rows(), right.rows());
+        Sides inputs = bindRightSide(left, join.right(), earlierNames, join.kind() == FromItem.JoinKind.INNER);
+if (!inputs.conditions().isEmpty() && join.kind() != FromItem.JoinKind.INNER && join.kind() != FromItem.JoinKind.LEFT) {
+ throw createInvalidError(join.position(), "The right side of a " + join.kind() + " JOIN cannot read its left side"); }
+Namespace names = left.names().concatenate(inputs.rightNames(), join.right().position()); BoundRelation product = inputs.createProduct();
         List<Expression> conditions = new ArrayList<>();
         List<Identifier> usingColumns = join.isNatural()
-                ? listCommonColumns(left.names(), right.names(), join.position())
-                : join.usingColumns();
+                ? listCommonColumns(left.names(), inputs.rightNames(), join.position()) : join.usingColumns();
         if (!usingColumns.isEmpty()) {
             names = new Namespace(
-                    names.tables(), mergeColumns(join, usingColumns, left.names(), right.names(), conditions));
+                    names.tables(), mergeColumns(join, usingColumns, left.names(), inputs.rightNames(), conditions));
         }
         ComputedValues values = new ComputedValues(from.scope().createChild(names, earlierNames));
         SqlExpression condition = join.condition();
@@ -106,7 +123,8 @@ final class JoinBinder {
             BoundRelation matches = product.withRelation(Relations.filter(product.relation(), conditions));
             return new Source(ExpressionBinder.filterRows(context, values, matches, condition), names);
         }
-        List<Relation> sides = List.of(left.rows().relation(), right.rows().relation());
+        conditions.addAll(inputs.conditions());
+List<Relation> sides = List.of(inputs.left(), requireNonNull(inputs.right()));
         ExpressionBinder binder = new ExpressionBinder(
                 context, values, product.fields(), join.kind() == FromItem.JoinKind.RIGHT ? sides.reversed() : sides);
         if (condition != null) {

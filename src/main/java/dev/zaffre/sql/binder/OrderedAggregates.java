@@ -137,7 +137,8 @@ final class OrderedAggregates {
         Arguments.requireCount(name, operands, operandCount, operandCount);
         List<Expression> valueFirst = isStandardPercentile ? operands.reversed() : operands;
         ColumnReference value = addInput.apply(valueFirst.getFirst());
-        OrderKey order = new OrderKey(value, directions.stream().anyMatch(SortItem::isDescending), false);
+        Types.requireOrdered(EXTREMES.contains(name) ? operands.getLast() : value);
+OrderKey order = new OrderKey(value, directions.stream().anyMatch(SortItem::isDescending), false);
         return switch (name) {
             case "mode" -> bindMode(order);
             case "min_by", "max_by" ->

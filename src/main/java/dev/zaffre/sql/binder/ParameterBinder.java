@@ -60,13 +60,14 @@ final class ParameterBinder {
     }
 
     Expression bindValue(Parameter parameter) {
-        if (parameters.arraysByIndex().containsKey(parameter.index())) {
-            throw createUnsupportedError(parameter.position(), "An array parameter is supported only in ANY and ALL");
-        }
         return applyInferredType(parameter.index(), getValue(parameter));
     }
 
-    /** Returns the elements of an array; one NULL for a NULL array, which gives ANY and ALL the same result. */
+    boolean isArray(Parameter parameter) { return parameters.arraysByIndex().containsKey(parameter.index()); }
+
+boolean isNull(Parameter parameter) { return !isArray(parameter) && getValue(parameter).text() == null; }
+
+/** Returns the elements of an array; one NULL for a NULL array, which gives ANY and ALL the same result. */
     List<Expression> bindElements(Parameter parameter) {
         arrayIndexes.set(parameter.index());
         Literal value = getValue(parameter);

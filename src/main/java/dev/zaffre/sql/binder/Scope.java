@@ -77,11 +77,12 @@ final class Scope {
         return matches.isEmpty() ? null : matches.getFirst();
     }
 
-    /** Returns a name for each column of {@code star}, which resolves to that column even if others share the name. */
+    /** Returns a name for each column of {@code star} that has a SQL type, which resolves to that column even if others share the name. */
     List<ColumnName> expandStar(Star star) {
         List<ColumnName> names = new ArrayList<>();
         ResolvedTable table = star.table() == null ? null : resolveTable(star.table());
         for (Field field : table == null ? namespace.fields() : table.table().fields()) {
+if (!field.hasSqlType) { continue; }
             names.add(new ColumnName(new QualifiedName(star.position(), field.name)));
             (table == null ? this : table.scope()).expandedFields.put(names.getLast(), field);
         }

@@ -1,5 +1,7 @@
 package dev.zaffre.sql.binder;
 
+import dev.zaffre.sql.logical.Types;
+
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 
@@ -123,7 +125,8 @@ final class SelectBinder {
             } else {
                 groupingSets.addClause(select.groupBy());
             }
-            rows = new AggregateBinder(context, values, groupingSets, rows).bind(aggregates);
+            rows = SetCalls.expandCalls(context, values, rows, groupingSets.getKeys());
+rows = new AggregateBinder(context, values, groupingSets, rows).bind(aggregates);
             rows = ExpressionBinder.filterRows(context, values, rows, select.having());
         }
         WindowBinder windows = new WindowBinder(context, values, select.windows(), rows);
@@ -137,7 +140,7 @@ final class SelectBinder {
         if (!distinctKeys.isEmpty()) {
             windows.selectFirstRows(distinctKeys, orderKeys, orderBy);
         }
-        rows = windows.getRows();
+        rows = SetCalls.expandCalls(context, values, windows.getRows(), items);
         List<ColumnReference> columns = select.isDistinct() ? projectDistinctRows() : project(items, orderKeys);
         List<OrderKey> order = new ArrayList<>();
         for (SortItem item : orderBy) {
@@ -160,10 +163,7 @@ final class SelectBinder {
     private List<SqlExpression> listImplicitKeys(boolean hasAggregate) {
         List<SqlExpression> keys = items.stream()
                 .filter(item -> Syntax.contains(item, node -> node instanceof ColumnName || Syntax.isSubquery(node)))
-                .filter(item -> !Syntax.contains(
-                        item,
-                        node -> node instanceof FunctionCall call
-                                && (call.window() != null || FunctionNames.isAggregate(call))))
+                .filter(item -> !Syntax.contains(item, node -> node instanceof FunctionCall call && (call.window() != null || FunctionNames.isAggregate(call))))
                 .toList();
         // Without keys, an aggregate also has a row for an empty input.
         return hasAggregate && !readRows(keys) ? List.of() : keys;
@@ -223,7 +223,7 @@ final class SelectBinder {
             }
         }
         for (SqlExpression key : sortKeys) {
-            columns.add(projection.assign(IntervalKeys.toKey(valuesByNode.computeIfAbsent(key, binder::bind))));
+            columns.add(projection.assign(IntervalKeys.toKey(Types.requireOrdered(valuesByNode.computeIfAbsent(key, binder::bind)))));
         }
         rows = rows.withRelation(projection.extend(binder.getInput(0)));
         return columns;

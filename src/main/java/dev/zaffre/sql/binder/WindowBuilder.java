@@ -1,5 +1,7 @@
 package dev.zaffre.sql.binder;
 
+import dev.zaffre.sql.logical.Types;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.BiMap;
@@ -91,7 +93,7 @@ final class WindowBuilder {
                         keys.stream(),
                         directions.stream(),
                         (key, direction) -> new OrderKey(
-                                addArgument(IntervalKeys.toKey(key)), direction.isDescending(), direction.nullsFirst()))
+                                addArgument(IntervalKeys.toKey(Types.requireOrdered(key))), direction.isDescending(), direction.nullsFirst()))
                 .toList();
     }
 

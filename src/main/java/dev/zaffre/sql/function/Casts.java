@@ -29,7 +29,8 @@ record Casts(Coercions coercions, boolean toleratesErrors) {
     private static final int MICROSECOND_SCALE = 6;
 
     static Type resolveType(TypeName target) {
-        return switch (target.name()) {
+ if (target.name().endsWith(TypeName.ARRAY_SUFFIX)) { return resolveType(target.getElementName()).toArrayType(); }
+ return switch (target.name()) {
             case "boolean", "bool" -> Type.BOOLEAN;
             case "tinyint" -> Type.TINYINT;
             case "smallint", "int2" -> Type.SMALLINT;
@@ -46,7 +47,10 @@ record Casts(Coercions coercions, boolean toleratesErrors) {
             case "timestamp", "datetime" -> Type.TIMESTAMP;
             case "timestamptz" -> Type.TIMESTAMPTZ;
             case "interval" -> Type.INTERVAL;
-            case "time", "timetz", "json", "jsonb" ->
+            case "time" -> Type.TIME;
+case "json" -> Type.JSON;
+case "jsonb" -> Type.JSONB;
+case "timetz" ->
                 throw createUnsupportedError("The type " + target.name() + " is not supported");
             default -> throw createInvalidError("Unknown type '" + target.name() + "'");
         };
@@ -82,7 +86,9 @@ record Casts(Coercions coercions, boolean toleratesErrors) {
                 ? convertToFields(value, lastField)
                 : convert(value, type);
         boolean hasDefaultLength = target.name().equals("char") || target.name().equals("character");
-        if (target.parameters().isEmpty() && !hasDefaultLength) {
+        if (!target.parameters().isEmpty() && type.equals(Type.TIME)) {
+ return cast(cast(roundSeconds(cast(result, Type.INTERVAL), toLiteral(target.parameters().getFirst())), Type.VARCHAR), type); }
+if ((target.parameters().isEmpty() && !hasDefaultLength) || type.isArray()) {
             return result;
         }
         Literal limit = toLiteral(
@@ -155,6 +161,10 @@ record Casts(Coercions coercions, boolean toleratesErrors) {
         return source.equals(Type.VARCHAR)
                 || target.equals(Type.VARCHAR)
                 || Types.findCommonType(source, target) != null
+|| (source.isArray() && target.isArray() && isCastable(source.getElementType(), target.getElementType()))
+|| (source.equals(Type.JSONB) && (Types.isNumeric(target) || target.equals(Type.BOOLEAN)))
+|| (source.equals(Type.TIME) && target.equals(Type.INTERVAL))
+|| (Types.isTemporal(source) && !source.equals(Type.DATE) && target.equals(Type.TIME))
                 || (source.equals(Type.BOOLEAN) && target.isInteger())
                 || (source.isInteger() && target.equals(Type.BOOLEAN));
     }

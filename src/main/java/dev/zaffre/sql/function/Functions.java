@@ -1,5 +1,7 @@
 package dev.zaffre.sql.function;
 
+import dev.zaffre.sql.logical.Scalars;
+
 import static dev.zaffre.sql.logical.Scalars.call;
 import static dev.zaffre.sql.logical.Scalars.cast;
 import static dev.zaffre.sql.logical.Scalars.createCase;
@@ -32,11 +34,15 @@ final class Functions {
         ALL.define("coalesce ifnull", 1, ANY_COUNT, arguments -> callUnified(ScalarFunction.COALESCE, arguments));
         ALL.define("greatest", 1, ANY_COUNT, arguments -> callUnified(ScalarFunction.GREATEST, arguments));
         ALL.define("least", 1, ANY_COUNT, arguments -> callUnified(ScalarFunction.LEAST, arguments));
-        ALL.define("nullif", 2, 2, Functions::bindNullIf);
+        ALL.define("try", 1, 1, arguments -> createCase(Scalars.createPredicate(ScalarFunction.IS_NULL, call(ScalarFunction.CATCH_ERROR, Type.VARCHAR, arguments.get(0))), Scalars.resolveText(arguments.get(0))));
+ALL.define("nullif", 2, 2, Functions::bindNullIf);
         NumberFunctions.defineAll(ALL);
         StringFunctions.defineAll(ALL);
         TimeFunctions.defineAll(ALL);
         TimeFields.defineAll(ALL);
+ArrayFunctions.defineAll(ALL);
+JsonFunctions.defineAll(ALL);
+FormatFunctions.defineAll(ALL);
     }
 
     private Functions() {}
@@ -71,7 +77,8 @@ final class Functions {
 
     private static Expression callUnified(ScalarFunction function, Arguments arguments) {
         List<Expression> values = arguments.coercions().unify(arguments.values());
-        return values.size() == 1
+        if (function != ScalarFunction.COALESCE) { Types.requireOrdered(values.getFirst()); }
+return values.size() == 1
                 ? values.getFirst()
                 : call(function, values.getFirst().type(), values);
     }

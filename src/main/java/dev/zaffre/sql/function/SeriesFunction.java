@@ -1,5 +1,7 @@
 package dev.zaffre.sql.function;
 
+import dev.zaffre.sql.logical.Types;
+
 import static dev.zaffre.sql.logical.Scalars.cast;
 import static dev.zaffre.sql.logical.Scalars.createCase;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
@@ -42,12 +44,13 @@ final class SeriesFunction {
     /** The elements from {@code firstIndex} to the next run, which are {@code start} plus multiples of the step. */
     private record Run(long firstIndex, Instant start) {}
 
-    static Series bind(Arguments arguments) {
-        arguments.requireCount(2, 3);
-        boolean hasTimes =
-                arguments.size() == 3 && arguments.values().stream().anyMatch(TimeArithmetic::isTimeOrInterval);
-        List<Expression> values = hasTimes ? coerceTimes(arguments) : coerceNumbers(arguments);
-        Type type = values.getFirst().type();
+    /** Returns the start, the end and the step. */
+static List<Expression> coerceArguments(Arguments arguments) { arguments.requireCount(2, 3);
+boolean hasTimes = arguments.size() == 3 && arguments.values().stream().anyMatch(TimeArithmetic::isTimeOrInterval);
+return hasTimes ? coerceTimes(arguments) : coerceNumbers(arguments); }
+
+static Series bind(Arguments arguments) { List<Expression> values = coerceArguments(arguments); Type type = values.getFirst().type();
+boolean hasTimes = Types.isTemporal(type);
         if (!values.stream().allMatch(Literal.class::isInstance)) {
             throw createUnsupportedError("The arguments of generate_series must be valid constants");
         }

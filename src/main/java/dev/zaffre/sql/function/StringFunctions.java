@@ -167,7 +167,7 @@ final class StringFunctions {
     }
 
     /** Returns PostgreSQL's output forms, which differ from casts only in being {@code t} or {@code f} for a BOOLEAN. */
-    private static List<Expression> formatValues(Arguments arguments) {
+    static List<Expression> formatValues(Arguments arguments) {
         return arguments.values().stream()
                 .map(value -> {
                     Expression text = arguments.coercions().convert(value, VARCHAR);

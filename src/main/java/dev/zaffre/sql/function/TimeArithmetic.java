@@ -1,5 +1,7 @@
 package dev.zaffre.sql.function;
 
+import java.util.function.UnaryOperator;
+
 import static dev.zaffre.columnar.Type.BIGINT;
 import static dev.zaffre.columnar.Type.DOUBLE;
 import static dev.zaffre.columnar.Type.INTEGER;
@@ -53,7 +55,17 @@ record TimeArithmetic(Coercions coercions) {
         return result;
     }
 
-    private @Nullable Expression bindSum(Expression first, Expression second) {
+    /** Binds an operator of which an operand is a TIME, which counts as the interval since midnight. */
+Expression bindTimeOfDay(ScalarFunction operator, Expression left, Expression right) {
+ Expression other = left.type().equals(Type.TIME) ? right : left;
+ UnaryOperator<Expression> toInterval = value -> value.type().equals(Type.DATE) ? value
+   : value.type().equals(Type.TIME) ? cast(value, Type.INTERVAL) : coercions.coerce(value, Type.INTERVAL);
+ if (operator != ScalarFunction.ADD && operator != ScalarFunction.SUBTRACT) { throw createInvalidError("A TIME can only be added and subtracted"); }
+ Expression result = bind(operator, toInterval.apply(left), toInterval.apply(right));
+ boolean isDifference = operator == ScalarFunction.SUBTRACT && (other.type().equals(Type.TIME) || Coercions.isUntyped(other));
+ return isDifference || !isInterval(result) ? result : cast(bind(ScalarFunction.ADD, TimeFunctions.EPOCH, result), Type.TIME); }
+
+private @Nullable Expression bindSum(Expression first, Expression second) {
         if (isInterval(first)) {
             Expression term = adaptBesideInterval(second);
             return isInterval(term)

@@ -1,5 +1,7 @@
 package dev.zaffre.sql.function;
 
+import java.util.Map;
+
 import static dev.zaffre.columnar.Type.BIGINT;
 import static dev.zaffre.columnar.Type.DOUBLE;
 import static dev.zaffre.sql.logical.Scalars.call;
@@ -35,6 +37,8 @@ final class TimeFields {
         functions.define("extract", 2, 2, TimeFields::bindExtract);
         functions.define("date_part", 2, 2, arguments -> cast(bindExtract(arguments), DOUBLE));
         functions.define("date_trunc", 2, 3, TimeFields::bindTruncation);
+Map.of("day_of_week", "isodow", "day_of_month", "day", "day_of_year", "doy", "week_of_year", "week", "year_of_week", "isoyear")
+ .forEach((name, field) -> functions.define(name, 1, 1, arguments -> extractField(field, arguments.getSessionZone().toLocalTime(arguments.getTime(0)))));
         functions.define(
                 "year quarter month week day hour minute second",
                 1,
@@ -55,8 +59,8 @@ final class TimeFields {
     }
 
     private static Expression bindExtract(Arguments arguments) {
-        boolean isInterval = arguments.get(1).type().equals(Type.INTERVAL);
-        Expression value = isInterval ? arguments.get(1) : arguments.getTime(1);
+        boolean isInterval = arguments.get(1).type().equals(Type.INTERVAL) || arguments.get(1).type().equals(Type.TIME);
+Expression value = isInterval ? cast(arguments.get(1), Type.INTERVAL) : arguments.getTime(1);
         return arguments.bindWithText(
                 0,
                 "field",

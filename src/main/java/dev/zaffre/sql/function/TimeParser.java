@@ -46,7 +46,9 @@ final class TimeParser {
                                     : Pattern.quote(part.group().replace("\"", ""));
                         case "YYYY" -> "\\d{4}";
                         case "MM", "DD", "HH24", "MI", "SS" -> "\\d\\d?";
-                        case "MON" -> "(?:" + MONTH_NAMES + ")[a-z]*";
+                        case "MS" -> "\\d{1,3}";
+case "US" -> "\\d{1,6}";
+case "MON" -> "(?:" + MONTH_NAMES + ")[a-z]*";
                         default ->
                             throw createUnsupportedError(
                                     "The pattern '" + part.group() + "' of to_date or to_timestamp is not supported");
@@ -84,8 +86,7 @@ final class TimeParser {
                 toLiteral(":"),
                 extractField("MI", "00"),
                 toLiteral(":"),
-                extractField("SS", "00"),
-                createCase(
+                extractField("SS", "00"), toLiteral("."), extractField(patterns.contains("MS") ? "MS" : "US", "0"), createCase(
                         createPredicate(ScalarFunction.EQUAL, extractField("YYYY", ""), toLiteral("")),
                         toLiteral(" BC"),
                         toLiteral("")));

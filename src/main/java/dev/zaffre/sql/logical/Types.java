@@ -1,5 +1,7 @@
 package dev.zaffre.sql.logical;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 
@@ -81,7 +83,11 @@ public final class Types {
         if (first.equals(second)) {
             return first;
         }
-        if (first.isInteger() && second.isInteger()) {
+        if (first.isArray() && second.isArray()) {
+ Type element = findCommonType(first.getElementType(), second.getElementType());
+ return element == null ? null : element.toArrayType(); }
+if (first.isJson() && second.isJson()) { return Type.JSONB; }
+if (first.isInteger() && second.isInteger()) {
             return first.kind().compareTo(second.kind()) > 0 ? first : second;
         }
         if (first.isExactNumeric() && second.isExactNumeric()) {
@@ -129,4 +135,10 @@ public final class Types {
         }
         return target.equals(Type.VARCHAR) || target.equals(findCommonType(source, target));
     }
+
+/** Returns {@code value}, or throws if it is an array or JSON, whose text does not have SQL's order. */
+@CanIgnoreReturnValue
+public static <T extends Expression> T requireOrdered(T value) {
+ if (value.type().isArray() || value.type().isJson()) { throw createUnsupportedError("Values of type " + value.type() + " have no order; order by a part of them, or cast them to text"); }
+ return value; }
 }

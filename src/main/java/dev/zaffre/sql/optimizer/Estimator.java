@@ -57,6 +57,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Estimates row counts from the statistics of tables, assuming uniform and independent columns. */
 public final class Estimator {
+    private static final double ELEMENTS_PER_ARRAY = 10;
+
     private static final double UNKNOWN_EQUALITY_SELECTIVITY = 0.05;
     private static final double UNKNOWN_SELECTIVITY = 0.33;
     private static final double UNKNOWN_DISTINCT_COUNT = 1e12;
@@ -218,7 +220,8 @@ public final class Estimator {
             case Barrier barrier -> estimateRowCount(barrier.input());
             case Extend extend -> estimateRowCount(extend.input());
             case RandomColumn random -> estimateRowCount(random.input());
-            case Window window -> estimateWindow(window);
+            case Relation.Unnest unnest -> ELEMENTS_PER_ARRAY * estimateRowCount(unnest.input());
+case Window window -> estimateWindow(window);
             case Expand expand ->
                 estimateRowCount(expand.input()) * expand.projectionLists().size();
             case Aggregate aggregate -> estimateGroupCount(aggregate.input(), aggregate.keys());

@@ -161,7 +161,7 @@ final class ExpressionParser {
             case "not", "in", "between", "like", "ilike" -> Precedence.MEMBERSHIP;
             case "similar" -> tokens.peek(1).is("to") ? Precedence.MEMBERSHIP : Precedence.NONE;
             case "||", "~", "~*", "!~", "!~*", "~~", "~~*", "!~~", "!~~*" -> Precedence.OTHER_OPERATOR;
-            case "&", "|", "#", "<<", ">>", "->", "->>", "@>", "<@", "&&" -> Precedence.OTHER_OPERATOR;
+            case "&", "|", "#", "<<", ">>", "->", "->>", "#>", "#>>", "@>", "<@", "&&" -> Precedence.OTHER_OPERATOR;
             case "operator" -> tokens.peek(1).is("(") ? Precedence.OTHER_OPERATOR : Precedence.NONE;
             case "+", "-" -> Precedence.SUM;
             case "*", "/", "%" -> Precedence.PRODUCT;

@@ -22,7 +22,7 @@ final class Lexer {
     private static final Pattern STRING_CONTINUATION = Pattern.compile("[ \\t]*+[\\r\\n]\\s*+'");
     /** Each symbol precedes its own prefixes. */
     private static final List<String> LONG_SYMBOLS =
-            List.of("!~~* !~~ !~* ~~* ->> :: <= >= <> != || !~ ~* ~~ -> << >> @> <@ &&".split(" "));
+            List.of("!~~* !~~ !~* ~~* ->> #>> #> :: <= >= <> != || !~ ~* ~~ -> << >> @> <@ &&".split(" "));
 
     private final String sql;
     private final Matcher numberMatcher;

@@ -1,5 +1,7 @@
 package dev.zaffre.sql.system;
 
+import dev.zaffre.common.PropertyResources;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -35,7 +37,7 @@ record SystemRelation(String schemaName, String name, List<Column> columns, List
             "timestamptz",
             Type.TIMESTAMPTZ);
     private static final Map<String, SystemRelation> RELATIONS_BY_NAME = new TreeMap<>(
-            Maps.transformEntries(Definitions.loadResource("relations.properties"), SystemRelation::parseDefinition));
+            Maps.transformEntries(PropertyResources.loadResource(PostgresCatalog.class, "relations.properties"), SystemRelation::parseDefinition));
 
     static Collection<SystemRelation> listRelations() {
         return RELATIONS_BY_NAME.values();
@@ -73,7 +75,8 @@ record SystemRelation(String schemaName, String name, List<Column> columns, List
         List<Literal> defaultRow = new ArrayList<>();
         for (String column : definition.split(", ", -1)) {
             String[] fields = column.split("[ =]", 3);
-            Type type = requireNonNull(TYPES_BY_NAME.get(fields[1]), column);
+            Type element = requireNonNull(TYPES_BY_NAME.get(fields[1].replace("[]", "")), column);
+Type type = fields[1].endsWith("[]") ? element.toArrayType() : element;
             columns.add(new Column(fields[0], type));
             Literal value =
                     new Literal(type, fields.length == 3 ? fields[2] : type.equals(Type.BOOLEAN) ? "false" : null);

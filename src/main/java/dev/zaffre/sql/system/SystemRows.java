@@ -137,9 +137,9 @@ record SystemRows(CatalogObjects objects, Session session) {
                 attribute.relation().oid(),
                 attribute.column().name(),
                 attribute.number(),
-                PostgresType.from(type).getOid(),
+                PostgresType.getOid(type),
                 PostgresType.computeModifier(type),
-                PostgresType.from(type).getSize());
+                PostgresType.getSize(type));
     }
 
     private List<?> describeColumn(Attribute attribute) {

@@ -36,7 +36,7 @@ enum DocumentedDifference {
     UNKNOWN_FIELD("A field that a type lacks is refused even for NULL"),
     INFINITE_INTERVAL("An interval is never infinite"),
     BINARY_CONVERSION("`VARBINARY` has no `reverse` and no cast to or from an integer"),
-    FORMATTED_NUMBER("`to_char` takes a date or timestamp"),
+    FORMATTED_NUMBER("`to_char` takes a number and a format with only"),
     CONSTANT_PATTERN("Regular expressions are constants"),
     LIKE_OPERANDS("`LIKE` takes only text, and always fails for a pattern that ends with its escape character");
 
@@ -135,8 +135,7 @@ enum DocumentedDifference {
                                 ? row.hasTemplate("a::(smallint|integer|bigint)|reverse.*")
                                 : row.hasOperand("smallint", "integer", "bigint") && row.hasTemplate("a::bytea"));
             case FORMATTED_NUMBER ->
-                row.hasTemplate("to_char.*")
-                        && actual.isRefused()
+                row.hasTemplate("to_char.*") && (actual.isRefused() || actual.hasError("of to_char is not supported"))
                         && !row.hasOperand("date", "timestamp", "timestamptz");
             case CONSTANT_PATTERN ->
                 row.hasOperand("text") && actual.hasError("The pattern of substring must be a string constant");

@@ -1,5 +1,7 @@
 package dev.zaffre.differential.postgres;
 
+import com.google.common.collect.Streams;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -121,8 +123,7 @@ class PostgresDifferentialTest {
     }
 
     static Stream<String> readQueries() throws IOException {
-        return Stream.concat(
-                PostgresServer.readCases("queries.sql"), PostgresServer.readCases("scopes-and-coercions.sql"));
+        return Streams.concat(PostgresServer.readCases("queries.sql"), PostgresServer.readCases("scopes-and-coercions.sql"), PostgresServer.readCases("arrays-and-json.sql"));
     }
 
     static List<String> generateAggregations() {

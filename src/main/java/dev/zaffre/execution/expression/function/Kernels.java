@@ -1,5 +1,7 @@
 package dev.zaffre.execution.expression.function;
 
+import dev.zaffre.plan.ScalarFunction;
+
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.ZoneOffsets;
@@ -36,7 +38,9 @@ public final class Kernels {
             case LIKE -> new LikeKernel(call, memory);
             case REGEXP_LIKE -> new HeapCopyingKernel(new RegexKernel(getLiteralText(call, 1), memory));
             case REGEXP_EXTRACT -> new HeapCopyingKernel(new RegexExtractKernel(call, memory));
-            case MD5 -> new Md5Kernel();
+            case TEXT_FUNCTION -> TextFunctionKernel.create(call);
+case BITWISE_AND, BITWISE_OR -> new BitwiseKernel(call.function() == ScalarFunction.BITWISE_AND);
+case MD5 -> new Md5Kernel();
             case TO_LOCAL_TIME, FROM_LOCAL_TIME, TRUNCATE_LOCAL_TIME -> new TimeZoneKernel(call);
             case MAKE_INTERVAL,
                     LENGTH_TO_INTERVAL,

@@ -1,4 +1,4 @@
-package dev.zaffre.sql.system;
+package dev.zaffre.common;
 
 import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
@@ -8,12 +8,13 @@ import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Properties;
 
-/** Reads the resources that define the system relations and functions. */
-final class Definitions {
-    private Definitions() {}
+/** Reads the property files that the program contains. */
+public final class PropertyResources {
+    private PropertyResources() {}
 
-    static Map<String, String> loadResource(String name) {
-        try (InputStream input = Resources.getResource(Definitions.class, name).openStream()) {
+    /** Returns the entries of the resource {@code name} in the package of {@code owner}. */
+    public static Map<String, String> loadResource(Class<?> owner, String name) {
+        try (InputStream input = Resources.getResource(owner, name).openStream()) {
             Properties properties = new Properties();
             properties.load(input);
             return Maps.fromProperties(properties);

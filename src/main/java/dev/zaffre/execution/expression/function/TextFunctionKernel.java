@@ -1,0 +1,54 @@
+package dev.zaffre.execution.expression.function;
+
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import java.util.List;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.plan.Expression.Call;
+import java.util.ArrayList;
+import dev.zaffre.common.UserText;
+import org.jspecify.annotations.Nullable;
+import dev.zaffre.execution.expression.text.TextFunction;
+import dev.zaffre.columnar.Layout;
+import java.util.Objects;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** TEXT_FUNCTION. */
+record TextFunctionKernel(TextFunction function) implements Kernel {
+    static Kernel create(Call call) {
+        String name = Kernels.getLiteralText(call, call.arguments().size() - 1);
+        return HeapCopyingKernel.wrapParser(new TextFunctionKernel(TextFunction.valueOf(name)));
+    }
+
+    @Override
+    public void apply(Invocation invocation) {
+        Buffer nulls = getResultNulls(invocation);
+        for (int row = 0; row < invocation.rowCount(); row++) {
+            Object result = invocation.isNull(row) ? null : computeResult(invocation, row);
+            nulls.setByte(row, (byte) (result == null ? 1 : 0));
+            if (invocation.scratch().getType().getLayout() == Layout.STRING) {
+                invocation.setString(row, Objects.toString(result, "").getBytes(UTF_8));
+            } else {
+                invocation.output().setLong(row, result instanceof Integer number ? number : Boolean.TRUE.equals(result) ? 1 : 0);
+            }
+        }
+    }
+
+    @Override
+    public Buffer getResultNulls(Invocation invocation) {
+        return invocation.scratch().prepareNulls(invocation.rowCount());
+    }
+
+    private @Nullable Object computeResult(Invocation invocation, int row) {
+        List<String> arguments = new ArrayList<>();
+        for (Vector argument : invocation.arguments().subList(0, invocation.arguments().size() - 1)) {
+            arguments.add(argument.getLayout() == Layout.STRING ? Utf8.decode(argument, row) : Long.toString(argument.getLong(row)));
+        }
+        try {
+            return function.apply(arguments);
+        } catch (IllegalArgumentException e) {
+            throw new ZaffreException(ErrorCode.INVALID_VALUE, UserText.truncateText(String.valueOf(e.getMessage()), 200), e);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package dev.zaffre.execution.expression.function;
+
+import dev.zaffre.execution.expression.ConstantFolder;
+import dev.zaffre.columnar.Type;
+import java.util.List;
+import java.math.BigDecimal;
+import dev.zaffre.common.TimeZones;
+import dev.zaffre.plan.Expression.Call;
+import dev.zaffre.execution.expression.text.JsonText;
+import dev.zaffre.plan.ScalarFunction;
+import java.math.RoundingMode;
+import java.util.regex.Matcher;
+import dev.zaffre.common.ArrayText;
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
+import dev.zaffre.columnar.Interval;
+import com.google.common.base.CharMatcher;
+import dev.zaffre.plan.Expression.Literal;
+import com.google.common.primitives.Ints;
+import dev.zaffre.columnar.ZoneOffsets;
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+/** Gives each value of a variant of VARCHAR its one text, so that equal values have equal bytes. */
+public final class TextTypes {
+    private static final Pattern TIME = Pattern.compile(
+            "(?i)(?:\\d{4}-\\d\\d-\\d\\d[ T])?(?<hour>\\d\\d?):(?<minute>[0-5]?\\d)(?::(?<second>[0-5]?\\d(?:\\.\\d{1,20})?))?"
+                    + " ?(?<half>[ap]m)?(?:Z|[+-]\\d\\d(?::\\d\\d)?)?");
+    private static final int NOON = 12;
+    private static final int FRACTION_DIGIT_COUNT = 6;
+
+    private TextTypes() {}
+
+    /** Throws IllegalArgumentException or a ZaffreException if {@code text} is no value of {@code type}. */
+    static String normalizeText(String text, Type type, ZoneOffsets zone) {
+        if (type.isArray()) {
+            List<@Nullable String> elements = ArrayText.listElements(text.strip());
+            elements.replaceAll(element -> element == null ? null : normalizeElement(element, type.getElementType(), zone));
+            return ArrayText.formatArray(elements);
+        }
+        if (type.isJson()) {
+            return type.equals(Type.JSON) ? JsonText.validateText(text) : JsonText.normalizeText(text);
+        }
+        return type.equals(Type.TIME) ? formatTime(parseTime(text.strip())) : text;
+    }
+
+    /** Returns the value of {@code text}, which is an element of an array of {@code type}. */
+    public static Literal parseElement(String text, Type type) {
+        if (type.kind() == Type.Kind.VARCHAR || type.isInteger()) {
+            return new Literal(type, text);
+        }
+        return castLiteral(new Literal(Type.VARCHAR, text), type);
+    }
+
+    /** Returns the microseconds since midnight. */
+    public static long parseTime(String text) {
+        Matcher fields = TIME.matcher(text);
+        checkArgument(fields.matches());
+        int hour = Integer.parseInt(fields.group("hour"));
+        if (fields.group("half") != null) {
+            checkArgument(hour <= NOON);
+            hour = hour % NOON + (fields.group("half").equalsIgnoreCase("pm") ? NOON : 0);
+        }
+        long micros = hour * Interval.MICROS_PER_HOUR
+                + Integer.parseInt(fields.group("minute")) * Interval.MICROS_PER_MINUTE
+                + new BigDecimal(requireNonNullElse(fields.group("second"), "0"))
+                        .setScale(FRACTION_DIGIT_COUNT, RoundingMode.HALF_EVEN)
+                        .unscaledValue()
+                        .longValue();
+        checkArgument(micros <= Interval.MICROS_PER_DAY);
+        return micros;
+    }
+
+    /** The texts of two times have the order of the times. */
+    public static String formatTime(long micros) {
+        StringBuilder text = new StringBuilder();
+        ValueFormatter.appendPadded(text, (int) (micros / Interval.MICROS_PER_HOUR), 2).append(':');
+        ValueFormatter.appendPadded(text, (int) (micros / Interval.MICROS_PER_MINUTE % 60), 2).append(':');
+        ValueFormatter.appendPadded(text, (int) (micros / Interval.MICROS_PER_SECOND % 60), 2);
+        int fraction = (int) (micros % Interval.MICROS_PER_SECOND);
+        return fraction == 0
+                ? text.toString()
+                : CharMatcher.is('0').trimTrailingFrom(ValueFormatter.appendPadded(text.append('.'), fraction, FRACTION_DIGIT_COUNT));
+    }
+
+    /** An instant is written in UTC, whatever the session's zone. */
+    private static String normalizeElement(String text, Type type, ZoneOffsets zone) {
+        if (type.kind() == Type.Kind.VARCHAR) {
+            return normalizeText(text, type, zone);
+        }
+        if (type.equals(Type.TIMESTAMPTZ)) {
+            return TimeText.format(TimeText.parse(text.strip(), type, zone), type, new ZoneOffsets(TimeZones.UTC));
+        }
+        Integer number = type.equals(Type.INTEGER) || type.equals(Type.BIGINT) ? Ints.tryParse(text) : null;
+        if (number != null) {
+            return number.toString();
+        }
+        String normalized = requireNonNull(castLiteral(castLiteral(new Literal(Type.VARCHAR, text), type), Type.VARCHAR).text());
+        return type.equals(Type.BOOLEAN) ? normalized.substring(0, 1) : normalized;
+    }
+
+    private static Literal castLiteral(Literal value, Type type) {
+        return ConstantFolder.evaluate(new Call(ScalarFunction.CAST, List.of(value), type));
+    }
+}

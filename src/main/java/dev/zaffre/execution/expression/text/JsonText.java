@@ -1,0 +1,217 @@
+package dev.zaffre.execution.expression.text;
+
+import java.util.StringJoiner;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import com.google.common.primitives.Longs;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.Map;
+import dev.zaffre.columnar.Numeric;
+import dev.zaffre.common.Cancellation;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Arrays;
+import java.io.IOException;
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+
+/** Operations on the text of JSON values. Invalid text is an IllegalArgumentException. */
+public final class JsonText {
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(200).build())
+            .build();
+
+    /** PostgreSQL puts shorter keys first. */
+    private static final Comparator<String> KEY_ORDER = Comparator.comparing(
+            (String key) -> key.getBytes(UTF_8),
+            Comparator.<byte[]>comparingInt(bytes -> bytes.length).thenComparing(Arrays::compareUnsigned));
+
+    private static final Pattern PATH_STEP = Pattern.compile("\\.([^.\\[\\]*\"]+)|\\[(\\d+)]|\\[\"([^\"]*)\"]|\\.\"([^\"]*)\"");
+
+    /** A field of an object, or with the empty {@code key} an element of an array. {@code json} is part of the original text. */
+    record Member(String key, String json) {}
+
+    private interface Reader<T> {
+        T readValue(JsonParser parser) throws IOException;
+    }
+
+    private JsonText() {}
+
+    /** Returns {@code json} if it is valid. */
+    public static String validateText(String json) {
+        return parseText(json, parser -> {
+            parser.skipChildren().finishToken();
+            return json;
+        });
+    }
+
+    /** Returns the text of {@code json} as a JSONB. */
+    public static String normalizeText(String json) {
+        return parseText(json, JsonText::normalizeValue);
+    }
+
+    static String quoteString(String text) {
+        return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
+    }
+
+    static String getTypeName(String json) {
+        return switch (json.stripLeading().charAt(0)) {
+            case '{' -> "object";
+            case '[' -> "array";
+            case '"' -> "string";
+            case 't', 'f' -> "boolean";
+            case 'n' -> "null";
+            default -> "number";
+        };
+    }
+
+    /** Returns the content of a string, null for JSON's null, and otherwise {@code json}. */
+    static @Nullable String unquoteValue(String json) {
+        return switch (getTypeName(json)) {
+            case "string" -> parseText(json, JsonParser::getText);
+            case "null" -> null;
+            default -> json;
+        };
+    }
+
+    /** Throws unless {@code json} has the type {@code typeName}, which is "object" or "array". */
+    static List<Member> listMembers(String json, String typeName) {
+        checkArgument(getTypeName(json).equals(typeName), "Expected a JSON %s, not a value of type %s", typeName, getTypeName(json));
+        return parseText(json, parser -> {
+            List<Member> members = new ArrayList<>();
+            String key = "";
+            while (!parser.nextToken().isStructEnd()) {
+                if (parser.currentToken() == JsonToken.FIELD_NAME) {
+                    key = parser.currentName();
+                    continue;
+                }
+                int start = (int) parser.currentTokenLocation().getCharOffset();
+                boolean isBare = parser.currentToken().isScalarValue() && parser.currentToken() != JsonToken.VALUE_STRING;
+                parser.skipChildren().finishToken();
+                int end = isBare ? start + parser.getTextLength() : (int) parser.currentLocation().getCharOffset();
+                members.add(new Member(key, json.substring(start, end)));
+            }
+            return members;
+        });
+    }
+
+    /** Of several fields with {@code key}, the last one counts. */
+    static @Nullable String findField(String json, String key) {
+        return getTypeName(json).equals("object")
+                ? listMembers(json, "object").reversed().stream()
+                        .filter(member -> member.key().equals(key))
+                        .map(Member::json)
+                        .findFirst()
+                        .orElse(null)
+                : null;
+    }
+
+    /** {@code index} counts from 0, or from the end if it is negative. */
+    static @Nullable String findElement(String json, long index) {
+        List<Member> elements = getTypeName(json).equals("array") ? listMembers(json, "array") : List.of();
+        long position = index < 0 ? elements.size() + index : index;
+        return position >= 0 && position < elements.size() ? elements.get((int) position).json() : null;
+    }
+
+    static @Nullable String findPath(String json, List<? extends @Nullable String> path) {
+        String value = json;
+        for (String step : path) {
+            if (value == null || step == null) {
+                return null;
+            }
+            Long index = Longs.tryParse(step);
+            value = index != null && getTypeName(value).equals("array") ? findElement(value, index) : findField(value, step);
+        }
+        return value;
+    }
+
+    /** Returns the steps of a path such as {@code $.items[0].name}. */
+    static List<String> parsePath(String path) {
+        String expectation = "The JSON path '%s' is not of the form $.key[index]";
+        checkArgument(path.startsWith("$"), expectation, path);
+        List<String> steps = new ArrayList<>();
+        Matcher step = PATH_STEP.matcher(path);
+        for (int offset = 1; offset < path.length(); offset = step.end()) {
+            checkArgument(step.region(offset, path.length()).lookingAt(), expectation, path);
+            IntStream.rangeClosed(1, step.groupCount()).mapToObj(step::group).filter(Objects::nonNull).forEach(steps::add);
+        }
+        return steps;
+    }
+
+    /** The operator {@code @>} of two JSONB values. */
+    static boolean containsValue(String json, String part) {
+        boolean isScalarOfArray = getTypeName(json).equals("array") && "[{".indexOf(part.charAt(0)) < 0;
+        return containsNested(json, isScalarOfArray ? "[" + part + "]" : part);
+    }
+
+    private static boolean containsNested(String json, String part) {
+        Cancellation.throwIfCancelled();
+        String typeName = getTypeName(json);
+        if (!typeName.equals(getTypeName(part))) {
+            return false;
+        }
+        return switch (typeName) {
+            case "object", "array" -> {
+                List<Member> members = listMembers(json, typeName);
+                yield listMembers(part, typeName).stream().allMatch(expected -> members.stream()
+                        .anyMatch(member -> member.key().equals(expected.key()) && containsNested(member.json(), expected.json())));
+            }
+            case "number" -> new BigDecimal(json).compareTo(new BigDecimal(part)) == 0;
+            default -> json.equals(part);
+        };
+    }
+
+    private static String normalizeValue(JsonParser parser) throws IOException {
+        return switch (parser.currentToken()) {
+            case START_OBJECT -> {
+                Map<String, String> valuesByKey = new TreeMap<>(KEY_ORDER);
+                while (parser.nextToken() != JsonToken.END_OBJECT) {
+                    String key = parser.currentName();
+                    parser.nextToken();
+                    valuesByKey.put(key, normalizeValue(parser));
+                }
+                yield valuesByKey.entrySet().stream()
+                        .map(field -> quoteString(field.getKey()) + ": " + field.getValue())
+                        .collect(Collectors.joining(", ", "{", "}"));
+            }
+            case START_ARRAY -> {
+                StringJoiner elements = new StringJoiner(", ", "[", "]");
+                while (parser.nextToken() != JsonToken.END_ARRAY) {
+                    elements.add(normalizeValue(parser));
+                }
+                yield elements.toString();
+            }
+            case VALUE_STRING -> quoteString(parser.getText());
+            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
+                BigDecimal number = parser.getDecimalValue();
+                checkArgument(Math.abs((long) number.scale()) <= Numeric.MAX_EXPONENT, "The number %s is out of range", number);
+                yield number.toPlainString();
+            }
+            default -> parser.getText();
+        };
+    }
+
+    private static <T> T parseText(String json, Reader<T> reader) {
+        try (JsonParser parser = FACTORY.createParser(json.toCharArray())) {
+            checkArgument(parser.nextToken() != null, "The JSON text is empty");
+            T result = reader.readValue(parser);
+            checkArgument(parser.nextToken() == null, "The JSON text has more than one value");
+            return result;
+        } catch (IOException e) {
+            throw new IllegalArgumentException("The text is not valid JSON", e);
+        }
+    }
+}

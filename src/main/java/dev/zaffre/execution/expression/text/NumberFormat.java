@@ -1,0 +1,60 @@
+package dev.zaffre.execution.expression.text;
+
+import dev.zaffre.common.ErrorCode;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import dev.zaffre.common.ZaffreException;
+import static java.util.Objects.requireNonNullElse;
+
+/** PostgreSQL's {@code to_char} of a number, with the patterns 9, 0, the point, the group separator, S, MI and FM. */
+final class NumberFormat {
+    private static final Pattern FORMAT = Pattern.compile(
+            "(?i)(?<fill>FM)?(?<prefix>[$ ]*)(?<leadingSign>S)?(?<integer>[90,G]*)(?:(?<point>[.D])(?<fraction>[90]*))?"
+                    + "(?<trailingSign>S|MI)?(?<suffix>[% ]*)");
+
+    private NumberFormat() {}
+
+    static String formatNumber(String text, String format) {
+        Matcher parts = FORMAT.matcher(format);
+        if (!parts.matches()) {
+            throw new ZaffreException(
+                    ErrorCode.UNSUPPORTED, "The format '" + format + "' of to_char is not supported; a number takes FM, S, 9, 0, G, D and MI");
+        }
+        boolean isCompact = parts.group("fill") != null;
+        String integerPattern = parts.group("integer").replaceAll("[Gg]", ",");
+        String fractionPattern = requireNonNullElse(parts.group("fraction"), "");
+        BigDecimal number = new BigDecimal(text).setScale(fractionPattern.length(), RoundingMode.HALF_UP);
+        String digits = number.unscaledValue().abs().toString();
+        digits = "0".repeat(Math.max(0, fractionPattern.length() - digits.length())) + digits;
+        int pointIndex = digits.length() - fractionPattern.length();
+        boolean overflows = pointIndex > integerPattern.replace(",", "").length();
+
+        String integer = overflows ? integerPattern.replaceAll("[90]", "#") : fillDigits(integerPattern, digits.substring(0, pointIndex));
+        String fraction = overflows ? "#".repeat(fractionPattern.length()) : digits.substring(pointIndex);
+        while (isCompact && fraction.length() > fractionPattern.lastIndexOf('0') + 1 && fraction.endsWith("0")) {
+            fraction = fraction.substring(0, fraction.length() - 1);
+        }
+        if (integer.isEmpty() && fraction.isEmpty()) {
+            integer = "0";
+        }
+        String padding = isCompact ? "" : " ".repeat(Math.max(0, integerPattern.length() - integer.length()));
+        String trailingSign = parts.group("trailingSign");
+        boolean showsPlus = parts.group("leadingSign") != null || "S".equalsIgnoreCase(trailingSign);
+        String sign = number.signum() < 0 ? "-" : showsPlus ? "+" : isCompact ? "" : " ";
+        String magnitude = integer + (parts.group("point") == null ? "" : ".") + fraction;
+        return parts.group("prefix") + padding + (trailingSign == null ? sign + magnitude : magnitude + sign) + parts.group("suffix");
+    }
+
+    /** Returns the end of {@code pattern} with {@code digits}, from the first of them or from its first 0. */
+    private static String fillDigits(String pattern, String digits) {
+        int firstZeroIndex = pattern.contains("0") ? pattern.indexOf('0') : pattern.length();
+        StringBuilder text = new StringBuilder();
+        int remainingCount = digits.length();
+        for (int index = pattern.length() - 1; remainingCount > 0 || index >= firstZeroIndex; index--) {
+            text.append(pattern.charAt(index) == ',' ? ',' : remainingCount > 0 ? digits.charAt(--remainingCount) : '0');
+        }
+        return text.reverse().toString();
+    }
+}
