@@ -1,7 +1,7 @@
 package dev.zaffre.columnar;
 
-import dev.zaffre.common.ZaffreException;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 
 /** A SQL type. Every type is nullable. {@code precision} and {@code scale} are 0 except for DECIMAL and the variants below. */
 public record Type(Kind kind, int precision, int scale) {
@@ -28,18 +28,18 @@ public record Type(Kind kind, int precision, int scale) {
     public static final Type UUID = new Type(Kind.VARBINARY, 16, 0);
 
     /** The variants of VARCHAR below hold PostgreSQL's text of a value, so that storage and operators need no more layouts. */
-public static final Type TIME = new Type(Kind.VARCHAR, 1, 0);
+    public static final Type TIME = new Type(Kind.VARCHAR, 1, 0);
 
-/** Any valid JSON text. */
-public static final Type JSON = new Type(Kind.VARCHAR, 2, 0);
+    /** Any valid JSON text. */
+    public static final Type JSON = new Type(Kind.VARCHAR, 2, 0);
 
-/** JSON with sorted, unique keys and uniform spacing. */
-public static final Type JSONB = new Type(Kind.VARCHAR, 3, 0);
+    /** JSON with sorted, unique keys and uniform spacing. */
+    public static final Type JSONB = new Type(Kind.VARCHAR, 3, 0);
 
-/** The bytes of an array's {@code precision} are this flag and the kind, precision and scale of its elements. */
-private static final int ARRAY_FLAG = 1 << 24;
+    /** The bytes of an array's {@code precision} are this flag and the kind, precision and scale of its elements. */
+    private static final int ARRAY_FLAG = 1 << 24;
 
-/** The type families. Their order is part of the stored format. */
+    /** The type families. Their order is part of the stored format. */
     public enum Kind {
         /** 0 or 1. */
         BOOLEAN,
@@ -78,19 +78,28 @@ private static final int ARRAY_FLAG = 1 << 24;
     }
 
     /** Returns the type of the arrays of one dimension whose elements have this type. */
-@SuppressWarnings("EnumOrdinal")
-public Type toArrayType() {
- if (isArray()) { throw new ZaffreException(ErrorCode.UNSUPPORTED, "Arrays of several dimensions are not supported"); }
- return new Type(Kind.VARCHAR, ARRAY_FLAG | kind.ordinal() << 16 | precision << 8 | scale, 0); }
+    @SuppressWarnings("EnumOrdinal")
+    public Type toArrayType() {
+        if (isArray()) {
+            throw new ZaffreException(ErrorCode.UNSUPPORTED, "Arrays of several dimensions are not supported");
+        }
+        return new Type(Kind.VARCHAR, ARRAY_FLAG | kind.ordinal() << 16 | precision << 8 | scale, 0);
+    }
 
-public boolean isArray() { return precision >= ARRAY_FLAG; }
+    public boolean isArray() {
+        return precision >= ARRAY_FLAG;
+    }
 
-@SuppressWarnings("EnumOrdinal")
-public Type getElementType() { return new Type(Kind.values()[precision >> 16 & 0xff], precision >> 8 & 0xff, precision & 0xff); }
+    @SuppressWarnings("EnumOrdinal")
+    public Type getElementType() {
+        return new Type(Kind.values()[precision >> 16 & 0xff], precision >> 8 & 0xff, precision & 0xff);
+    }
 
-public boolean isJson() { return equals(JSON) || equals(JSONB); }
+    public boolean isJson() {
+        return equals(JSON) || equals(JSONB);
+    }
 
-private static Type of(Kind kind) {
+    private static Type of(Kind kind) {
         return new Type(kind, 0, 0);
     }
 
@@ -122,7 +131,8 @@ private static Type of(Kind kind) {
     @Override
     public String toString() {
         if (kind == Kind.VARCHAR && precision > 0) {
- return isArray() ? getCastName() : equals(TIME) ? "TIME" : equals(JSON) ? "JSON" : "JSONB"; }
-return kind == Kind.DECIMAL ? "DECIMAL(" + precision + "," + scale + ")" : kind.name();
+            return isArray() ? getCastName() : equals(TIME) ? "TIME" : equals(JSON) ? "JSON" : "JSONB";
+        }
+        return kind == Kind.DECIMAL ? "DECIMAL(" + precision + "," + scale + ")" : kind.name();
     }
 }

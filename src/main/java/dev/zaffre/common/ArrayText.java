@@ -1,12 +1,11 @@
 package dev.zaffre.common;
 
-import java.util.ArrayList;
-import java.util.StringJoiner;
-import java.util.List;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,25 +19,30 @@ public final class ArrayText {
 
     private static final CharMatcher ASCII_WHITESPACE = CharMatcher.anyOf(" \t\n\r\f\013");
 
-    private static final CharMatcher SPECIAL_CHARACTERS = ASCII_WHITESPACE.or(CharMatcher.anyOf("\"\\{},")).precomputed();
+    private static final CharMatcher SPECIAL_CHARACTERS =
+            ASCII_WHITESPACE.or(CharMatcher.anyOf("\"\\{},")).precomputed();
 
-private ArrayText() {}
+    private ArrayText() {}
 
-/** Returns the elements of {@code text}, or throws IllegalArgumentException. */
-public static List<@Nullable String> listElements(String text) {
- List<@Nullable String> elements = new ArrayList<>();
- readElements(text, elements::add);
- return elements; }
+    /** Returns the elements of {@code text}, or throws IllegalArgumentException. */
+    public static List<@Nullable String> listElements(String text) {
+        List<@Nullable String> elements = new ArrayList<>();
+        readElements(text, elements::add);
+        return elements;
+    }
 
-public static String formatArray(List<? extends @Nullable String> elements) {
- StringJoiner text = new StringJoiner(",", "{", "}");
- elements.forEach(element -> text.add(element == null ? "NULL" : quoteElement(element)));
- return text.toString(); }
+    public static String formatArray(List<? extends @Nullable String> elements) {
+        StringJoiner text = new StringJoiner(",", "{", "}");
+        elements.forEach(element -> text.add(element == null ? "NULL" : quoteElement(element)));
+        return text.toString();
+    }
 
-/** Returns {@code element} as it appears in the text of an array. */
-public static String quoteElement(String element) {
- return element.isEmpty() || element.equalsIgnoreCase("null") || SPECIAL_CHARACTERS.matchesAnyOf(element)
-  ? '"' + element.replace("\\", "\\\\").replace("\"", "\\\"") + '"' : element; }
+    /** Returns {@code element} as it appears in the text of an array. */
+    public static String quoteElement(String element) {
+        return element.isEmpty() || element.equalsIgnoreCase("null") || SPECIAL_CHARACTERS.matchesAnyOf(element)
+                ? '"' + element.replace("\\", "\\\\").replace("\"", "\\\"") + '"'
+                : element;
+    }
 
     /** Passes each element to {@code consumer}, or throws IllegalArgumentException. */
     public static void readElements(String text, Consumer<@Nullable String> consumer) {

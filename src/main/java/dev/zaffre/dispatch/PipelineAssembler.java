@@ -1,7 +1,5 @@
 package dev.zaffre.dispatch;
 
-import dev.zaffre.execution.expression.UnnestOperator;
-
 import com.google.common.collect.Iterables;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.dispatch.layout.TaskGroup;
@@ -30,6 +28,7 @@ import dev.zaffre.execution.ValuesOperator;
 import dev.zaffre.execution.aggregate.AggregateFactory;
 import dev.zaffre.execution.expression.ExpandOperatorFactory;
 import dev.zaffre.execution.expression.ProjectOperatorFactory;
+import dev.zaffre.execution.expression.UnnestOperator;
 import dev.zaffre.execution.sort.GroupSortOperator;
 import dev.zaffre.execution.sort.RangePartitioner;
 import dev.zaffre.execution.sort.SortFactory;
@@ -156,7 +155,7 @@ final class PipelineAssembler {
             case PlanNode.Values values -> context -> new ValuesOperator(values, context);
             case PlanNode.Project project -> new ProjectOperatorFactory(project);
             case PlanNode.Unnest unnest -> context -> new UnnestOperator(unnest, context);
-case PlanNode.RandomColumn _ -> RandomColumnOperator::new;
+            case PlanNode.RandomColumn _ -> RandomColumnOperator::new;
             case PlanNode.Expand expand -> new ExpandOperatorFactory(expand);
             case PlanNode.Aggregate aggregate -> new AggregateFactory(aggregate);
             case PlanNode.Sort sort -> new SortFactory(sort);

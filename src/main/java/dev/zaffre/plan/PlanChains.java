@@ -28,7 +28,7 @@ public final class PlanChains {
                     PlanNode.RemoteSource _ -> input;
             case PlanNode.Project project -> new PlanNode.Project(input, project.filter(), project.projections());
             case PlanNode.Unnest unnest -> new PlanNode.Unnest(input, unnest.sourceIndex(), unnest.outputs());
-case PlanNode.RandomColumn _ -> new PlanNode.RandomColumn(input);
+            case PlanNode.RandomColumn _ -> new PlanNode.RandomColumn(input);
             case PlanNode.Expand expand -> new PlanNode.Expand(input, expand.projectionLists());
             case PlanNode.BroadcastJoin join ->
                 new PlanNode.BroadcastJoin(

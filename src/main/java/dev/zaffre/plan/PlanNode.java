@@ -100,16 +100,23 @@ public sealed interface PlanNode {
     }
 
     /**
- * Emits the {@code outputs} of each input row once for each element of the array at {@code sourceIndex}, followed by the element's
- * BIGINT index from 1 and its text. If that column is an integer instead, it is the number of copies, and only the index follows.
- */
-record Unnest(PlanNode input, int sourceIndex, List<Integer> outputs) implements PlanNode {
- public boolean readsArray() { return input.getOutputTypes().get(sourceIndex).isArray(); }
+     * Emits the {@code outputs} of each input row once for each element of the array at {@code sourceIndex}, followed by the element's
+     * BIGINT index from 1 and its text. If that column is an integer instead, it is the number of copies, and only the index follows.
+     */
+    record Unnest(PlanNode input, int sourceIndex, List<Integer> outputs) implements PlanNode {
+        public boolean readsArray() {
+            return input.getOutputTypes().get(sourceIndex).isArray();
+        }
 
- @Override public List<Type> getOutputTypes() {
-  return concatenate(outputs.stream().map(input.getOutputTypes()::get).toList(), readsArray() ? List.of(Type.BIGINT, Type.VARCHAR) : List.of(Type.BIGINT)); } }
+        @Override
+        public List<Type> getOutputTypes() {
+            return concatenate(
+                    outputs.stream().map(input.getOutputTypes()::get).toList(),
+                    readsArray() ? List.of(Type.BIGINT, Type.VARCHAR) : List.of(Type.BIGINT));
+        }
+    }
 
-/** Emits each input row once for each list of projections, for grouping sets and DISTINCT aggregates. */
+    /** Emits each input row once for each list of projections, for grouping sets and DISTINCT aggregates. */
     record Expand(PlanNode input, List<List<Expression>> projectionLists) implements PlanNode {
         @Override
         public List<Type> getOutputTypes() {

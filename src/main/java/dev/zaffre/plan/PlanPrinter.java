@@ -79,7 +79,7 @@ public final class PlanPrinter {
             case PlanNode.Project project ->
                 "Project " + formatAll(project.projections()) + formatOption("filter", project.filter());
             case PlanNode.Unnest _ -> "Unnest";
-case PlanNode.RandomColumn _ -> "RandomColumn";
+            case PlanNode.RandomColumn _ -> "RandomColumn";
             case PlanNode.Expand expand -> "Expand " + format(expand.projectionLists(), PlanPrinter::formatAll);
             case PlanNode.BroadcastJoin join ->
                 "BroadcastJoin " + join.joinType() + " image=" + join.imageId() + formatJoinOptions(join);

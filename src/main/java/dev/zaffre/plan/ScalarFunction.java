@@ -110,11 +110,11 @@ public enum ScalarFunction {
     /** The digest of the bytes, in hexadecimal. */
     MD5,
     /** (argument..., name literal): that {@code TextFunction} of strings and integers. It may return NULL. */
-TEXT_FUNCTION,
-/** Two integers, as is BITWISE_OR. */
-BITWISE_AND,
-BITWISE_OR,
-/** (string, pattern literal): whether the pattern matches anywhere. */
+    TEXT_FUNCTION,
+    /** Two integers, as is BITWISE_OR. */
+    BITWISE_AND,
+    BITWISE_OR,
+    /** (string, pattern literal): whether the pattern matches anywhere. */
     REGEXP_LIKE,
     /** (string, pattern literal, replacement literal, flags literal). */
     REGEXP_REPLACE,

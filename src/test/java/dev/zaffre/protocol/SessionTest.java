@@ -156,7 +156,6 @@ class SessionTest {
             BEGIN; DROP TABLE numbers => inside a transaction block
             BEGIN READ ONLY; DROP TABLE numbers => read-only transaction
             DROP TABLE numbers; SELECT 1 => before another statement
-            CREATE ROLE analyst => CREATE ROLE
             """)
     void refusalsNameTheirCauseAndChangeNothing(String sql, String expectedMessage) throws SQLException {
         for (String mode : List.of("extended", "simple")) {

@@ -1,25 +1,25 @@
 package dev.zaffre.sql;
 
-import java.sql.DriverManager;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.zaffre.testing.DuckDb;
-import java.util.List;
-import java.time.LocalTime;
-import java.util.Map;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import dev.zaffre.testing.TestCluster;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.testing.DuckDb;
+import dev.zaffre.testing.TestCluster;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.LocalTime;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The functions that PostgreSQL lacks, and the storage and the binary form of arrays, JSON and times. */
 class AnalystFunctionsTest {
@@ -35,7 +35,8 @@ class AnalystFunctionsTest {
                 directory.resolve("data/events/0.parquet"),
                 "SELECT range AS id, [range] AS tags, '{\"n\": ' || range || '}' AS body FROM range(10000)");
         cluster = TestCluster.start(directory.resolve("data"), directory.resolve("state"), 2, List.of(), Map.of());
-        connection = DriverManager.getConnection(cluster.getUrl().replace("http:", "jdbc:postgresql:") + "/zaffre?user=ann&prepareThreshold=-1");
+        connection = DriverManager.getConnection(
+                cluster.getUrl().replace("http:", "jdbc:postgresql:") + "/zaffre?user=ann&prepareThreshold=-1");
     }
 
     @ParameterizedTest
@@ -62,9 +63,12 @@ class AnalystFunctionsTest {
     @Test
     void storedValuesKeepTheirTypesInBinaryResults() throws SQLException {
         try (Statement statement = connection.createStatement();
-                PreparedStatement query = connection.prepareStatement("SELECT ids || ?, names, amounts, clock, fields FROM stored")) {
-            statement.execute("CREATE TABLE stored (ids bigint[], names text[], amounts float8[], clock time, fields jsonb)");
-            statement.execute("INSERT INTO stored VALUES (ARRAY[1, NULL], '{\"a b\",\"\"}', '{1.5}', '1:02:03.5 pm', '{\"b\":1,\"a\":2}')");
+                PreparedStatement query =
+                        connection.prepareStatement("SELECT ids || ?, names, amounts, clock, fields FROM stored")) {
+            statement.execute(
+                    "CREATE TABLE stored (ids bigint[], names text[], amounts float8[], clock time, fields jsonb)");
+            statement.execute(
+                    "INSERT INTO stored VALUES (ARRAY[1, NULL], '{\"a b\",\"\"}', '{1.5}', '1:02:03.5 pm', '{\"b\":1,\"a\":2}')");
             query.setObject(1, new long[] {3});
             try (ResultSet rows = query.executeQuery()) {
                 assertThat(rows.next()).isTrue();

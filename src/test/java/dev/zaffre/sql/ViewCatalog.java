@@ -1,10 +1,5 @@
 package dev.zaffre.sql;
 
-import dev.zaffre.plan.access.Securable;
-import dev.zaffre.plan.access.Authorizer;
-import dev.zaffre.plan.access.AccessRules;
-import dev.zaffre.plan.access.Principal;
-
 import dev.zaffre.common.Configuration;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.MaterializedView;
@@ -12,6 +7,10 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.plan.ViewDefinition;
+import dev.zaffre.plan.access.AccessRules;
+import dev.zaffre.plan.access.Authorizer;
+import dev.zaffre.plan.access.Principal;
+import dev.zaffre.plan.access.Securable;
 import dev.zaffre.sql.ast.WriteStatement;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -88,11 +87,18 @@ final class ViewCatalog implements Catalog {
                         view.definition().listOutputColumns().stream()
                                 .map(column -> RetailCatalog.createColumn(column.name(), column.type(), 0))
                                 .toArray(TableColumn[]::new)));
-        return Stream.concat(tables.listTables().stream(), views).toList(); }
+        return Stream.concat(tables.listTables().stream(), views).toList();
+    }
 
-@Override public Authorizer getAuthorizer() {
- return new Authorizer(new Principal("reader", false, Set.of()), new AccessRules() {
-  @Override public String findOwner(Securable object) { return hiddenNames.contains(object.name()) ? null : "reader"; } }); }
+    @Override
+    public Authorizer getAuthorizer() {
+        return new Authorizer(new Principal("reader", false, Set.of()), new AccessRules() {
+            @Override
+            public String findOwner(Securable object) {
+                return hiddenNames.contains(object.name()) ? null : "reader";
+            }
+        });
+    }
 
     @Override
     public List<MaterializedView> listViews(TableSchema table) {

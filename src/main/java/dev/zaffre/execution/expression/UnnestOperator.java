@@ -1,19 +1,19 @@
 package dev.zaffre.execution.expression;
 
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
-import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.ErrorCode;
-import java.util.List;
-import dev.zaffre.columnar.Batch;
-import dev.zaffre.memory.Buffer;
-import dev.zaffre.columnar.ScratchVector;
-import java.util.ArrayList;
-import dev.zaffre.execution.Operator;
-import dev.zaffre.plan.PlanNode;
-import org.jspecify.annotations.Nullable;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.execution.Operator;
+import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
+import dev.zaffre.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Runs {@link PlanNode.Unnest}. */
 public final class UnnestOperator implements Operator {
@@ -24,7 +24,7 @@ public final class UnnestOperator implements Operator {
 
     private final PlanNode.Unnest node;
     private final boolean readsArray;
-private final List<ScratchVector> copies;
+    private final List<ScratchVector> copies;
     private final ScratchVector indexes;
     private final ScratchVector elementTexts;
     private final int[] inputRows;
@@ -41,7 +41,7 @@ private final List<ScratchVector> copies;
 
     public UnnestOperator(PlanNode.Unnest node, OperatorContext context) {
         this.node = node;
-readsArray = node.readsArray();
+        readsArray = node.readsArray();
         List<Type> types = node.input().getOutputTypes();
         copies = ScratchVector.createAll(node.outputs().stream().map(types::get).toList(), context.getMemory());
         indexes = new ScratchVector(Type.BIGINT, context.getMemory());
@@ -91,7 +91,12 @@ readsArray = node.readsArray();
             return null;
         }
         Batch repeated = ScratchVector.gatherRows(
-                copies, new Batch(batch.rowCount(), node.outputs().stream().map(batch::getColumn).toList()), inputRows, count);
+                copies,
+                new Batch(
+                        batch.rowCount(),
+                        node.outputs().stream().map(batch::getColumn).toList()),
+                inputRows,
+                count);
         List<Vector> columns = new ArrayList<>(repeated.columns());
         columns.add(new Vector(Type.BIGINT, indexValues, null, null));
         if (readsArray) {
@@ -123,7 +128,8 @@ readsArray = node.readsArray();
                 rowCount = source.getLong(row);
             }
             if (rowCount > MAX_ROW_COUNT) {
-                throw new ZaffreException(ErrorCode.INVALID_VALUE, "generate_series has more than " + MAX_ROW_COUNT + " rows");
+                throw new ZaffreException(
+                        ErrorCode.INVALID_VALUE, "generate_series has more than " + MAX_ROW_COUNT + " rows");
             }
         }
         return true;
@@ -137,7 +143,9 @@ readsArray = node.readsArray();
         long start = array + elementOffset + (isQuoted ? 1 : 0);
         long end = start;
         int escapeCount = 0;
-        for (byte terminator = (byte) (isQuoted ? '"' : ','); end < closingBrace && NativeMemory.getByte(end) != terminator; end++) {
+        for (byte terminator = (byte) (isQuoted ? '"' : ',');
+                end < closingBrace && NativeMemory.getByte(end) != terminator;
+                end++) {
             if (NativeMemory.getByte(end) == '\\') {
                 escapeCount++;
                 end++;
@@ -146,7 +154,8 @@ readsArray = node.readsArray();
         long length = end - start - escapeCount;
         texts.setLong(2L * outputRow, escapeCount == 0 ? start : removeEscapes(start, length));
         texts.setLong(2L * outputRow + 1, length);
-        nulls.setByte(outputRow, (byte) (!isQuoted && length == Integer.BYTES && NativeMemory.getInt(start) == NULL_WORD ? 1 : 0));
+        nulls.setByte(outputRow, (byte)
+                (!isQuoted && length == Integer.BYTES && NativeMemory.getInt(start) == NULL_WORD ? 1 : 0));
         long delimiter = end + (isQuoted ? 1 : 0);
         elementOffset = (int) (delimiter + 1 - array);
         if (delimiter >= closingBrace) {

@@ -1,25 +1,24 @@
 package dev.zaffre.protocol.postgres;
 
-import dev.zaffre.columnar.Type;
-import java.util.List;
-import dev.zaffre.memory.MemoryPool;
-import dev.zaffre.sql.system.PostgresType;
-import dev.zaffre.common.ArrayText;
-import org.jspecify.annotations.Nullable;
-import dev.zaffre.columnar.VectorBuilder;
-import dev.zaffre.memory.MemoryContext;
-import dev.zaffre.execution.expression.function.TextTypes;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import dev.zaffre.columnar.Interval;
 import dev.zaffre.columnar.JavaValues;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.columnar.VectorBuilder;
+import dev.zaffre.common.ArrayText;
+import dev.zaffre.execution.expression.function.TextTypes;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.memory.NativeMemory;
+import dev.zaffre.sql.system.PostgresType;
 import java.math.BigDecimal;
 import java.time.LocalDate;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes values in PostgreSQL's big-endian binary format. Each method returns the end address. */
 final class BinaryFormat {
@@ -33,7 +32,7 @@ final class BinaryFormat {
 
     static final int JSONB_VERSION = 1;
 
-private BinaryFormat() {}
+    private BinaryFormat() {}
 
     static boolean isInfiniteDate(long day) {
         return day >= Integer.MAX_VALUE || day <= -Integer.MAX_VALUE;
@@ -54,7 +53,7 @@ private BinaryFormat() {}
             case DOUBLE -> writeLong(Double.doubleToLongBits(column.getDouble(row)), address);
             case DECIMAL, NUMERIC -> writeNumeric((BigDecimal) requireNonNull(JavaValues.get(column, row)), address);
             case VARBINARY -> writeString(column, row, address);
-case VARCHAR -> writeText(column, row, address);
+            case VARCHAR -> writeText(column, row, address);
             case DATE -> {
                 long day = column.getLong(row);
                 yield writeInt(Ints.saturatedCast(day == Integer.MAX_VALUE ? day : day - EPOCH_DAY), address);
@@ -76,29 +75,46 @@ case VARCHAR -> writeText(column, row, address);
     }
 
     private static long writeText(Vector column, int row, long address) {
- Type type = column.type();
- if (type.isArray()) { return writeArray((String) requireNonNull(JavaValues.get(column, row)), type, address); }
- if (type.equals(Type.TIME)) { return writeLong(TextTypes.parseTime((String) requireNonNull(JavaValues.get(column, row))), address); }
- return writeString(column, row, type.equals(Type.JSONB) ? writeByte(JSONB_VERSION, address) : address); }
+        Type type = column.type();
+        if (type.isArray()) {
+            return writeArray((String) requireNonNull(JavaValues.get(column, row)), type, address);
+        }
+        if (type.equals(Type.TIME)) {
+            return writeLong(TextTypes.parseTime((String) requireNonNull(JavaValues.get(column, row))), address);
+        }
+        return writeString(column, row, type.equals(Type.JSONB) ? writeByte(JSONB_VERSION, address) : address);
+    }
 
-/** Writes the dimension count, whether there is a NULL, the elements' OID, the length, the lower bound and the elements. */
-private static long writeArray(String text, Type type, long address) {
- List<@Nullable String> texts = ArrayText.listElements(text);
- address = writeInt(PostgresType.from(type).getOid(), writeInt(texts.contains(null) ? 1 : 0, writeInt(texts.isEmpty() ? 0 : 1, address)));
- if (texts.isEmpty()) { return address; }
- address = writeInt(1, writeInt(texts.size(), address));
- try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
-  VectorBuilder builder = new VectorBuilder(type.getElementType(), memory);
-  texts.forEach(element -> JavaValues.append(builder, element == null ? null : TextTypes.parseElement(element, type.getElementType()).getValue()));
-  Vector elements = builder.build();
-  for (int index = 0; index < texts.size(); index++) {
-   long valueAddress = address + Integer.BYTES;
-   long endAddress = elements.isNull(index) ? valueAddress : writeValue(elements, index, valueAddress);
-   writeInt(elements.isNull(index) ? -1 : (int) (endAddress - valueAddress), address);
-   address = endAddress; } }
- return address; }
+    /** Writes the dimension count, whether there is a NULL, the elements' OID, the length, the lower bound and the elements. */
+    private static long writeArray(String text, Type type, long address) {
+        List<@Nullable String> texts = ArrayText.listElements(text);
+        address = writeInt(
+                PostgresType.from(type).getOid(),
+                writeInt(texts.contains(null) ? 1 : 0, writeInt(texts.isEmpty() ? 0 : 1, address)));
+        if (texts.isEmpty()) {
+            return address;
+        }
+        address = writeInt(1, writeInt(texts.size(), address));
+        try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
+            VectorBuilder builder = new VectorBuilder(type.getElementType(), memory);
+            texts.forEach(element -> JavaValues.append(
+                    builder,
+                    element == null
+                            ? null
+                            : TextTypes.parseElement(element, type.getElementType())
+                                    .getValue()));
+            Vector elements = builder.build();
+            for (int index = 0; index < texts.size(); index++) {
+                long valueAddress = address + Integer.BYTES;
+                long endAddress = elements.isNull(index) ? valueAddress : writeValue(elements, index, valueAddress);
+                writeInt(elements.isNull(index) ? -1 : (int) (endAddress - valueAddress), address);
+                address = endAddress;
+            }
+        }
+        return address;
+    }
 
-static long writeString(Vector column, int row, long address) {
+    static long writeString(Vector column, int row, long address) {
         int length = column.getStringLength(row);
         NativeMemory.copy(column.getStringAddress(row), address, length);
         return address + length;

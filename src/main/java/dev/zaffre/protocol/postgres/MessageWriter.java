@@ -111,11 +111,12 @@ final class MessageWriter {
             buffer.writeShort(columns.size());
             for (int index = 0; index < columns.size(); index++) {
                 Column column = columns.get(index);
-                
+
                 writeString(column.name());
                 // The source table and column are unknown.
                 buffer.writeInt(0).writeShort(0);
-                buffer.writeInt(PostgresType.getOid(column.type())).writeShort(PostgresType.getSize(column.type()))
+                buffer.writeInt(PostgresType.getOid(column.type()))
+                        .writeShort(PostgresType.getSize(column.type()))
                         .writeInt(hasFixedScales ? PostgresType.computeModifier(column.type()) : -1);
                 buffer.writeShort(formats.isBinary(index) ? 1 : 0);
             }

@@ -1,7 +1,5 @@
 package dev.zaffre.protocol.postgres;
 
-import dev.zaffre.execution.expression.function.TextTypes;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,6 +11,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.ZoneOffsets;
 import dev.zaffre.common.UserText;
 import dev.zaffre.execution.expression.function.IntervalParser;
+import dev.zaffre.execution.expression.function.TextTypes;
 import dev.zaffre.execution.expression.function.TimeText;
 import dev.zaffre.execution.expression.function.Uuids;
 import dev.zaffre.plan.Expression.Literal;
@@ -134,8 +133,11 @@ final class ParameterDecoder {
             case NUMERIC -> readNumeric(input);
             case BYTEA -> readRemainder(input);
             case NAME, TEXT, BPCHAR, VARCHAR, JSON -> UserText.decodeUtf8(readRemainder(input), subject);
-case JSONB -> { checkArgument(input.get() == BinaryFormat.JSONB_VERSION); yield UserText.decodeUtf8(readRemainder(input), subject); }
-case TIME -> TextTypes.formatTime(input.getLong());
+            case JSONB -> {
+                checkArgument(input.get() == BinaryFormat.JSONB_VERSION);
+                yield UserText.decodeUtf8(readRemainder(input), subject);
+            }
+            case TIME -> TextTypes.formatTime(input.getLong());
             case UUID -> new UUID(input.getLong(), input.getLong()).toString();
             case INTERVAL -> {
                 long micros = input.getLong();

@@ -15,9 +15,14 @@ interface RowEncoder {
     /** Bounds the bytes that any encoder writes: a string's byte takes up to two, and a value's framing eight. */
     static long getMaxEncodedSize(Batch rows) {
         // In binary, an element of two characters takes up to 14 bytes, and an array's header 20.
-long arrayByteCount = 0;
-for (Vector column : rows.columns()) { arrayByteCount += column.type().isArray() ? 8 * column.sumStringLengths(rows.rowCount()) + 20L * rows.rowCount() : 0; }
-return arrayByteCount + ScalarWriter.getMaxTextSize(rows, 2) + 8L * rows.rowCount() * (rows.columns().size() + 1);
+        long arrayByteCount = 0;
+        for (Vector column : rows.columns()) {
+            arrayByteCount +=
+                    column.type().isArray() ? 8 * column.sumStringLengths(rows.rowCount()) + 20L * rows.rowCount() : 0;
+        }
+        return arrayByteCount
+                + ScalarWriter.getMaxTextSize(rows, 2)
+                + 8L * rows.rowCount() * (rows.columns().size() + 1);
     }
 
     /** Fills in the header of the message at {@code address}, and returns {@code endAddress}. */

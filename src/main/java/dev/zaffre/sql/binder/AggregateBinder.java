@@ -9,7 +9,6 @@ import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static dev.zaffre.sql.logical.SqlErrors.locateErrors;
 
 import dev.zaffre.columnar.Type;
-import dev.zaffre.common.ErrorCode;
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
@@ -91,7 +90,9 @@ final class AggregateBinder {
                 groupKeys,
                 inputOrder,
                 accumulators,
-                calls.stream().map(call -> CollectingAggregates.NAMES.contains(call.name()) ? "string_agg" : call.name()).toList(),
+                calls.stream()
+                        .map(call -> CollectingAggregates.NAMES.contains(call.name()) ? "string_agg" : call.name())
+                        .toList(),
                 calls.stream().anyMatch(BoundCall::isDistinct));
         Relation input = inputs.extend(binder.getInput(0));
         Projection arguments = new Projection(columns, input);
@@ -165,10 +166,25 @@ final class AggregateBinder {
         ColumnReference filter = call.filter();
         Function<Expression, ColumnReference> addArgument =
                 value -> arguments.assign(filter == null ? value : createCase(filter, value));
-if (CollectingAggregates.NAMES.contains(name)) { return new CollectingAggregates(context.functions, orderedAggregates, addArgument).bind(syntax, call.operands()); }
-if (name.startsWith("percentile_") && call.operands().getFirst() instanceof Literal fractions && fractions.type().isArray() && fractions.text() != null) {
- return context.functions.bindFunction("array", ArrayElements.parseText(fractions.text(), syntax.position()).stream()
-   .map(fraction -> orderedAggregates.bind(name, syntax.withinGroup(), List.of(fraction, call.operands().getLast()), syntax.isDistinct(), addArgument)).toList()); }
+        if (CollectingAggregates.NAMES.contains(name)) {
+            return new CollectingAggregates(context.functions, orderedAggregates, addArgument)
+                    .bind(syntax, call.operands());
+        }
+        if (name.startsWith("percentile_")
+                && call.operands().getFirst() instanceof Literal fractions
+                && fractions.type().isArray()
+                && fractions.text() != null) {
+            return context.functions.bindFunction(
+                    "array",
+                    ArrayElements.parseText(fractions.text(), syntax.position()).stream()
+                            .map(fraction -> orderedAggregates.bind(
+                                    name,
+                                    syntax.withinGroup(),
+                                    List.of(fraction, call.operands().getLast()),
+                                    syntax.isDistinct(),
+                                    addArgument))
+                            .toList());
+        }
         if (OrderedAggregates.NAMES.contains(name)) {
             return orderedAggregates.bind(
                     name,
@@ -183,9 +199,11 @@ if (name.startsWith("percentile_") && call.operands().getFirst() instanceof Lite
         List<Expression> operands = call.operands()
                 .subList(0, call.operands().size() - syntax.orderBy().size());
         if (name.equals("approx_distinct") && operands.size() == 2) {
-// The count is exact, so it meets any standard error.
-operands = operands.subList(0, 1); }
-if (name.equals("count") && operands.isEmpty()
+            // The count is exact, so it meets any standard error.
+            operands = operands.subList(0, 1);
+        }
+        if (name.equals("count")
+                && operands.isEmpty()
                 && filter == null
                 && groupingSets.getSets().size() == 1) {
             return accumulators.add(AggregateCall.Function.COUNT_ROWS, null, false, Type.BIGINT);

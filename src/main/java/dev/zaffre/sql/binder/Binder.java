@@ -1,6 +1,5 @@
 package dev.zaffre.sql.binder;
 
-import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static dev.zaffre.sql.logical.SqlErrors.locateErrors;
 
 import dev.zaffre.columnar.Type;
@@ -42,7 +41,7 @@ public final class Binder {
 
     /** Returns the type of a column that is declared as {@code type}. */
     public static Type resolveType(TypeReference type) {
-        
+
         return locateErrors(type.position(), () -> FunctionBinder.resolveType(ExpressionBinder.toTypeName(type)));
     }
 

@@ -1,23 +1,26 @@
 package dev.zaffre.sql.binder;
 
-import dev.zaffre.sql.function.ArrayFunctions;
+import static dev.zaffre.sql.logical.Relations.concatenate;
+import static dev.zaffre.sql.logical.Scalars.toLiteral;
+
 import dev.zaffre.columnar.Type;
-import dev.zaffre.plan.Expression.ColumnReference;
-import java.util.List;
-import java.util.Set;
-import dev.zaffre.plan.ScalarFunction;
-import dev.zaffre.sql.function.FunctionBinder;
 import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.ast.SortItem;
 import dev.zaffre.sql.ast.SqlExpression.FunctionCall;
+import dev.zaffre.sql.function.ArrayFunctions;
+import dev.zaffre.sql.function.FunctionBinder;
 import dev.zaffre.sql.logical.Scalars;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
-import static dev.zaffre.sql.logical.Scalars.toLiteral;
-import static dev.zaffre.sql.logical.Relations.concatenate;
 
 /** The aggregates that collect a group into an array or a JSON value. Each concatenates the texts of its rows. */
-record CollectingAggregates(FunctionBinder functions, OrderedAggregates aggregates, Function<Expression, ColumnReference> addArgument) {
-    static final Set<String> NAMES = Set.of("array_agg", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg");
+record CollectingAggregates(
+        FunctionBinder functions, OrderedAggregates aggregates, Function<Expression, ColumnReference> addArgument) {
+    static final Set<String> NAMES =
+            Set.of("array_agg", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg");
 
     /** {@code operands} are the arguments of {@code call}, and then its order keys. */
     Expression bind(FunctionCall call, List<Expression> operands) {
@@ -30,16 +33,22 @@ record CollectingAggregates(FunctionBinder functions, OrderedAggregates aggregat
         List<Expression> keys = operands.subList(arguments.size(), operands.size());
         if (call.isDistinct() && directions.isEmpty() && !value.type().isJson()) {
             // PostgreSQL finds the distinct values by sorting, and users rely on that order.
-            directions = List.of(new SortItem(call.arguments().getFirst(), /* isDescending= */ false, /* nullsFirst= */ false));
+            directions = List.of(
+                    new SortItem(call.arguments().getFirst(), /* isDescending= */ false, /* nullsFirst= */ false));
             keys = List.of(value);
         }
         boolean isArray = name.equals("array_agg");
         Type type = isArray ? value.type().toArrayType() : Type.JSON;
         Expression member = isArray
                 ? ArrayFunctions.formatElement(value)
-                : removeBrackets(functions.bindFunction(isObject ? "json_build_object" : "json_build_array", arguments));
+                : removeBrackets(
+                        functions.bindFunction(isObject ? "json_build_object" : "json_build_array", arguments));
         Expression members = aggregates.bind(
-                "string_agg", directions, concatenate(List.of(member, toLiteral(isArray ? "," : ", ")), keys), call.isDistinct(), addArgument);
+                "string_agg",
+                directions,
+                concatenate(List.of(member, toLiteral(isArray ? "," : ", ")), keys),
+                call.isDistinct(),
+                addArgument);
         Expression result = Scalars.call(
                 ScalarFunction.CONCAT,
                 type,

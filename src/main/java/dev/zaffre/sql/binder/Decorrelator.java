@@ -66,11 +66,12 @@ final class Decorrelator {
     /** Joins each outer row with the rows that {@code query} has for it, without the columns computed at its top. */
     Join join(JoinKind kind, Relation query, @Nullable ColumnReference mark) {
         Decomposition parts = Decomposition.of(query);
-        return joinRows(kind, Relations.filter(parts.base(), parts.conjuncts()), mark); }
+        return joinRows(kind, Relations.filter(parts.base(), parts.conjuncts()), mark);
+    }
 
-/** As {@link #join}, with all columns of {@code query}. */
-Join joinRows(JoinKind kind, Relation query, @Nullable ColumnReference mark) {
-Separated separated = pullUp(query);
+    /** As {@link #join}, with all columns of {@code query}. */
+    Join joinRows(JoinKind kind, Relation query, @Nullable ColumnReference mark) {
+        Separated separated = pullUp(query);
         if (!isCorrelated(separated.relation())) {
             return new Join(kind, outer, separated.relation(), separated.conjuncts(), mark);
         }

@@ -5,7 +5,6 @@ import static dev.zaffre.sql.logical.Scalars.coalesce;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static dev.zaffre.sql.logical.Scalars.substitute;
 import static dev.zaffre.sql.logical.Scalars.toLiteral;
-import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -105,7 +104,8 @@ record DomainJoin(Relation relation, Map<ColumnReference, ColumnReference> domai
                                     .map(list -> input.rewrite(Relations.<Expression>concatenate(list, outerColumns)))
                                     .toList()));
                 case Aggregate aggregate -> rebuildAggregate(aggregate, input);
-                case RandomColumn _, Relation.Unnest _ -> input.withRelation(Relations.mapInputs(relation, _ -> input.relation));
+                case RandomColumn _, Relation.Unnest _ ->
+                    input.withRelation(Relations.mapInputs(relation, _ -> input.relation));
                 case Window window ->
                     input.withRelation(new Window(
                             input.relation,
@@ -115,20 +115,24 @@ record DomainJoin(Relation relation, Map<ColumnReference, ColumnReference> domai
                             window.calls(),
                             null));
                 case Sort sort when !sort.dropsRows() -> input;
-case Sort sort -> limitEachGroup(sort, input);
- default -> throw new IllegalArgumentException("The relation " + relation.getClass() + " cannot be correlated");
+                case Sort sort -> limitEachGroup(sort, input);
+                default ->
+                    throw new IllegalArgumentException("The relation " + relation.getClass() + " cannot be correlated");
             };
         }
 
         /** Applies OFFSET and LIMIT to the rows of each value of the domain. */
-private DomainJoin limitEachGroup(Sort sort, DomainJoin input) {
- WindowBuilder windows = new WindowBuilder(columns, _ -> false);
- ColumnReference number = windows.addRowNumber(new WindowBuilder.Keys(input.listColumns(), sort.order()));
- return input.withRelation(new Filter(windows.build(input.relation), List.of(
-   createPredicate(ScalarFunction.GREATER_THAN, number, toLiteral(sort.offset())),
-   createPredicate(ScalarFunction.LESS_THAN_OR_EQUAL, number, toLiteral(sort.getEnd()))))); }
+        private DomainJoin limitEachGroup(Sort sort, DomainJoin input) {
+            WindowBuilder windows = new WindowBuilder(columns, _ -> false);
+            ColumnReference number = windows.addRowNumber(new WindowBuilder.Keys(input.listColumns(), sort.order()));
+            return input.withRelation(new Filter(
+                    windows.build(input.relation),
+                    List.of(
+                            createPredicate(ScalarFunction.GREATER_THAN, number, toLiteral(sort.offset())),
+                            createPredicate(ScalarFunction.LESS_THAN_OR_EQUAL, number, toLiteral(sort.getEnd())))));
+        }
 
-private DomainJoin rebuildAggregate(Aggregate aggregate, DomainJoin input) {
+        private DomainJoin rebuildAggregate(Aggregate aggregate, DomainJoin input) {
             Aggregate groups = new Aggregate(
                     input.relation, concatenate(aggregate.keys(), input.listColumns()), aggregate.aggregations());
             if (!aggregate.keys().isEmpty()) {

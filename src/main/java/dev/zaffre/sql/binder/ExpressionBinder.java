@@ -119,7 +119,10 @@ final class ExpressionBinder {
     }
 
     static TypeName toTypeName(TypeReference type) {
-        return new TypeName(type.isArray() ? type.name() + TypeName.ARRAY_SUFFIX : type.name(), type.modifiers(), type.intervalField());
+        return new TypeName(
+                type.isArray() ? type.name() + TypeName.ARRAY_SUFFIX : type.name(),
+                type.modifiers(),
+                type.intervalField());
     }
 
     /** Returns the input at {@code index}, joined with the subqueries that have been bound so far. */
@@ -186,7 +189,10 @@ final class ExpressionBinder {
             case BooleanLiteral literal -> literal.value() ? Scalars.TRUE : Scalars.FALSE;
             case BinaryLiteral bytes ->
                 new Literal(Type.VARBINARY, bytes.hexDigits().toLowerCase(Locale.ROOT));
-            case Parameter parameter -> context.parameters.isArray(parameter) ? new ArrayElements(context, this).bindArray(parameter) : context.parameters.bindValue(parameter);
+            case Parameter parameter ->
+                context.parameters.isArray(parameter)
+                        ? new ArrayElements(context, this).bindArray(parameter)
+                        : context.parameters.bindValue(parameter);
             case And and -> Scalars.and(bindConditions(and.operands()));
             case Or or -> Scalars.or(bindConditions(or.operands()));
             case Not not -> Scalars.not(bindCondition(not.operand()));
@@ -228,9 +234,10 @@ final class ExpressionBinder {
             case QuantifiedArray comparison -> bindQuantifiedArray(comparison);
             case Collate _ -> throw createUnsupportedError(node.position(), "COLLATE is not supported");
             case FieldSelection _ -> throw createUnsupportedError(node.position(), "Nested fields are not supported");
-            case SqlExpression.Subscript subscript -> bind(new FunctionCall(node.position(), "array_get", List.of(subscript.array(), subscript.index())));
-case SqlExpression.ArraySubquery subquery -> new ArrayElements(context, this).bindSubquery(subquery);
-case SqlExpression array -> new ArrayElements(context, this).bindArray(array);
+            case SqlExpression.Subscript subscript ->
+                bind(new FunctionCall(node.position(), "array_get", List.of(subscript.array(), subscript.index())));
+            case SqlExpression.ArraySubquery subquery -> new ArrayElements(context, this).bindSubquery(subquery);
+            case SqlExpression array -> new ArrayElements(context, this).bindArray(array);
         };
     }
 
@@ -298,7 +305,9 @@ case SqlExpression array -> new ArrayElements(context, this).bindArray(array);
     }
 
     private Expression bindQuantifiedArray(QuantifiedArray comparison) {
-if (!ArrayElements.isList(comparison.array())) { return new ArrayElements(context, this).bindComparison(comparison); }
+        if (!ArrayElements.isList(comparison.array())) {
+            return new ArrayElements(context, this).bindComparison(comparison);
+        }
         Expression value = bind(comparison.operand());
         List<Expression> elements = new ArrayElements(context, this).bind(comparison.array());
         return locateErrors(comparison.position(), () -> {
@@ -371,7 +380,12 @@ if (!ArrayElements.isList(comparison.array())) { return new ArrayElements(contex
 
     /** Where an aggregate or a window function is allowed, it is a computed value by now. */
     private static void requireScalarFunction(FunctionCall call, String name) {
-        if (FunctionBinder.isSetFunction(name)) { throw createUnsupportedError(call.position(), "The function " + name + " returns rows, so it is supported only in FROM and, without nesting, in the select list"); }
+        if (FunctionBinder.isSetFunction(name)) {
+            throw createUnsupportedError(
+                    call.position(),
+                    "The function " + name
+                            + " returns rows, so it is supported only in FROM and, without nesting, in the select list");
+        }
         FunctionNames.requireKnown(call);
         if (call.window() != null) {
             throw createInvalidError(

@@ -15,9 +15,9 @@ final class Field {
     final boolean hasStoredName;
 
     /** False for a stored column of a nested or otherwise unsupported type. */
-final boolean hasSqlType;
+    final boolean hasSqlType;
 
-private final @Nullable Supplier<ZaffreException> denial;
+    private final @Nullable Supplier<ZaffreException> denial;
 
     Field(String name, Expression value, ColumnRegistry columns) {
         this.name = name;
@@ -25,7 +25,7 @@ private final @Nullable Supplier<ZaffreException> denial;
         ColumnRegistry.Origin origin = columns.findOrigin(value);
         this.hasStoredName = origin != null && origin.column().name().equals(name);
         this.hasSqlType = origin == null || origin.column().type() != null;
-this.denial = columns.findDenial(value);
+        this.denial = columns.findDenial(value);
     }
 
     /** Throws PERMISSION_DENIED if the user may not read the column. */

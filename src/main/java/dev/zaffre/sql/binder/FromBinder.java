@@ -1,14 +1,11 @@
 package dev.zaffre.sql.binder;
 
-import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
-import static dev.zaffre.sql.logical.SqlErrors.locateErrors;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.PlainView;
@@ -68,7 +65,7 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
         return switch (item) {
             case NamedTable table ->
                 nameTable(bindNamedTable(table.name()), table.name().parts().getLast(), table.alias());
-            
+
             case DerivedTable table ->
                 nameTable(new QueryBinder(context).bind(table.query(), scope), null, table.alias());
             case TableFunction function ->
@@ -122,7 +119,7 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
         SystemCatalog.ConstantTable systemTable =
                 table == null ? context.systemCatalog.findRelation(name.findQualifier(), name.getSimpleName()) : null;
         if (systemTable != null) {
-return bindConstantTable(systemTable);
+            return bindConstantTable(systemTable);
         }
         if (table == null) {
             throw TableResolver.createUnknownTableError(name);
@@ -202,12 +199,25 @@ return bindConstantTable(systemTable);
     }
 
     private QueryResult bindFunction(TableFunction function) {
- SystemCatalog.ConstantTable systemTable = function.call().arguments().isEmpty() ? context.systemCatalog.findFunctionRows(FunctionNames.getName(function.call())) : null;
- return systemTable != null ? bindConstantTable(systemTable)
-  : new SetCalls(context, new ComputedValues(scope.createChild(Namespace.EMPTY)), context.createSingleRow()).bindTableFunction(function, /* isAlone= */ true); }
+        SystemCatalog.ConstantTable systemTable = function.call().arguments().isEmpty()
+                ? context.systemCatalog.findFunctionRows(FunctionNames.getName(function.call()))
+                : null;
+        return systemTable != null
+                ? bindConstantTable(systemTable)
+                : new SetCalls(
+                                context,
+                                new ComputedValues(scope.createChild(Namespace.EMPTY)),
+                                context.createSingleRow())
+                        .bindTableFunction(function, /* isAlone= */ true);
+    }
 
- private QueryResult bindConstantTable(SystemCatalog.ConstantTable table) {
-  context.hasReadSystemCatalog = true;
-  List<ColumnReference> fields = table.columns().stream().map(column -> context.columns.create(column.type())).toList();
-  return new QueryResult(new BoundRelation(new Relation.Values(fields, table.rows()), fields), table.columns().stream().map(Column::name).toList()); }
+    private QueryResult bindConstantTable(SystemCatalog.ConstantTable table) {
+        context.hasReadSystemCatalog = true;
+        List<ColumnReference> fields = table.columns().stream()
+                .map(column -> context.columns.create(column.type()))
+                .toList();
+        return new QueryResult(
+                new BoundRelation(new Relation.Values(fields, table.rows()), fields),
+                table.columns().stream().map(Column::name).toList());
+    }
 }

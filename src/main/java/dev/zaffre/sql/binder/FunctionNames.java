@@ -24,7 +24,8 @@ public final class FunctionNames {
 
     /** The aggregates that cannot have OVER. */
     static final Set<String> GROUP_ONLY_NAMES = Set.copyOf(Sets.union(
-            Sets.union(OrderedAggregates.NAMES, CollectingAggregates.NAMES), Set.of(GROUPING, "approx_distinct", "approx_count_distinct")));
+            Sets.union(OrderedAggregates.NAMES, CollectingAggregates.NAMES),
+            Set.of(GROUPING, "approx_distinct", "approx_count_distinct")));
 
     private FunctionNames() {}
 

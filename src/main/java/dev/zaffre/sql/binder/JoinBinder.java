@@ -1,15 +1,13 @@
 package dev.zaffre.sql.binder;
 
-import org.jspecify.annotations.Nullable;
-import dev.zaffre.plan.Expression.ColumnReference;
-import static java.util.Objects.requireNonNull;
-
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.locateErrors;
+import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.sql.ast.FromItem;
 import dev.zaffre.sql.ast.FromItem.JoinedTable;
 import dev.zaffre.sql.ast.Identifier;
@@ -30,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the joins and commas of a FROM clause. */
 final class JoinBinder {
@@ -61,35 +60,75 @@ final class JoinBinder {
             return joinRightSide(multiply(earlier, join.left()), join, earlier.names());
         }
         Sides sides = bindRightSide(earlier, item, Namespace.EMPTY, /* isInner= */ true);
-return new Source(sides.createProduct(), sides.rightNames()); }
+        return new Source(sides.createProduct(), sides.rightNames());
+    }
 
-/** The inputs of a join. Without {@code right}, {@code left} already has the columns of both. */
-private record Sides(Relation left, @Nullable Relation right, List<Expression> conditions, List<ColumnReference> fields, Namespace rightNames) {
- BoundRelation createProduct() { return new BoundRelation(right == null ? left : new Join(JoinKind.INNER, left, right, conditions), fields); } }
+    /** The inputs of a join. Without {@code right}, {@code left} already has the columns of both. */
+    private record Sides(
+            Relation left,
+            @Nullable Relation right,
+            List<Expression> conditions,
+            List<ColumnReference> fields,
+            Namespace rightNames) {
+        BoundRelation createProduct() {
+            return new BoundRelation(right == null ? left : new Join(JoinKind.INNER, left, right, conditions), fields);
+        }
+    }
 
-/** Binds {@code item}, which may read the columns of {@code left} and {@code earlierNames} if it is lateral. */
-private Sides bindRightSide(Source left, FromItem item, Namespace earlierNames, boolean isInner) {
- Scope scope = isLateral(item) ? from.scope().createChild(left.names(), earlierNames) : from.scope();
- int readCount = scope.getReadCount();
- Source right = new FromBinder(context, scope, from.countedTables()).bindItem(item).removeOrder();
- Relation leftRows = left.rows().relation();
- if (!isLateral(item) || scope.getReadCount() == readCount) {
-  return new Sides(leftRows, right.rows().relation(), List.of(), concatenate(left.rows().fields(), right.rows().fields()), right.names()); }
- if (isInner && item instanceof FromItem.TableFunction function) {
-  // Applying the function to each row needs no join.
-  right = from.nameTable(new SetCalls(context, new ComputedValues(scope), left.rows()).bindTableFunction(function, /* isAlone= */ false), function.call().name().parts().getLast(), function.alias());
-  return new Sides(right.rows().relation(), null, List.of(), concatenate(left.rows().fields(), right.rows().fields()), right.names()); }
- Join join = new Decorrelator(context, leftRows).joinRows(JoinKind.INNER, right.rows().relation(), null);
- return new Sides(join.left(), join.right(), join.conditions(), concatenate(left.rows().fields(), right.rows().fields()), right.names()); }
+    /** Binds {@code item}, which may read the columns of {@code left} and {@code earlierNames} if it is lateral. */
+    private Sides bindRightSide(Source left, FromItem item, Namespace earlierNames, boolean isInner) {
+        Scope scope = isLateral(item) ? from.scope().createChild(left.names(), earlierNames) : from.scope();
+        int readCount = scope.getReadCount();
+        Source right = new FromBinder(context, scope, from.countedTables())
+                .bindItem(item)
+                .removeOrder();
+        Relation leftRows = left.rows().relation();
+        if (!isLateral(item) || scope.getReadCount() == readCount) {
+            return new Sides(
+                    leftRows,
+                    right.rows().relation(),
+                    List.of(),
+                    concatenate(left.rows().fields(), right.rows().fields()),
+                    right.names());
+        }
+        if (isInner && item instanceof FromItem.TableFunction function) {
+            // Applying the function to each row needs no join.
+            right = from.nameTable(
+                    new SetCalls(context, new ComputedValues(scope), left.rows())
+                            .bindTableFunction(function, /* isAlone= */ false),
+                    function.call().name().parts().getLast(),
+                    function.alias());
+            return new Sides(
+                    right.rows().relation(),
+                    null,
+                    List.of(),
+                    concatenate(left.rows().fields(), right.rows().fields()),
+                    right.names());
+        }
+        Join join = new Decorrelator(context, leftRows)
+                .joinRows(JoinKind.INNER, right.rows().relation(), null);
+        return new Sides(
+                join.left(),
+                join.right(),
+                join.conditions(),
+                concatenate(left.rows().fields(), right.rows().fields()),
+                right.names());
+    }
 
-private static boolean isLateral(FromItem item) { return item instanceof FromItem.TableFunction || (item instanceof FromItem.DerivedTable table && table.isLateral()); }
+    private static boolean isLateral(FromItem item) {
+        return item instanceof FromItem.TableFunction
+                || (item instanceof FromItem.DerivedTable table && table.isLateral());
+    }
 
     private static boolean needsEarlierTables(JoinedTable join, Namespace earlierNames) {
         if (join.alias() != null || join.kind() == FromItem.JoinKind.RIGHT || join.kind() == FromItem.JoinKind.FULL) {
             return false;
         }
         SqlExpression condition = join.condition();
-        return isLateral(join.right()) || isLateral(join.left()) || (condition != null && Syntax.contains(
+        return isLateral(join.right())
+                || isLateral(join.left())
+                || (condition != null
+                        && Syntax.contains(
                                 condition, node -> Syntax.isSubquery(node) || isColumnOf(node, earlierNames)))
                 || (join.left() instanceof JoinedTable left && needsEarlierTables(left, earlierNames));
     }
@@ -107,12 +146,19 @@ private static boolean isLateral(FromItem item) { return item instanceof FromIte
     private Source joinRightSide(Source left, JoinedTable join, Namespace earlierNames) {
         context.countQueryBlock();
         Sides inputs = bindRightSide(left, join.right(), earlierNames, join.kind() == FromItem.JoinKind.INNER);
-if (!inputs.conditions().isEmpty() && join.kind() != FromItem.JoinKind.INNER && join.kind() != FromItem.JoinKind.LEFT) {
- throw createInvalidError(join.position(), "The right side of a " + join.kind() + " JOIN cannot read its left side"); }
-Namespace names = left.names().concatenate(inputs.rightNames(), join.right().position()); BoundRelation product = inputs.createProduct();
+        if (!inputs.conditions().isEmpty()
+                && join.kind() != FromItem.JoinKind.INNER
+                && join.kind() != FromItem.JoinKind.LEFT) {
+            throw createInvalidError(
+                    join.position(), "The right side of a " + join.kind() + " JOIN cannot read its left side");
+        }
+        Namespace names =
+                left.names().concatenate(inputs.rightNames(), join.right().position());
+        BoundRelation product = inputs.createProduct();
         List<Expression> conditions = new ArrayList<>();
         List<Identifier> usingColumns = join.isNatural()
-                ? listCommonColumns(left.names(), inputs.rightNames(), join.position()) : join.usingColumns();
+                ? listCommonColumns(left.names(), inputs.rightNames(), join.position())
+                : join.usingColumns();
         if (!usingColumns.isEmpty()) {
             names = new Namespace(
                     names.tables(), mergeColumns(join, usingColumns, left.names(), inputs.rightNames(), conditions));
@@ -124,7 +170,7 @@ Namespace names = left.names().concatenate(inputs.rightNames(), join.right().pos
             return new Source(ExpressionBinder.filterRows(context, values, matches, condition), names);
         }
         conditions.addAll(inputs.conditions());
-List<Relation> sides = List.of(inputs.left(), requireNonNull(inputs.right()));
+        List<Relation> sides = List.of(inputs.left(), requireNonNull(inputs.right()));
         ExpressionBinder binder = new ExpressionBinder(
                 context, values, product.fields(), join.kind() == FromItem.JoinKind.RIGHT ? sides.reversed() : sides);
         if (condition != null) {

@@ -138,7 +138,7 @@ final class OrderedAggregates {
         List<Expression> valueFirst = isStandardPercentile ? operands.reversed() : operands;
         ColumnReference value = addInput.apply(valueFirst.getFirst());
         Types.requireOrdered(EXTREMES.contains(name) ? operands.getLast() : value);
-OrderKey order = new OrderKey(value, directions.stream().anyMatch(SortItem::isDescending), false);
+        OrderKey order = new OrderKey(value, directions.stream().anyMatch(SortItem::isDescending), false);
         return switch (name) {
             case "mode" -> bindMode(order);
             case "min_by", "max_by" ->

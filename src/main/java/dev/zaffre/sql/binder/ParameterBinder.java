@@ -1,7 +1,5 @@
 package dev.zaffre.sql.binder;
 
-import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
-
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.plan.Expression;
@@ -63,11 +61,15 @@ final class ParameterBinder {
         return applyInferredType(parameter.index(), getValue(parameter));
     }
 
-    boolean isArray(Parameter parameter) { return parameters.arraysByIndex().containsKey(parameter.index()); }
+    boolean isArray(Parameter parameter) {
+        return parameters.arraysByIndex().containsKey(parameter.index());
+    }
 
-boolean isNull(Parameter parameter) { return !isArray(parameter) && getValue(parameter).text() == null; }
+    boolean isNull(Parameter parameter) {
+        return !isArray(parameter) && getValue(parameter).text() == null;
+    }
 
-/** Returns the elements of an array; one NULL for a NULL array, which gives ANY and ALL the same result. */
+    /** Returns the elements of an array; one NULL for a NULL array, which gives ANY and ALL the same result. */
     List<Expression> bindElements(Parameter parameter) {
         arrayIndexes.set(parameter.index());
         Literal value = getValue(parameter);

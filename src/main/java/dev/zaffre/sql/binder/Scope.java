@@ -82,7 +82,9 @@ final class Scope {
         List<ColumnName> names = new ArrayList<>();
         ResolvedTable table = star.table() == null ? null : resolveTable(star.table());
         for (Field field : table == null ? namespace.fields() : table.table().fields()) {
-if (!field.hasSqlType) { continue; }
+            if (!field.hasSqlType) {
+                continue;
+            }
             names.add(new ColumnName(new QualifiedName(star.position(), field.name)));
             (table == null ? this : table.scope()).expandedFields.put(names.getLast(), field);
         }

@@ -1,7 +1,5 @@
 package dev.zaffre.sql.binder;
 
-import dev.zaffre.sql.logical.Types;
-
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 
@@ -22,6 +20,7 @@ import dev.zaffre.sql.ast.Subexpressions;
 import dev.zaffre.sql.binder.FromBinder.Source;
 import dev.zaffre.sql.logical.IntervalKeys;
 import dev.zaffre.sql.logical.Relation.OrderKey;
+import dev.zaffre.sql.logical.Types;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -126,7 +125,7 @@ final class SelectBinder {
                 groupingSets.addClause(select.groupBy());
             }
             rows = SetCalls.expandCalls(context, values, rows, groupingSets.getKeys());
-rows = new AggregateBinder(context, values, groupingSets, rows).bind(aggregates);
+            rows = new AggregateBinder(context, values, groupingSets, rows).bind(aggregates);
             rows = ExpressionBinder.filterRows(context, values, rows, select.having());
         }
         WindowBinder windows = new WindowBinder(context, values, select.windows(), rows);
@@ -163,7 +162,10 @@ rows = new AggregateBinder(context, values, groupingSets, rows).bind(aggregates)
     private List<SqlExpression> listImplicitKeys(boolean hasAggregate) {
         List<SqlExpression> keys = items.stream()
                 .filter(item -> Syntax.contains(item, node -> node instanceof ColumnName || Syntax.isSubquery(node)))
-                .filter(item -> !Syntax.contains(item, node -> node instanceof FunctionCall call && (call.window() != null || FunctionNames.isAggregate(call))))
+                .filter(item -> !Syntax.contains(
+                        item,
+                        node -> node instanceof FunctionCall call
+                                && (call.window() != null || FunctionNames.isAggregate(call))))
                 .toList();
         // Without keys, an aggregate also has a row for an empty input.
         return hasAggregate && !readRows(keys) ? List.of() : keys;
@@ -223,7 +225,8 @@ rows = new AggregateBinder(context, values, groupingSets, rows).bind(aggregates)
             }
         }
         for (SqlExpression key : sortKeys) {
-            columns.add(projection.assign(IntervalKeys.toKey(Types.requireOrdered(valuesByNode.computeIfAbsent(key, binder::bind)))));
+            columns.add(projection.assign(
+                    IntervalKeys.toKey(Types.requireOrdered(valuesByNode.computeIfAbsent(key, binder::bind)))));
         }
         rows = rows.withRelation(projection.extend(binder.getInput(0)));
         return columns;

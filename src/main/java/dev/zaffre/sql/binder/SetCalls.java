@@ -1,27 +1,27 @@
 package dev.zaffre.sql.binder;
 
-import dev.zaffre.sql.ast.FromItem;
+import static dev.zaffre.sql.logical.Relations.concatenate;
+import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
+import static dev.zaffre.sql.logical.SqlErrors.locateErrors;
+
 import dev.zaffre.columnar.Type;
-import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
-import java.util.List;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.sql.ast.FromItem;
+import dev.zaffre.sql.ast.FromItem.TableFunction;
+import dev.zaffre.sql.ast.SqlExpression;
+import dev.zaffre.sql.ast.SqlExpression.FunctionCall;
 import dev.zaffre.sql.ast.Subexpressions;
 import dev.zaffre.sql.function.FunctionBinder;
 import dev.zaffre.sql.function.RowSet;
-import java.util.ArrayList;
-import dev.zaffre.sql.ast.SqlExpression;
-import dev.zaffre.sql.ast.FromItem.TableFunction;
-import dev.zaffre.sql.logical.Relations;
-import dev.zaffre.plan.Expression;
-import dev.zaffre.sql.ast.SqlExpression.FunctionCall;
-import dev.zaffre.plan.Expression.Literal;
-import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.OrderKey;
-import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
-import static dev.zaffre.sql.logical.Relations.concatenate;
-import static dev.zaffre.sql.logical.SqlErrors.locateErrors;
-
 import dev.zaffre.sql.logical.Relation.Sort;
+import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.Scalars;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Binds the calls of set-returning functions, in FROM or in a select list. Several calls advance together, and end with the longest. */
 final class SetCalls {
@@ -37,17 +37,21 @@ final class SetCalls {
     }
 
     /** Returns the input with a row for each result of the calls in {@code nodes}, and records those as computed values. */
-    static BoundRelation expandCalls(BindContext context, ComputedValues values, BoundRelation input, List<SqlExpression> nodes) {
+    static BoundRelation expandCalls(
+            BindContext context, ComputedValues values, BoundRelation input, List<SqlExpression> nodes) {
         List<FunctionCall> calls = new ArrayList<>();
         nodes.forEach(node -> collectCalls(node, values, calls));
         if (calls.isEmpty()) {
             return input;
         }
         SetCalls setCalls = new SetCalls(context, values, input);
-        Expansion expansion = setCalls.expandSets(calls.stream().map(call -> setCalls.bindSet(call, setCalls.binder.bindAll(call.arguments()))).toList());
+        Expansion expansion = setCalls.expandSets(calls.stream()
+                .map(call -> setCalls.bindSet(call, setCalls.binder.bindAll(call.arguments())))
+                .toList());
         for (int index = 0; index < calls.size(); index++) {
             if (expansion.values().get(index).size() > 1) {
-                throw createUnsupportedError(calls.get(index).position(), "A function with several columns is supported only in FROM");
+                throw createUnsupportedError(
+                        calls.get(index).position(), "A function with several columns is supported only in FROM");
             }
             values.put(calls.get(index), expansion.values().get(index).getFirst());
         }
@@ -61,14 +65,20 @@ final class SetCalls {
         List<RowSet> sets;
         if (FunctionBinder.isSetFunction(name)) {
             List<Expression> arguments = binder.bindAll(call.arguments());
-            if (isAlone && name.equals(SeriesRows.FUNCTION_NAME) && !function.hasOrdinality()
+            if (isAlone
+                    && name.equals(SeriesRows.FUNCTION_NAME)
+                    && !function.hasOrdinality()
                     && arguments.stream().allMatch(argument -> Scalars.resolveText(argument) instanceof Literal)) {
                 return new QueryResult(
-                        locateErrors(call.position(), () -> SeriesRows.create(context, context.functions.bindSeries(arguments))),
+                        locateErrors(
+                                call.position(),
+                                () -> SeriesRows.create(context, context.functions.bindSeries(arguments))),
                         List.of(getColumnName(function)));
             }
             sets = name.equals("unnest") && arguments.size() > 1
-                    ? arguments.stream().map(array -> bindSet(call, List.of(array))).toList()
+                    ? arguments.stream()
+                            .map(array -> bindSet(call, List.of(array)))
+                            .toList()
                     : List.of(bindSet(call, arguments));
         } else {
             sets = List.of(RowSet.ofValue(binder.bind(call)));
@@ -77,18 +87,26 @@ final class SetCalls {
         List<ColumnReference> fields = new ArrayList<>();
         expansion.values().forEach(fields::addAll);
         List<String> names = new ArrayList<>();
-        sets.forEach(set -> names.addAll(set.columnNames().isEmpty() ? List.of(sets.size() > 1 ? name : getColumnName(function)) : set.columnNames()));
+        sets.forEach(set -> names.addAll(
+                set.columnNames().isEmpty()
+                        ? List.of(sets.size() > 1 ? name : getColumnName(function))
+                        : set.columnNames()));
         if (function.hasOrdinality()) {
             fields.add(expansion.index());
             names.add("ordinality");
         }
         List<OrderKey> order = OrderKey.listAscending(List.of(expansion.index()));
-        return new QueryResult(new BoundRelation(isAlone ? new Sort(expansion.rows(), order, 0, Relation.UNLIMITED) : expansion.rows(), fields), names);
+        return new QueryResult(
+                new BoundRelation(
+                        isAlone ? new Sort(expansion.rows(), order, 0, Relation.UNLIMITED) : expansion.rows(), fields),
+                names);
     }
 
     private static String getColumnName(TableFunction function) {
         FromItem.Alias alias = function.alias();
-        return alias == null ? function.call().name().getSimpleName() : alias.name().text();
+        return alias == null
+                ? function.call().name().getSimpleName()
+                : alias.name().text();
     }
 
     private static void collectCalls(SqlExpression node, ComputedValues values, List<FunctionCall> calls) {
@@ -100,21 +118,27 @@ final class SetCalls {
     }
 
     private RowSet bindSet(FunctionCall call, List<Expression> arguments) {
-        return locateErrors(call.position(), () -> context.functions.bindSetFunction(FunctionNames.getName(call), arguments));
+        return locateErrors(
+                call.position(), () -> context.functions.bindSetFunction(FunctionNames.getName(call), arguments));
     }
 
     private Expansion expandSets(List<RowSet> sets) {
         boolean isSingle = sets.size() == 1;
-        List<RowSet> aligned = isSingle ? sets : sets.stream().map(RowSet::countRows).toList();
+        List<RowSet> aligned =
+                isSingle ? sets : sets.stream().map(RowSet::countRows).toList();
         Expression source = isSingle
                 ? sets.getFirst().source()
-                : context.functions.bindFunction("greatest", aligned.stream().map(RowSet::source).toList());
+                : context.functions.bindFunction(
+                        "greatest", aligned.stream().map(RowSet::source).toList());
         Relation rows = binder.getInput(0);
         Projection inputs = new Projection(context.columns, rows);
         ColumnReference sourceColumn = inputs.assign(source);
         ColumnReference index = context.columns.create(Type.BIGINT);
-        List<ColumnReference> added = source.type().isArray() ? List.of(index, context.columns.create(Type.VARCHAR)) : List.of(index);
-        Expression element = source.type().isArray() ? Scalars.cast(added.getLast(), source.type().getElementType()) : index;
+        List<ColumnReference> added =
+                source.type().isArray() ? List.of(index, context.columns.create(Type.VARCHAR)) : List.of(index);
+        Expression element = source.type().isArray()
+                ? Scalars.cast(added.getLast(), source.type().getElementType())
+                : index;
         Relation repeated = new Relation.Unnest(inputs.extend(rows), sourceColumn, added);
 
         Projection outputs = new Projection(context.columns, repeated);
@@ -126,8 +150,13 @@ final class SetCalls {
                     ? row.condition()
                     : Scalars.and(List.of(context.functions.bindOperator("<=", index, set.source()), row.condition()));
             conditions.add(exists);
-            columns.add(row.values().stream().map(value -> outputs.assign(isSingle ? value : Scalars.createCase(exists, value))).toList());
+            columns.add(row.values().stream()
+                    .map(value -> outputs.assign(isSingle ? value : Scalars.createCase(exists, value)))
+                    .toList());
         }
-        return new Expansion(outputs.extend(Relations.filter(repeated, Scalars.toConjuncts(Scalars.or(conditions)))), columns, index);
+        return new Expansion(
+                outputs.extend(Relations.filter(repeated, Scalars.toConjuncts(Scalars.or(conditions)))),
+                columns,
+                index);
     }
 }

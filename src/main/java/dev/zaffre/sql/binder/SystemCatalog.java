@@ -17,9 +17,10 @@ public interface SystemCatalog {
     ConstantTable findRelation(@Nullable String schemaName, String name);
 
     /** Returns the rows of the function {@code name}, which has no arguments. */
-@Nullable ConstantTable findFunctionRows(String name);
+    @Nullable
+    ConstantTable findFunctionRows(String name);
 
-/** Returns the value of {@code node}, or null to leave it to the binder. {@code binder} binds any expression, and {@code node} in the ordinary way. */
+    /** Returns the value of {@code node}, or null to leave it to the binder. {@code binder} binds any expression, and {@code node} in the ordinary way. */
     @Nullable
     Expression bindExpression(SqlExpression node, Function<SqlExpression, Expression> binder);
 }

@@ -1,7 +1,5 @@
 package dev.zaffre.sql.binder;
 
-import dev.zaffre.sql.logical.Types;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.BiMap;
@@ -21,6 +19,7 @@ import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Relation.Window;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.logical.Types;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -93,7 +92,9 @@ final class WindowBuilder {
                         keys.stream(),
                         directions.stream(),
                         (key, direction) -> new OrderKey(
-                                addArgument(IntervalKeys.toKey(Types.requireOrdered(key))), direction.isDescending(), direction.nullsFirst()))
+                                addArgument(IntervalKeys.toKey(Types.requireOrdered(key))),
+                                direction.isDescending(),
+                                direction.nullsFirst()))
                 .toList();
     }
 

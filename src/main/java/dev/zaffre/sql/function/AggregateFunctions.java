@@ -54,8 +54,11 @@ record AggregateFunctions(AggregatePrimitives primitives, boolean isDistinct) {
         boolean isInterval = argument.value.type().equals(Type.INTERVAL);
         Supplier<Input> number = () -> new Input(arguments.getNumber(0), primitives);
         Supplier<Input> condition = () -> new Input(coercions.coerce(arguments.get(0), Type.BOOLEAN), primitives);
-        if (name.equals("min") || name.equals("max")) { Types.requireOrdered(argument.value); }
-return switch (name) { case "count" -> argument.map(IntervalKeys::toKey).count();
+        if (name.equals("min") || name.equals("max")) {
+            Types.requireOrdered(argument.value);
+        }
+        return switch (name) {
+            case "count" -> argument.map(IntervalKeys::toKey).count();
             case "count_if" ->
                 condition.get().map(value -> createCase(value, Scalars.TRUE)).count();
             case "sum" -> isInterval ? sumIntervals(argument) : bindSum(number.get());

@@ -1,27 +1,27 @@
 package dev.zaffre.sql.function;
 
-import dev.zaffre.columnar.Type;
-import dev.zaffre.sql.logical.Types;
-import dev.zaffre.common.ErrorCode;
-import java.util.List;
-import dev.zaffre.plan.ScalarFunction;
-import java.util.ArrayList;
-import dev.zaffre.plan.Expression;
-import org.jspecify.annotations.Nullable;
-import dev.zaffre.execution.expression.text.TextFunction;
-import java.util.Collections;
-import dev.zaffre.plan.Expression.Literal;
-import dev.zaffre.sql.logical.Scalars;
-import static dev.zaffre.sql.logical.Scalars.createPredicate;
+import static dev.zaffre.sql.function.FormatFunctions.callText;
+import static dev.zaffre.sql.logical.Scalars.call;
+import static dev.zaffre.sql.logical.Scalars.cast;
 import static dev.zaffre.sql.logical.Scalars.coalesce;
 import static dev.zaffre.sql.logical.Scalars.createCase;
-import static dev.zaffre.sql.logical.Scalars.call;
+import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static dev.zaffre.sql.logical.Scalars.toLiteral;
-import static java.util.Objects.requireNonNullElse;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
-import static dev.zaffre.sql.logical.Scalars.cast;
+import static java.util.Objects.requireNonNullElse;
 
-import static dev.zaffre.sql.function.FormatFunctions.callText;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.execution.expression.text.TextFunction;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.logical.Types;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The constructors, operators and functions of arrays, whose values are {@link ArrayText}. */
 public final class ArrayFunctions {
@@ -30,9 +30,19 @@ public final class ArrayFunctions {
     private ArrayFunctions() {}
 
     static void defineAll(Functions functions) {
-        functions.define("array", 0, Functions.ANY_COUNT, arguments -> createArray(arguments.coercions().unify(arguments.values()), arguments.coercions().findCommonType(arguments.values())));
+        functions.define(
+                "array",
+                0,
+                Functions.ANY_COUNT,
+                arguments -> createArray(
+                        arguments.coercions().unify(arguments.values()),
+                        arguments.coercions().findCommonType(arguments.values())));
         functions.define("cardinality", 1, 1, arguments -> countElements(getArray(arguments, 0)));
-        functions.define("array_length array_upper", 2, 2, arguments -> bindBound(arguments, countElements(getArray(arguments, 0))));
+        functions.define(
+                "array_length array_upper",
+                2,
+                2,
+                arguments -> bindBound(arguments, countElements(getArray(arguments, 0))));
         functions.define("array_lower", 2, 2, arguments -> bindBound(arguments, Literal.of(Type.INTEGER, 1)));
         functions.define("array_get", 2, 2, ArrayFunctions::bindSubscript);
         functions.define("array_position", 2, 2, arguments -> {
@@ -45,13 +55,25 @@ public final class ArrayFunctions {
         });
         functions.define("contains", 2, 2, ArrayFunctions::bindMembership);
         functions.define("array_cat array_append array_prepend", 2, 2, ArrayFunctions::bindConcatenation);
-        functions.define("array_remove", 2, 2, arguments -> callOnArrays(TextFunction.ARRAY_REMOVE, null, unifyArrays(arguments, /* wrapsText= */ true)));
+        functions.define(
+                "array_remove",
+                2,
+                2,
+                arguments ->
+                        callOnArrays(TextFunction.ARRAY_REMOVE, null, unifyArrays(arguments, /* wrapsText= */ true)));
         functions.define("array_to_string array_join", 2, 3, arguments -> {
             Expression[] operands = {getArray(arguments, 0), arguments.coerce(1, Type.VARCHAR)};
             Expression joined = callText(TextFunction.ARRAY_TO_STRING, Type.VARCHAR, operands);
             return arguments.size() == 2
                     ? joined
-                    : coalesce(callText(TextFunction.ARRAY_TO_STRING, Type.VARCHAR, operands[0], operands[1], arguments.coerce(2, Type.VARCHAR)), joined);
+                    : coalesce(
+                            callText(
+                                    TextFunction.ARRAY_TO_STRING,
+                                    Type.VARCHAR,
+                                    operands[0],
+                                    operands[1],
+                                    arguments.coerce(2, Type.VARCHAR)),
+                            joined);
         });
         functions.define("string_to_array", 2, 2, ArrayFunctions::bindSplit);
     }
@@ -59,7 +81,9 @@ public final class ArrayFunctions {
     /** Returns the text that {@code value} has as an element. It is never NULL. */
     public static Expression formatElement(Expression value) {
         Expression text = toElementText(value);
-        return coalesce(Types.isNumeric(value.type()) ? text : callText(TextFunction.QUOTE_ELEMENT, Type.VARCHAR, text), NULL_ELEMENT);
+        return coalesce(
+                Types.isNumeric(value.type()) ? text : callText(TextFunction.QUOTE_ELEMENT, Type.VARCHAR, text),
+                NULL_ELEMENT);
     }
 
     /** Returns the array of {@code elements}, which have {@code elementType}. */
@@ -96,7 +120,9 @@ public final class ArrayFunctions {
     }
 
     static Expression getElement(Expression array, Expression index) {
-        return cast(callText(TextFunction.ARRAY_ELEMENT, Type.VARCHAR, array, index), array.type().getElementType());
+        return cast(
+                callText(TextFunction.ARRAY_ELEMENT, Type.VARCHAR, array, index),
+                array.type().getElementType());
     }
 
     static Expression bindSplit(Arguments arguments) {
@@ -109,8 +135,11 @@ public final class ArrayFunctions {
 
     /** As in PostgreSQL, a NULL array counts as empty unless both are NULL. */
     static Expression bindConcatenation(Arguments arguments) {
-        List<Expression> arrays = unifyArrays(arguments, arguments.functionName().endsWith("pend"));
-        return coalesce(callOnArrays(TextFunction.ARRAY_CONCATENATE, null, arrays), coalesce(arrays.getFirst(), arrays.getLast()));
+        List<Expression> arrays =
+                unifyArrays(arguments, arguments.functionName().endsWith("pend"));
+        return coalesce(
+                callOnArrays(TextFunction.ARRAY_CONCATENATE, null, arrays),
+                coalesce(arrays.getFirst(), arrays.getLast()));
     }
 
     /** Binds {@code @>} of arrays or JSONB values, or {@code &&} of arrays. */
@@ -121,9 +150,11 @@ public final class ArrayFunctions {
             return callOnArrays(TextFunction.JSON_CONTAINS, Type.BOOLEAN, values);
         }
         if (!values.getFirst().type().isArray()) {
-            throw createInvalidError("The operator " + arguments.functionName() + " does not take " + values.getFirst().type());
+            throw createInvalidError("The operator " + arguments.functionName() + " does not take "
+                    + values.getFirst().type());
         }
-        return callOnArrays(isOverlap ? TextFunction.ARRAYS_OVERLAP : TextFunction.ARRAY_CONTAINS, Type.BOOLEAN, values);
+        return callOnArrays(
+                isOverlap ? TextFunction.ARRAYS_OVERLAP : TextFunction.ARRAY_CONTAINS, Type.BOOLEAN, values);
     }
 
     private static Expression bindSubscript(Arguments arguments) {
@@ -170,7 +201,8 @@ public final class ArrayFunctions {
     /** Makes an array of an argument that is an element. With {@code wrapsText}, a string literal is one too. */
     private static List<Expression> unifyArrays(Arguments arguments, boolean wrapsText) {
         Coercions coercions = arguments.coercions();
-        int arrayIndex = arguments.get(1).type().isArray() || arguments.functionName().equals("array_prepend") ? 1 : 0;
+        int arrayIndex =
+                arguments.get(1).type().isArray() || arguments.functionName().equals("array_prepend") ? 1 : 0;
         Expression array = getArray(arguments, arrayIndex);
         Expression other = arguments.get(1 - arrayIndex);
         if (!other.type().isArray() && (wrapsText || !(other instanceof Expression.Untyped))) {
@@ -182,7 +214,8 @@ public final class ArrayFunctions {
 
     /** Without a {@code type}, the result has that of the arrays. */
     private static Expression callOnArrays(TextFunction function, @Nullable Type type, List<Expression> arrays) {
-        return callText(function, requireNonNullElse(type, arrays.getFirst().type()), arrays.getFirst(), arrays.getLast());
+        return callText(
+                function, requireNonNullElse(type, arrays.getFirst().type()), arrays.getFirst(), arrays.getLast());
     }
 
     private static Expression toElementText(Expression value) {

@@ -29,8 +29,10 @@ record Casts(Coercions coercions, boolean toleratesErrors) {
     private static final int MICROSECOND_SCALE = 6;
 
     static Type resolveType(TypeName target) {
- if (target.name().endsWith(TypeName.ARRAY_SUFFIX)) { return resolveType(target.getElementName()).toArrayType(); }
- return switch (target.name()) {
+        if (target.name().endsWith(TypeName.ARRAY_SUFFIX)) {
+            return resolveType(target.getElementName()).toArrayType();
+        }
+        return switch (target.name()) {
             case "boolean", "bool" -> Type.BOOLEAN;
             case "tinyint" -> Type.TINYINT;
             case "smallint", "int2" -> Type.SMALLINT;
@@ -48,10 +50,9 @@ record Casts(Coercions coercions, boolean toleratesErrors) {
             case "timestamptz" -> Type.TIMESTAMPTZ;
             case "interval" -> Type.INTERVAL;
             case "time" -> Type.TIME;
-case "json" -> Type.JSON;
-case "jsonb" -> Type.JSONB;
-case "timetz" ->
-                throw createUnsupportedError("The type " + target.name() + " is not supported");
+            case "json" -> Type.JSON;
+            case "jsonb" -> Type.JSONB;
+            case "timetz" -> throw createUnsupportedError("The type " + target.name() + " is not supported");
             default -> throw createInvalidError("Unknown type '" + target.name() + "'");
         };
     }
@@ -87,8 +88,15 @@ case "timetz" ->
                 : convert(value, type);
         boolean hasDefaultLength = target.name().equals("char") || target.name().equals("character");
         if (!target.parameters().isEmpty() && type.equals(Type.TIME)) {
- return cast(cast(roundSeconds(cast(result, Type.INTERVAL), toLiteral(target.parameters().getFirst())), Type.VARCHAR), type); }
-if ((target.parameters().isEmpty() && !hasDefaultLength) || type.isArray()) {
+            return cast(
+                    cast(
+                            roundSeconds(
+                                    cast(result, Type.INTERVAL),
+                                    toLiteral(target.parameters().getFirst())),
+                            Type.VARCHAR),
+                    type);
+        }
+        if ((target.parameters().isEmpty() && !hasDefaultLength) || type.isArray()) {
             return result;
         }
         Literal limit = toLiteral(
@@ -161,10 +169,12 @@ if ((target.parameters().isEmpty() && !hasDefaultLength) || type.isArray()) {
         return source.equals(Type.VARCHAR)
                 || target.equals(Type.VARCHAR)
                 || Types.findCommonType(source, target) != null
-|| (source.isArray() && target.isArray() && isCastable(source.getElementType(), target.getElementType()))
-|| (source.equals(Type.JSONB) && (Types.isNumeric(target) || target.equals(Type.BOOLEAN)))
-|| (source.equals(Type.TIME) && target.equals(Type.INTERVAL))
-|| (Types.isTemporal(source) && !source.equals(Type.DATE) && target.equals(Type.TIME))
+                || (source.isArray()
+                        && target.isArray()
+                        && isCastable(source.getElementType(), target.getElementType()))
+                || (source.equals(Type.JSONB) && (Types.isNumeric(target) || target.equals(Type.BOOLEAN)))
+                || (source.equals(Type.TIME) && target.equals(Type.INTERVAL))
+                || (Types.isTemporal(source) && !source.equals(Type.DATE) && target.equals(Type.TIME))
                 || (source.equals(Type.BOOLEAN) && target.isInteger())
                 || (source.isInteger() && target.equals(Type.BOOLEAN));
     }

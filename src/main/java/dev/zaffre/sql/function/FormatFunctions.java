@@ -1,41 +1,75 @@
 package dev.zaffre.sql.function;
 
+import static dev.zaffre.sql.logical.Relations.concatenate;
+import static dev.zaffre.sql.logical.Scalars.call;
+import static dev.zaffre.sql.logical.Scalars.coalesce;
+import static dev.zaffre.sql.logical.Scalars.toLiteral;
+import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
-import java.util.List;
-import dev.zaffre.plan.ScalarFunction;
-import java.util.ArrayList;
+import dev.zaffre.execution.expression.text.TextFunction;
 import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.Scalars;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import dev.zaffre.execution.expression.text.TextFunction;
-import dev.zaffre.sql.logical.Scalars;
-import static dev.zaffre.sql.logical.Scalars.call;
-import static dev.zaffre.sql.logical.Relations.concatenate;
-import static java.util.Objects.requireNonNullElse;
-import static dev.zaffre.sql.logical.Scalars.toLiteral;
-import static dev.zaffre.sql.logical.Scalars.coalesce;
-import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
-import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 
 /** The functions that quote, format and hash text. */
 final class FormatFunctions {
-    private static final Pattern FORMAT_PART = Pattern.compile("(?s)%(?:(?<position>[1-9]\\d{0,3})\\$)?(?<kind>.?)|[^%]+");
+    private static final Pattern FORMAT_PART =
+            Pattern.compile("(?s)%(?:(?<position>[1-9]\\d{0,3})\\$)?(?<kind>.?)|[^%]+");
 
     private FormatFunctions() {}
 
     static void defineAll(Functions functions) {
-        functions.define("quote_ident", 1, 1, arguments -> callText(TextFunction.QUOTE_IDENTIFIER, Type.VARCHAR, arguments.coerce(0, Type.VARCHAR)));
-        functions.define("quote_literal", 1, 1, arguments -> callText(TextFunction.QUOTE_LITERAL, Type.VARCHAR, arguments.coercions().convert(arguments.get(0), Type.VARCHAR)));
-        functions.define("quote_nullable", 1, 1, arguments -> formatValue("L", arguments.coercions().convert(arguments.get(0), Type.VARCHAR)));
-        functions.define("parse_ident", 1, 1, arguments -> callText(TextFunction.PARSE_IDENTIFIER, Type.VARCHAR.toArrayType(), arguments.coerce(0, Type.VARCHAR)));
-        functions.define("hashtext", 1, 1, arguments -> callText(TextFunction.HASH_TEXT, Type.INTEGER, arguments.coerce(0, Type.VARCHAR)));
-        functions.define("format", 1, Functions.ANY_COUNT, arguments -> arguments.bindWithText(0, "format", Type.VARCHAR, format -> bindFormat(format, arguments)));
+        functions.define(
+                "quote_ident",
+                1,
+                1,
+                arguments -> callText(TextFunction.QUOTE_IDENTIFIER, Type.VARCHAR, arguments.coerce(0, Type.VARCHAR)));
+        functions.define(
+                "quote_literal",
+                1,
+                1,
+                arguments -> callText(
+                        TextFunction.QUOTE_LITERAL,
+                        Type.VARCHAR,
+                        arguments.coercions().convert(arguments.get(0), Type.VARCHAR)));
+        functions.define(
+                "quote_nullable",
+                1,
+                1,
+                arguments -> formatValue("L", arguments.coercions().convert(arguments.get(0), Type.VARCHAR)));
+        functions.define(
+                "parse_ident",
+                1,
+                1,
+                arguments -> callText(
+                        TextFunction.PARSE_IDENTIFIER, Type.VARCHAR.toArrayType(), arguments.coerce(0, Type.VARCHAR)));
+        functions.define(
+                "hashtext",
+                1,
+                1,
+                arguments -> callText(TextFunction.HASH_TEXT, Type.INTEGER, arguments.coerce(0, Type.VARCHAR)));
+        functions.define(
+                "format",
+                1,
+                Functions.ANY_COUNT,
+                arguments ->
+                        arguments.bindWithText(0, "format", Type.VARCHAR, format -> bindFormat(format, arguments)));
     }
 
     /** {@code type} is INTEGER, BOOLEAN or of the kind VARCHAR, and each argument an integer or of that kind. */
     static Expression callText(TextFunction function, Type type, Expression... arguments) {
-        return call(ScalarFunction.TEXT_FUNCTION, type, concatenate(List.of(arguments), List.of(toLiteral(function.name()))));
+        return call(
+                ScalarFunction.TEXT_FUNCTION,
+                type,
+                concatenate(List.of(arguments), List.of(toLiteral(function.name()))));
     }
 
     private static Expression bindFormat(String format, Arguments arguments) {
@@ -50,7 +84,8 @@ final class FormatFunctions {
             }
             index = part.group("position") == null ? index + 1 : Integer.parseInt(part.group("position"));
             if (index >= texts.size()) {
-                throw createInvalidError("The format '" + format + "' needs more than " + (texts.size() - 1) + " arguments");
+                throw createInvalidError(
+                        "The format '" + format + "' needs more than " + (texts.size() - 1) + " arguments");
             }
             parts.add(formatValue(kind, texts.get(index)));
         }
@@ -64,8 +99,11 @@ final class FormatFunctions {
             case "I" ->
                 coalesce(
                         callText(TextFunction.QUOTE_IDENTIFIER, Type.VARCHAR, text),
-                        Scalars.raise(Type.VARCHAR, ErrorCode.INVALID_VALUE, "The specifier %I of format cannot take NULL"));
-            default -> throw createUnsupportedError("The specifier '%" + kind + "' of format is not supported; expected %s, %I or %L");
+                        Scalars.raise(
+                                Type.VARCHAR, ErrorCode.INVALID_VALUE, "The specifier %I of format cannot take NULL"));
+            default ->
+                throw createUnsupportedError(
+                        "The specifier '%" + kind + "' of format is not supported; expected %s, %I or %L");
         };
     }
 }

@@ -88,11 +88,15 @@ public final class FunctionBinder {
         return new AggregateFunctions(primitives, isDistinct).bind(new Arguments(name, arguments, coercions));
     }
 
-    public static boolean isSetFunction(String name) { return SetFunctions.isSetFunction(name); }
+    public static boolean isSetFunction(String name) {
+        return SetFunctions.isSetFunction(name);
+    }
 
-public RowSet bindSetFunction(String name, List<Expression> arguments) { return SetFunctions.bind(new Arguments(name, arguments, coercions)); }
+    public RowSet bindSetFunction(String name, List<Expression> arguments) {
+        return SetFunctions.bind(new Arguments(name, arguments, coercions));
+    }
 
-public Series bindSeries(List<Expression> arguments) {
+    public Series bindSeries(List<Expression> arguments) {
         return SeriesFunction.bind(new Arguments("generate_series", arguments, coercions));
     }
 

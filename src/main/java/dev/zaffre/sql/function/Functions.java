@@ -1,7 +1,5 @@
 package dev.zaffre.sql.function;
 
-import dev.zaffre.sql.logical.Scalars;
-
 import static dev.zaffre.sql.logical.Scalars.call;
 import static dev.zaffre.sql.logical.Scalars.cast;
 import static dev.zaffre.sql.logical.Scalars.createCase;
@@ -12,6 +10,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import java.util.HashMap;
 import java.util.List;
@@ -34,15 +33,23 @@ final class Functions {
         ALL.define("coalesce ifnull", 1, ANY_COUNT, arguments -> callUnified(ScalarFunction.COALESCE, arguments));
         ALL.define("greatest", 1, ANY_COUNT, arguments -> callUnified(ScalarFunction.GREATEST, arguments));
         ALL.define("least", 1, ANY_COUNT, arguments -> callUnified(ScalarFunction.LEAST, arguments));
-        ALL.define("try", 1, 1, arguments -> createCase(Scalars.createPredicate(ScalarFunction.IS_NULL, call(ScalarFunction.CATCH_ERROR, Type.VARCHAR, arguments.get(0))), Scalars.resolveText(arguments.get(0))));
-ALL.define("nullif", 2, 2, Functions::bindNullIf);
+        ALL.define(
+                "try",
+                1,
+                1,
+                arguments -> createCase(
+                        Scalars.createPredicate(
+                                ScalarFunction.IS_NULL,
+                                call(ScalarFunction.CATCH_ERROR, Type.VARCHAR, arguments.get(0))),
+                        Scalars.resolveText(arguments.get(0))));
+        ALL.define("nullif", 2, 2, Functions::bindNullIf);
         NumberFunctions.defineAll(ALL);
         StringFunctions.defineAll(ALL);
         TimeFunctions.defineAll(ALL);
         TimeFields.defineAll(ALL);
-ArrayFunctions.defineAll(ALL);
-JsonFunctions.defineAll(ALL);
-FormatFunctions.defineAll(ALL);
+        ArrayFunctions.defineAll(ALL);
+        JsonFunctions.defineAll(ALL);
+        FormatFunctions.defineAll(ALL);
     }
 
     private Functions() {}
@@ -77,8 +84,10 @@ FormatFunctions.defineAll(ALL);
 
     private static Expression callUnified(ScalarFunction function, Arguments arguments) {
         List<Expression> values = arguments.coercions().unify(arguments.values());
-        if (function != ScalarFunction.COALESCE) { Types.requireOrdered(values.getFirst()); }
-return values.size() == 1
+        if (function != ScalarFunction.COALESCE) {
+            Types.requireOrdered(values.getFirst());
+        }
+        return values.size() == 1
                 ? values.getFirst()
                 : call(function, values.getFirst().type(), values);
     }

@@ -1,26 +1,26 @@
 package dev.zaffre.sql.function;
 
-import dev.zaffre.columnar.Type;
-import dev.zaffre.sql.logical.Types;
-import dev.zaffre.common.ErrorCode;
-import java.util.Locale;
-import java.util.List;
-import java.util.stream.IntStream;
-import dev.zaffre.plan.ScalarFunction;
-import java.util.ArrayList;
-import dev.zaffre.plan.Expression;
-import dev.zaffre.execution.expression.text.TextFunction;
-import dev.zaffre.plan.Expression.Literal;
-import dev.zaffre.sql.logical.Scalars;
-import static dev.zaffre.sql.logical.Scalars.createPredicate;
-import static dev.zaffre.sql.logical.Scalars.createCase;
-import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+import static dev.zaffre.sql.function.FormatFunctions.callText;
 import static dev.zaffre.sql.logical.Scalars.call;
-import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static dev.zaffre.sql.logical.Scalars.cast;
 import static dev.zaffre.sql.logical.Scalars.coalesce;
+import static dev.zaffre.sql.logical.Scalars.createCase;
+import static dev.zaffre.sql.logical.Scalars.createPredicate;
+import static dev.zaffre.sql.logical.Scalars.toLiteral;
+import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 
-import static dev.zaffre.sql.function.FormatFunctions.callText;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.execution.expression.text.TextFunction;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.logical.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
 
 /** The operators and functions of JSON and JSONB, and Trino's functions with a path. */
 final class JsonFunctions {
@@ -31,20 +31,50 @@ final class JsonFunctions {
     static void defineAll(Functions functions) {
         for (Type type : List.of(Type.JSON, Type.JSONB)) {
             String prefix = type.toString().toLowerCase(Locale.ROOT);
-            functions.define("to_" + prefix, 1, 1, arguments -> cast(convertToJson(arguments.get(0), arguments.coercions()), type));
-            functions.define(prefix + "_build_array", 0, Functions.ANY_COUNT, arguments -> cast(buildValue(arguments, /* isObject= */ false), type));
-            functions.define(prefix + "_build_object", 0, Functions.ANY_COUNT, arguments -> cast(buildValue(arguments, /* isObject= */ true), type));
-            functions.define(prefix + "_typeof", 1, 1, arguments -> callText(TextFunction.JSON_TYPE, Type.VARCHAR, getJson(arguments)));
-            functions.define(prefix + "_array_length", 1, 1, arguments -> ArrayFunctions.countElements(listMembers(getJson(arguments), "array")));
+            functions.define(
+                    "to_" + prefix,
+                    1,
+                    1,
+                    arguments -> cast(convertToJson(arguments.get(0), arguments.coercions()), type));
+            functions.define(
+                    prefix + "_build_array",
+                    0,
+                    Functions.ANY_COUNT,
+                    arguments -> cast(buildValue(arguments, /* isObject= */ false), type));
+            functions.define(
+                    prefix + "_build_object",
+                    0,
+                    Functions.ANY_COUNT,
+                    arguments -> cast(buildValue(arguments, /* isObject= */ true), type));
+            functions.define(
+                    prefix + "_typeof",
+                    1,
+                    1,
+                    arguments -> callText(TextFunction.JSON_TYPE, Type.VARCHAR, getJson(arguments)));
+            functions.define(
+                    prefix + "_array_length",
+                    1,
+                    1,
+                    arguments -> ArrayFunctions.countElements(listMembers(getJson(arguments), "array")));
             functions.define(prefix + "_extract_path", 2, Functions.ANY_COUNT, JsonFunctions::bindKeyList);
-            functions.define(prefix + "_extract_path_text", 2, Functions.ANY_COUNT, arguments -> unquoteValue(bindKeyList(arguments)));
+            functions.define(
+                    prefix + "_extract_path_text",
+                    2,
+                    Functions.ANY_COUNT,
+                    arguments -> unquoteValue(bindKeyList(arguments)));
         }
-        functions.define("array_to_json", 1, 1, arguments -> convertToJson(ArrayFunctions.getArray(arguments, 0), arguments.coercions()));
+        functions.define(
+                "array_to_json",
+                1,
+                1,
+                arguments -> convertToJson(ArrayFunctions.getArray(arguments, 0), arguments.coercions()));
         functions.define("json_extract", 2, 2, JsonFunctions::bindPath);
         functions.define("json_extract_scalar", 2, 2, arguments -> {
             Expression value = bindPath(arguments);
             Expression typeName = callText(TextFunction.JSON_TYPE, Type.VARCHAR, value);
-            return createCase(Scalars.not(createPredicate(ScalarFunction.IN, typeName, toLiteral("object"), toLiteral("array"))), unquoteValue(value));
+            return createCase(
+                    Scalars.not(createPredicate(ScalarFunction.IN, typeName, toLiteral("object"), toLiteral("array"))),
+                    unquoteValue(value));
         });
     }
 
@@ -65,7 +95,9 @@ final class JsonFunctions {
     /** Returns the first argument. Unlike in PostgreSQL, text is read as JSON, because Parquet files store it so. */
     static Expression getJson(Arguments arguments) {
         Expression value = arguments.get(0);
-        return value.type().isJson() ? value : arguments.coercions().convert(arguments.coerce(0, Type.VARCHAR), Type.JSON);
+        return value.type().isJson()
+                ? value
+                : arguments.coercions().convert(arguments.coerce(0, Type.VARCHAR), Type.JSON);
     }
 
     /** Returns the array of the values in {@code json}, which must be an "array" or an "object". */
@@ -79,14 +111,22 @@ final class JsonFunctions {
 
     private static Expression bindKeyList(Arguments arguments) {
         Expression json = getJson(arguments);
-        List<Expression> keys = IntStream.range(1, arguments.size()).mapToObj(index -> arguments.coerce(index, Type.VARCHAR)).toList();
+        List<Expression> keys = IntStream.range(1, arguments.size())
+                .mapToObj(index -> arguments.coerce(index, Type.VARCHAR))
+                .toList();
         return callText(TextFunction.JSON_PATH, json.type(), json, ArrayFunctions.createArray(keys, Type.VARCHAR));
     }
 
     /** As in Trino, invalid text gives NULL. */
     private static Expression bindPath(Arguments arguments) {
-        Expression json = arguments.get(0).type().isJson() ? arguments.get(0) : call(ScalarFunction.TRY_CAST, Type.JSON, arguments.coerce(0, Type.VARCHAR));
-        return callText(TextFunction.JSON_PATH, json.type(), json, callText(TextFunction.PARSE_JSON_PATH, TEXT_ARRAY, arguments.coerce(1, Type.VARCHAR)));
+        Expression json = arguments.get(0).type().isJson()
+                ? arguments.get(0)
+                : call(ScalarFunction.TRY_CAST, Type.JSON, arguments.coerce(0, Type.VARCHAR));
+        return callText(
+                TextFunction.JSON_PATH,
+                json.type(),
+                json,
+                callText(TextFunction.PARSE_JSON_PATH, TEXT_ARRAY, arguments.coerce(1, Type.VARCHAR)));
     }
 
     private static Expression convertToJson(Expression value, Coercions coercions) {
@@ -116,8 +156,13 @@ final class JsonFunctions {
                 parts.add(toLiteral(isObject && !isKey ? " : " : ", "));
             }
             parts.add(coalesce(
-                    convertToJson(isKey ? coercions.convert(arguments.get(index), Type.VARCHAR) : arguments.get(index), coercions),
-                    isKey ? Scalars.raise(Type.JSON, ErrorCode.INVALID_VALUE, "The key of a JSON object must not be NULL") : new Literal(Type.JSON, "null")));
+                    convertToJson(
+                            isKey ? coercions.convert(arguments.get(index), Type.VARCHAR) : arguments.get(index),
+                            coercions),
+                    isKey
+                            ? Scalars.raise(
+                                    Type.JSON, ErrorCode.INVALID_VALUE, "The key of a JSON object must not be NULL")
+                            : new Literal(Type.JSON, "null")));
         }
         parts.add(toLiteral(isObject ? "}" : "]"));
         return call(ScalarFunction.CONCAT, Type.JSON, parts);

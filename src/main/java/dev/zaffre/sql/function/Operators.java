@@ -54,9 +54,10 @@ record Operators(Coercions coercions) {
             "/", ScalarFunction.DIVIDE,
             "%", ScalarFunction.MODULO);
 
-    private static final Set<ScalarFunction> EQUALITIES = Set.of(ScalarFunction.EQUAL, ScalarFunction.NOT_EQUAL, ScalarFunction.IS_NOT_DISTINCT_FROM);
+    private static final Set<ScalarFunction> EQUALITIES =
+            Set.of(ScalarFunction.EQUAL, ScalarFunction.NOT_EQUAL, ScalarFunction.IS_NOT_DISTINCT_FROM);
 
-Expression bind(String name, List<Expression> operands) {
+    Expression bind(String name, List<Expression> operands) {
         ScalarFunction comparison = COMPARISONS.get(name);
         if (comparison != null) {
             return compare(comparison, operands.getFirst(), operands.getLast());
@@ -86,11 +87,14 @@ Expression bind(String name, List<Expression> operands) {
             case "!~", "!~*" -> not(bind(name.substring(1), operands));
             case "^" -> bindFunction("power", operands);
             case "at time zone" -> bindFunction("timezone", operands.reversed());
-            case "||" -> operands.stream().anyMatch(operand -> operand.type().isArray()) ? ArrayFunctions.bindConcatenation(new Arguments(name, operands, coercions)) : bindConcatenation(operands);
-case "->", "->>", "#>", "#>>" -> JsonFunctions.bindExtraction(new Arguments(name, operands, coercions));
-case "<@" -> bind("@>", operands.reversed());
-case "@>", "&&" -> ArrayFunctions.bindContainment(new Arguments(name, operands, coercions));
-case "&", "|" -> bindBitwise(name, coercions.unify(operands));
+            case "||" ->
+                operands.stream().anyMatch(operand -> operand.type().isArray())
+                        ? ArrayFunctions.bindConcatenation(new Arguments(name, operands, coercions))
+                        : bindConcatenation(operands);
+            case "->", "->>", "#>", "#>>" -> JsonFunctions.bindExtraction(new Arguments(name, operands, coercions));
+            case "<@" -> bind("@>", operands.reversed());
+            case "@>", "&&" -> ArrayFunctions.bindContainment(new Arguments(name, operands, coercions));
+            case "&", "|" -> bindBitwise(name, coercions.unify(operands));
             case "case" -> bindCase(operands);
             default -> throw createInvalidError("Unknown function or operator '" + name + "'");
         };
@@ -126,8 +130,11 @@ case "&", "|" -> bindBitwise(name, coercions.unify(operands));
             return compare(operator, cast(left, Type.BOOLEAN), right);
         }
         List<Expression> values = coercions.makeCompatible(left, right);
-        if (!EQUALITIES.contains(operator)) { Types.requireOrdered(values.getFirst()); }
-Expression comparison = createPredicate(operator, IntervalKeys.toKey(values.getFirst()), IntervalKeys.toKey(values.getLast()));
+        if (!EQUALITIES.contains(operator)) {
+            Types.requireOrdered(values.getFirst());
+        }
+        Expression comparison =
+                createPredicate(operator, IntervalKeys.toKey(values.getFirst()), IntervalKeys.toKey(values.getLast()));
         List<Expression> operands = Coercions.isUntyped(left) ? List.of(right, left) : List.of(left, right);
         if (!operands.getFirst().type().equals(Type.VARBINARY) || !isUuidText(operands.getLast())) {
             return comparison;
@@ -216,18 +223,23 @@ Expression comparison = createPredicate(operator, IntervalKeys.toKey(values.getF
     }
 
     private static Expression bindBitwise(String name, List<Expression> operands) {
- Type type = operands.getFirst().type();
- if (!type.isInteger()) { throw createInvalidError("The operator " + name + " requires integers, not " + type); }
- return call(name.equals("&") ? ScalarFunction.BITWISE_AND : ScalarFunction.BITWISE_OR, type, operands); }
+        Type type = operands.getFirst().type();
+        if (!type.isInteger()) {
+            throw createInvalidError("The operator " + name + " requires integers, not " + type);
+        }
+        return call(name.equals("&") ? ScalarFunction.BITWISE_AND : ScalarFunction.BITWISE_OR, type, operands);
+    }
 
-private Expression bindSign(String sign, Expression operand) {
+    private Expression bindSign(String sign, Expression operand) {
         Expression value = operand.type().equals(Type.INTERVAL) ? operand : coercions.requireNumber(operand);
         return sign.equals("+") ? value : Arithmetic.negate(value);
     }
 
     private Expression bindArithmetic(ScalarFunction operator, Expression left, Expression right) {
-        if (left.type().equals(Type.TIME) || right.type().equals(Type.TIME)) { return new TimeArithmetic(coercions).bindTimeOfDay(operator, left, right); }
-if (TimeArithmetic.isTimeOrInterval(left) || TimeArithmetic.isTimeOrInterval(right)) {
+        if (left.type().equals(Type.TIME) || right.type().equals(Type.TIME)) {
+            return new TimeArithmetic(coercions).bindTimeOfDay(operator, left, right);
+        }
+        if (TimeArithmetic.isTimeOrInterval(left) || TimeArithmetic.isTimeOrInterval(right)) {
             return new TimeArithmetic(coercions).bind(operator, left, right);
         }
         Expression first =
@@ -274,8 +286,11 @@ if (TimeArithmetic.isTimeOrInterval(left) || TimeArithmetic.isTimeOrInterval(rig
 
     private Expression bindConcatenation(List<Expression> operands) {
         List<Type> types = operands.stream().map(Expression::type).toList();
-if (types.contains(Type.JSONB) && operands.stream().allMatch(operand -> operand.type().equals(Type.JSONB) || operand instanceof Untyped)) {
- throw createUnsupportedError("The operator || of JSONB values is not supported"); }
+        if (types.contains(Type.JSONB)
+                && operands.stream()
+                        .allMatch(operand -> operand.type().equals(Type.JSONB) || operand instanceof Untyped)) {
+            throw createUnsupportedError("The operator || of JSONB values is not supported");
+        }
         List<Expression> typedOperands = operands.stream()
                 .filter(operand -> !(operand instanceof Untyped))
                 .toList();

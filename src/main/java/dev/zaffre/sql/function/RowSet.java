@@ -1,12 +1,13 @@
 package dev.zaffre.sql.function;
 
-import dev.zaffre.columnar.Type;
-import java.util.List;
-import dev.zaffre.plan.Expression;
-import java.util.function.BiFunction;
-import dev.zaffre.sql.logical.Scalars;
-import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static dev.zaffre.sql.logical.Scalars.cast;
+import static dev.zaffre.sql.logical.Scalars.toLiteral;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.sql.logical.Scalars;
+import java.util.List;
+import java.util.function.BiFunction;
 
 /**
  * The rows of one call of a set-returning function.

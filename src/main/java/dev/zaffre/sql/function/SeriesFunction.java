@@ -1,7 +1,5 @@
 package dev.zaffre.sql.function;
 
-import dev.zaffre.sql.logical.Types;
-
 import static dev.zaffre.sql.logical.Scalars.cast;
 import static dev.zaffre.sql.logical.Scalars.createCase;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
@@ -20,6 +18,7 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.logical.Types;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
@@ -45,12 +44,17 @@ final class SeriesFunction {
     private record Run(long firstIndex, Instant start) {}
 
     /** Returns the start, the end and the step. */
-static List<Expression> coerceArguments(Arguments arguments) { arguments.requireCount(2, 3);
-boolean hasTimes = arguments.size() == 3 && arguments.values().stream().anyMatch(TimeArithmetic::isTimeOrInterval);
-return hasTimes ? coerceTimes(arguments) : coerceNumbers(arguments); }
+    static List<Expression> coerceArguments(Arguments arguments) {
+        arguments.requireCount(2, 3);
+        boolean hasTimes =
+                arguments.size() == 3 && arguments.values().stream().anyMatch(TimeArithmetic::isTimeOrInterval);
+        return hasTimes ? coerceTimes(arguments) : coerceNumbers(arguments);
+    }
 
-static Series bind(Arguments arguments) { List<Expression> values = coerceArguments(arguments); Type type = values.getFirst().type();
-boolean hasTimes = Types.isTemporal(type);
+    static Series bind(Arguments arguments) {
+        List<Expression> values = coerceArguments(arguments);
+        Type type = values.getFirst().type();
+        boolean hasTimes = Types.isTemporal(type);
         if (!values.stream().allMatch(Literal.class::isInstance)) {
             throw createUnsupportedError("The arguments of generate_series must be valid constants");
         }

@@ -1,25 +1,25 @@
 package dev.zaffre.sql.function;
 
-import java.util.function.UnaryOperator;
+import static dev.zaffre.sql.function.FormatFunctions.callText;
+import static dev.zaffre.sql.logical.Scalars.call;
+import static dev.zaffre.sql.logical.Scalars.cast;
+import static dev.zaffre.sql.logical.Scalars.createCase;
+import static dev.zaffre.sql.logical.Scalars.createPredicate;
+import static dev.zaffre.sql.logical.Scalars.toLiteral;
+import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
+
+import dev.zaffre.columnar.Interval;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
-import java.util.List;
-import dev.zaffre.plan.ScalarFunction;
-import dev.zaffre.plan.Expression;
-import java.util.stream.LongStream;
-import java.util.regex.Pattern;
-import dev.zaffre.columnar.Interval;
 import dev.zaffre.execution.expression.text.TextFunction;
+import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Scalars;
-import static dev.zaffre.sql.logical.Scalars.createPredicate;
-import static dev.zaffre.sql.logical.Scalars.createCase;
-import static dev.zaffre.sql.logical.Scalars.call;
-import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
-import static dev.zaffre.sql.logical.Scalars.toLiteral;
-import static dev.zaffre.sql.logical.Scalars.cast;
-
-import static dev.zaffre.sql.function.FormatFunctions.callText;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 
 /** The functions that return rows. */
 final class SetFunctions {
@@ -45,7 +45,10 @@ final class SetFunctions {
             case "string_to_table" -> listElements(ArrayFunctions.bindSplit(arguments));
             case "generate_subscripts" ->
                 new RowSet(
-                        cast(Functions.bind(new Arguments("array_length", arguments.values(), arguments.coercions())), Type.BIGINT),
+                        cast(
+                                Functions.bind(
+                                        new Arguments("array_length", arguments.values(), arguments.coercions())),
+                                Type.BIGINT),
                         List.of(),
                         (index, _) -> new RowSet.Row(cast(index, Type.INTEGER)));
             default -> bindJsonMembers(name, JsonFunctions.getJson(arguments));
@@ -61,13 +64,17 @@ final class SetFunctions {
         if (name.endsWith("_keys")) {
             return listElements(keys);
         }
-        UnaryOperator<Expression> convert = name.endsWith("_text") ? JsonFunctions::unquoteValue : UnaryOperator.identity();
+        UnaryOperator<Expression> convert =
+                name.endsWith("_text") ? JsonFunctions::unquoteValue : UnaryOperator.identity();
         return name.contains("_each")
                 ? new RowSet(
                         JsonFunctions.listMembers(json, "object"),
                         List.of("key", "value"),
                         (index, value) -> new RowSet.Row(ArrayFunctions.getElement(keys, index), convert.apply(value)))
-                : new RowSet(JsonFunctions.listMembers(json, "array"), List.of("value"), (_, value) -> new RowSet.Row(convert.apply(value)));
+                : new RowSet(
+                        JsonFunctions.listMembers(json, "array"),
+                        List.of("value"),
+                        (_, value) -> new RowSet.Row(convert.apply(value)));
     }
 
     /** Counts an upper bound of the rows, and keeps those up to the end. */
@@ -87,11 +94,13 @@ final class SetFunctions {
             return bindTimeSeries(start, end, step, arguments.getSessionZone());
         }
         Expression distance = Arithmetic.subtract(Arithmetic.castToDecimal(end), start);
-        Expression lastIndex = call(ScalarFunction.FLOOR, Type.NUMERIC, call(ScalarFunction.DIVIDE, Type.NUMERIC, distance, step));
+        Expression lastIndex =
+                call(ScalarFunction.FLOOR, Type.NUMERIC, call(ScalarFunction.DIVIDE, Type.NUMERIC, distance, step));
         return new RowSet(
                 Arithmetic.add(cast(lastIndex, Type.BIGINT), toLiteral(1)),
                 List.of(),
-                (index, _) -> new RowSet.Row(cast(Arithmetic.add(start, Arithmetic.multiply(step, Arithmetic.decrement(index))), start.type())));
+                (index, _) -> new RowSet.Row(cast(
+                        Arithmetic.add(start, Arithmetic.multiply(step, Arithmetic.decrement(index))), start.type())));
     }
 
     private static RowSet bindTimeSeries(Expression start, Expression end, Expression step, Zone zone) {
@@ -100,22 +109,34 @@ final class SetFunctions {
                 || LongStream.of(interval.months(), interval.days(), interval.microseconds())
                         .anyMatch(field -> Long.signum(field) == -Long.signum(interval.getLength()))
                 || (interval.months() != 0 && (interval.days() != 0 || interval.microseconds() != 0))) {
-            throw createUnsupportedError("With variable bounds, the step of generate_series must be a constant of either months or days and a time");
+            throw createUnsupportedError(
+                    "With variable bounds, the step of generate_series must be a constant of either months or days and a time");
         }
         long minLength = interval.microseconds()
-                + ((long) interval.months() * MIN_DAYS_PER_MONTH + interval.days()) * (Interval.MICROS_PER_DAY - Interval.MICROS_PER_HOUR);
-        Expression count = Arithmetic.add(Arithmetic.divide(TimeArithmetic.countMicroseconds(start, end), toLiteral(minLength)), toLiteral(2));
+                + ((long) interval.months() * MIN_DAYS_PER_MONTH + interval.days())
+                        * (Interval.MICROS_PER_DAY - Interval.MICROS_PER_HOUR);
+        Expression count = Arithmetic.add(
+                Arithmetic.divide(TimeArithmetic.countMicroseconds(start, end), toLiteral(minLength)), toLiteral(2));
         // After a short month, PostgreSQL continues from its last day, which no multiple of the step gives.
         Expression drifts = interval.months() == 0
                 ? Scalars.FALSE
-                : createPredicate(ScalarFunction.GREATER_THAN, TimeFields.extractField("day", zone.toLocalTime(start)), toLiteral(MIN_DAYS_PER_MONTH));
+                : createPredicate(
+                        ScalarFunction.GREATER_THAN,
+                        TimeFields.extractField("day", zone.toLocalTime(start)),
+                        toLiteral(MIN_DAYS_PER_MONTH));
         Expression error = Scalars.raise(
-                Type.BIGINT, ErrorCode.UNSUPPORTED, "With variable bounds, a series of months must start by the 28th day");
+                Type.BIGINT,
+                ErrorCode.UNSUPPORTED,
+                "With variable bounds, a series of months must start by the 28th day");
         return new RowSet(createCase(drifts, error, cast(count, Type.BIGINT)), List.of(), (index, _) -> {
-            Expression element = IntervalFields.of(IntervalFields.multiply(step, Arithmetic.decrement(index))).addTo(start, zone);
+            Expression element = IntervalFields.of(IntervalFields.multiply(step, Arithmetic.decrement(index)))
+                    .addTo(start, zone);
             return new RowSet.Row(
                     List.of(element),
-                    createPredicate(minLength > 0 ? ScalarFunction.LESS_THAN_OR_EQUAL : ScalarFunction.GREATER_THAN_OR_EQUAL, element, end));
+                    createPredicate(
+                            minLength > 0 ? ScalarFunction.LESS_THAN_OR_EQUAL : ScalarFunction.GREATER_THAN_OR_EQUAL,
+                            element,
+                            end));
         });
     }
 }

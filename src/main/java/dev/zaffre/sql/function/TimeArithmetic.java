@@ -1,7 +1,5 @@
 package dev.zaffre.sql.function;
 
-import java.util.function.UnaryOperator;
-
 import static dev.zaffre.columnar.Type.BIGINT;
 import static dev.zaffre.columnar.Type.DOUBLE;
 import static dev.zaffre.columnar.Type.INTEGER;
@@ -16,6 +14,7 @@ import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Types;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The arithmetic operators with a date, a timestamp or an interval among their operands. */
@@ -56,16 +55,23 @@ record TimeArithmetic(Coercions coercions) {
     }
 
     /** Binds an operator of which an operand is a TIME, which counts as the interval since midnight. */
-Expression bindTimeOfDay(ScalarFunction operator, Expression left, Expression right) {
- Expression other = left.type().equals(Type.TIME) ? right : left;
- UnaryOperator<Expression> toInterval = value -> value.type().equals(Type.DATE) ? value
-   : value.type().equals(Type.TIME) ? cast(value, Type.INTERVAL) : coercions.coerce(value, Type.INTERVAL);
- if (operator != ScalarFunction.ADD && operator != ScalarFunction.SUBTRACT) { throw createInvalidError("A TIME can only be added and subtracted"); }
- Expression result = bind(operator, toInterval.apply(left), toInterval.apply(right));
- boolean isDifference = operator == ScalarFunction.SUBTRACT && (other.type().equals(Type.TIME) || Coercions.isUntyped(other));
- return isDifference || !isInterval(result) ? result : cast(bind(ScalarFunction.ADD, TimeFunctions.EPOCH, result), Type.TIME); }
+    Expression bindTimeOfDay(ScalarFunction operator, Expression left, Expression right) {
+        Expression other = left.type().equals(Type.TIME) ? right : left;
+        UnaryOperator<Expression> toInterval = value -> value.type().equals(Type.DATE)
+                ? value
+                : value.type().equals(Type.TIME) ? cast(value, Type.INTERVAL) : coercions.coerce(value, Type.INTERVAL);
+        if (operator != ScalarFunction.ADD && operator != ScalarFunction.SUBTRACT) {
+            throw createInvalidError("A TIME can only be added and subtracted");
+        }
+        Expression result = bind(operator, toInterval.apply(left), toInterval.apply(right));
+        boolean isDifference =
+                operator == ScalarFunction.SUBTRACT && (other.type().equals(Type.TIME) || Coercions.isUntyped(other));
+        return isDifference || !isInterval(result)
+                ? result
+                : cast(bind(ScalarFunction.ADD, TimeFunctions.EPOCH, result), Type.TIME);
+    }
 
-private @Nullable Expression bindSum(Expression first, Expression second) {
+    private @Nullable Expression bindSum(Expression first, Expression second) {
         if (isInterval(first)) {
             Expression term = adaptBesideInterval(second);
             return isInterval(term)

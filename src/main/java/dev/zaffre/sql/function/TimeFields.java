@@ -1,7 +1,5 @@
 package dev.zaffre.sql.function;
 
-import java.util.Map;
-
 import static dev.zaffre.columnar.Type.BIGINT;
 import static dev.zaffre.columnar.Type.DOUBLE;
 import static dev.zaffre.sql.logical.Scalars.call;
@@ -20,6 +18,7 @@ import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.IntervalKeys;
 import java.util.Locale;
+import java.util.Map;
 
 /** The functions that take dates, timestamps and intervals apart. */
 final class TimeFields {
@@ -37,8 +36,23 @@ final class TimeFields {
         functions.define("extract", 2, 2, TimeFields::bindExtract);
         functions.define("date_part", 2, 2, arguments -> cast(bindExtract(arguments), DOUBLE));
         functions.define("date_trunc", 2, 3, TimeFields::bindTruncation);
-Map.of("day_of_week", "isodow", "day_of_month", "day", "day_of_year", "doy", "week_of_year", "week", "year_of_week", "isoyear")
- .forEach((name, field) -> functions.define(name, 1, 1, arguments -> extractField(field, arguments.getSessionZone().toLocalTime(arguments.getTime(0)))));
+        Map.of(
+                        "day_of_week",
+                        "isodow",
+                        "day_of_month",
+                        "day",
+                        "day_of_year",
+                        "doy",
+                        "week_of_year",
+                        "week",
+                        "year_of_week",
+                        "isoyear")
+                .forEach((name, field) -> functions.define(
+                        name,
+                        1,
+                        1,
+                        arguments ->
+                                extractField(field, arguments.getSessionZone().toLocalTime(arguments.getTime(0)))));
         functions.define(
                 "year quarter month week day hour minute second",
                 1,
@@ -59,8 +73,9 @@ Map.of("day_of_week", "isodow", "day_of_month", "day", "day_of_year", "doy", "we
     }
 
     private static Expression bindExtract(Arguments arguments) {
-        boolean isInterval = arguments.get(1).type().equals(Type.INTERVAL) || arguments.get(1).type().equals(Type.TIME);
-Expression value = isInterval ? cast(arguments.get(1), Type.INTERVAL) : arguments.getTime(1);
+        boolean isInterval = arguments.get(1).type().equals(Type.INTERVAL)
+                || arguments.get(1).type().equals(Type.TIME);
+        Expression value = isInterval ? cast(arguments.get(1), Type.INTERVAL) : arguments.getTime(1);
         return arguments.bindWithText(
                 0,
                 "field",

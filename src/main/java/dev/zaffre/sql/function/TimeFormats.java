@@ -1,8 +1,5 @@
 package dev.zaffre.sql.function;
 
-import com.google.common.base.Splitter;
-import java.util.Map;
-
 import static dev.zaffre.columnar.Type.BOOLEAN;
 import static dev.zaffre.columnar.Type.VARCHAR;
 import static dev.zaffre.sql.logical.Scalars.call;
@@ -12,6 +9,7 @@ import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 
+import com.google.common.base.Splitter;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
@@ -22,6 +20,7 @@ import java.time.Month;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -41,11 +40,13 @@ final class TimeFormats {
     private static final long HEAP_BYTES_PER_CHARACTER = 512;
 
     private static final Pattern SPECIFIER = Pattern.compile("(?s)%(.)|[^%]+");
-private static final Map<String, String> PATTERNS_BY_SPECIFIER = Splitter.on(',').withKeyValueSeparator('=').split(
- "a=Dy,b=Mon,c=FMMM,d=DD,e=FMDD,f=US,H=HH24,h=HH12,I=HH12,i=MI,j=DDD,k=FMHH24,l=FMHH12,M=FMMonth,m=MM,p=AM,"
- + "r=HH12:MI:SS AM,S=SS,s=SS,T=HH24:MI:SS,v=IW,W=FMDay,x=IYYY,Y=YYYY,y=YY,%=%");
+    private static final Map<String, String> PATTERNS_BY_SPECIFIER = Splitter.on(',')
+            .withKeyValueSeparator('=')
+            .split(
+                    "a=Dy,b=Mon,c=FMMM,d=DD,e=FMDD,f=US,H=HH24,h=HH12,I=HH12,i=MI,j=DDD,k=FMHH24,l=FMHH12,M=FMMonth,m=MM,p=AM,"
+                            + "r=HH12:MI:SS AM,S=SS,s=SS,T=HH24:MI:SS,v=IW,W=FMDay,x=IYYY,Y=YYYY,y=YY,%=%");
 
-private TimeFormats() {}
+    private TimeFormats() {}
 
     static Matcher matchParts(String format) {
         PlanningBudget.chargeBytes(HEAP_BYTES_PER_CHARACTER * format.length());
@@ -53,16 +54,22 @@ private TimeFormats() {}
     }
 
     /** Returns the format of {@code to_char} for one of {@code date_format}, which has MySQL's specifiers. */
-static String translateSpecifiers(String format) {
- if (format.contains("\"")) { throw createUnsupportedError("A double quote in the format of date_format is not supported"); }
- return SPECIFIER.matcher(format).replaceAll(part -> {
-  String specifier = part.group(1);
-  String pattern = specifier == null ? '"' + part.group() + '"' : PATTERNS_BY_SPECIFIER.get(specifier);
-  if (pattern == null) { throw createUnsupportedError("The specifier '" + part.group() + "' of date_format is not supported"); }
-  // The empty string keeps two patterns from forming a third.
-  return Matcher.quoteReplacement(pattern + "\"\""); }); }
+    static String translateSpecifiers(String format) {
+        if (format.contains("\"")) {
+            throw createUnsupportedError("A double quote in the format of date_format is not supported");
+        }
+        return SPECIFIER.matcher(format).replaceAll(part -> {
+            String specifier = part.group(1);
+            String pattern = specifier == null ? '"' + part.group() + '"' : PATTERNS_BY_SPECIFIER.get(specifier);
+            if (pattern == null) {
+                throw createUnsupportedError("The specifier '" + part.group() + "' of date_format is not supported");
+            }
+            // The empty string keeps two patterns from forming a third.
+            return Matcher.quoteReplacement(pattern + "\"\"");
+        });
+    }
 
-static Expression bindFormat(Expression time, Zone zone, String format) {
+    static Expression bindFormat(Expression time, Zone zone, String format) {
         if (format.contains("\\")) {
             throw createUnsupportedError("A backslash in the format of to_char is not supported");
         }
@@ -93,8 +100,8 @@ static Expression bindFormat(Expression time, Zone zone, String format) {
                 case "MM" -> formatNumber(extractField("month"), 2);
                 case "IW" -> formatNumber(extractField("week"), 2);
                 case "WW" -> formatNumber(countWeeks("doy"), 2);
-case "W" -> formatNumber(countWeeks("day"), 1);
-case "DDD" -> formatNumber(extractField("doy"), 3);
+                case "W" -> formatNumber(countWeeks("day"), 1);
+                case "DDD" -> formatNumber(extractField("doy"), 3);
                 case "DD" -> formatNumber(extractField("day"), 2);
                 case "D" -> formatNumber(addConstant(extractField("dow"), 1), 1);
                 case "ID" -> formatNumber(extractField("isodow"), 1);
@@ -137,9 +144,11 @@ case "DDD" -> formatNumber(extractField("doy"), 3);
             return TimeFields.extractField(name, timestamp);
         }
 
-        private Expression countWeeks(String dayField) { return Arithmetic.divide(addConstant(extractField(dayField), 6), toLiteral(7)); }
+        private Expression countWeeks(String dayField) {
+            return Arithmetic.divide(addConstant(extractField(dayField), 6), toLiteral(7));
+        }
 
-private Expression formatOffsetHours() {
+        private Expression formatOffsetHours() {
             Expression sign = createCase(
                     Arithmetic.compareWithZero(ScalarFunction.LESS_THAN, offsetSeconds),
                     toLiteral("-"),

@@ -1,7 +1,5 @@
 package dev.zaffre.sql.function;
 
-import dev.zaffre.execution.expression.text.TextFunction;
-
 import static dev.zaffre.columnar.Type.BIGINT;
 import static dev.zaffre.columnar.Type.BOOLEAN;
 import static dev.zaffre.columnar.Type.DOUBLE;
@@ -17,6 +15,7 @@ import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import dev.zaffre.columnar.Interval;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.execution.expression.function.IntervalParser;
+import dev.zaffre.execution.expression.text.TextFunction;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
@@ -47,14 +46,43 @@ final class TimeFunctions {
                 "statement_timestamp", 0, 0, arguments -> arguments.coercions().readStatementTime());
         functions.define("timezone", 2, 2, TimeFunctions::bindZoneConversion);
         functions.define("localtime", 0, 0, arguments -> readClock(arguments, Type.TIME));
-functions.define("from_unixtime", 1, 1, arguments -> arguments.getSessionZone().toLocalTime(bindEpochSeconds(arguments)));
-functions.define("to_unixtime", 1, 1, arguments -> Functions.bind(new Arguments("date_part", List.of(toLiteral("epoch"), arguments.getSessionZone().convert(arguments.getTime(0), Type.TIMESTAMPTZ)), arguments.coercions())));
-functions.define("last_day_of_month last_day", 1, 1, TimeFunctions::bindLastDay);
-functions.define("date_format", 2, 2, arguments -> { Expression time = arguments.getTime(0);
- return arguments.bindWithText(1, "format", VARCHAR, format -> TimeFormats.bindFormat(time, arguments.getSessionZone(), TimeFormats.translateSpecifiers(format))); });
-functions.define("to_char", 2, 2, arguments -> {
-if (Types.isNumeric(arguments.get(0).type())) { return FormatFunctions.callText(TextFunction.FORMAT_NUMBER, VARCHAR, cast(arguments.get(0), VARCHAR), arguments.coerce(1, VARCHAR)); }
-Expression time = arguments.get(0).type().equals(Type.TIME) ? new TimeArithmetic(arguments.coercions()).bind(ScalarFunction.ADD, EPOCH, cast(arguments.get(0), Type.INTERVAL)) : arguments.getTime(0);
+        functions.define(
+                "from_unixtime",
+                1,
+                1,
+                arguments -> arguments.getSessionZone().toLocalTime(bindEpochSeconds(arguments)));
+        functions.define(
+                "to_unixtime",
+                1,
+                1,
+                arguments -> Functions.bind(new Arguments(
+                        "date_part",
+                        List.of(
+                                toLiteral("epoch"),
+                                arguments.getSessionZone().convert(arguments.getTime(0), Type.TIMESTAMPTZ)),
+                        arguments.coercions())));
+        functions.define("last_day_of_month last_day", 1, 1, TimeFunctions::bindLastDay);
+        functions.define("date_format", 2, 2, arguments -> {
+            Expression time = arguments.getTime(0);
+            return arguments.bindWithText(
+                    1,
+                    "format",
+                    VARCHAR,
+                    format -> TimeFormats.bindFormat(
+                            time, arguments.getSessionZone(), TimeFormats.translateSpecifiers(format)));
+        });
+        functions.define("to_char", 2, 2, arguments -> {
+            if (Types.isNumeric(arguments.get(0).type())) {
+                return FormatFunctions.callText(
+                        TextFunction.FORMAT_NUMBER,
+                        VARCHAR,
+                        cast(arguments.get(0), VARCHAR),
+                        arguments.coerce(1, VARCHAR));
+            }
+            Expression time = arguments.get(0).type().equals(Type.TIME)
+                    ? new TimeArithmetic(arguments.coercions())
+                            .bind(ScalarFunction.ADD, EPOCH, cast(arguments.get(0), Type.INTERVAL))
+                    : arguments.getTime(0);
             return arguments.bindWithText(
                     1, "format", VARCHAR, format -> TimeFormats.bindFormat(time, arguments.getSessionZone(), format));
         });
@@ -91,10 +119,19 @@ Expression time = arguments.get(0).type().equals(Type.TIME) ? new TimeArithmetic
     }
 
     private static Expression bindLastDay(Arguments arguments) {
- Expression firstDay = call(ScalarFunction.DATE_TRUNC, Type.DATE, toLiteral("month"), arguments.getSessionZone().convert(arguments.getTime(0), Type.DATE));
- return call(ScalarFunction.ADD_DAYS, Type.DATE, call(ScalarFunction.ADD_MONTHS, Type.DATE, firstDay, toLiteral(1)), toLiteral(-1)); }
+        Expression firstDay = call(
+                ScalarFunction.DATE_TRUNC,
+                Type.DATE,
+                toLiteral("month"),
+                arguments.getSessionZone().convert(arguments.getTime(0), Type.DATE));
+        return call(
+                ScalarFunction.ADD_DAYS,
+                Type.DATE,
+                call(ScalarFunction.ADD_MONTHS, Type.DATE, firstDay, toLiteral(1)),
+                toLiteral(-1));
+    }
 
-private static Expression bindZoneConversion(Arguments arguments) {
+    private static Expression bindZoneConversion(Arguments arguments) {
         Zone zone = Zone.bindArgument(arguments, 0);
         return arguments.get(1).type().equals(Type.TIMESTAMP)
                 ? zone.convert(arguments.get(1), Type.TIMESTAMPTZ)

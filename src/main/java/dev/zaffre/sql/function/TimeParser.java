@@ -47,8 +47,8 @@ final class TimeParser {
                         case "YYYY" -> "\\d{4}";
                         case "MM", "DD", "HH24", "MI", "SS" -> "\\d\\d?";
                         case "MS" -> "\\d{1,3}";
-case "US" -> "\\d{1,6}";
-case "MON" -> "(?:" + MONTH_NAMES + ")[a-z]*";
+                        case "US" -> "\\d{1,6}";
+                        case "MON" -> "(?:" + MONTH_NAMES + ")[a-z]*";
                         default ->
                             throw createUnsupportedError(
                                     "The pattern '" + part.group() + "' of to_date or to_timestamp is not supported");
@@ -86,7 +86,10 @@ case "MON" -> "(?:" + MONTH_NAMES + ")[a-z]*";
                 toLiteral(":"),
                 extractField("MI", "00"),
                 toLiteral(":"),
-                extractField("SS", "00"), toLiteral("."), extractField(patterns.contains("MS") ? "MS" : "US", "0"), createCase(
+                extractField("SS", "00"),
+                toLiteral("."),
+                extractField(patterns.contains("MS") ? "MS" : "US", "0"),
+                createCase(
                         createPredicate(ScalarFunction.EQUAL, extractField("YYYY", ""), toLiteral("")),
                         toLiteral(" BC"),
                         toLiteral("")));

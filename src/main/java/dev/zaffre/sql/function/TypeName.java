@@ -11,9 +11,13 @@ import org.jspecify.annotations.Nullable;
 public record TypeName(
         String name, List<Integer> parameters, @Nullable String intervalField) {
     /** Ends the {@code name} of an array type, whose other fields describe its elements. */
-public static final String ARRAY_SUFFIX = "[]";
+    public static final String ARRAY_SUFFIX = "[]";
 
-public TypeName(String name) { this(name, List.of(), null); }
+    public TypeName(String name) {
+        this(name, List.of(), null);
+    }
 
-TypeName getElementName() { return new TypeName(name.substring(0, name.length() - ARRAY_SUFFIX.length()), parameters, intervalField); }
+    TypeName getElementName() {
+        return new TypeName(name.substring(0, name.length() - ARRAY_SUFFIX.length()), parameters, intervalField);
+    }
 }

@@ -58,8 +58,10 @@ record Zone(Expression name) {
 
     /** Casts {@code value} to {@code type} in this zone. */
     Expression convert(Expression value, Type type) {
-        if (type.equals(Type.TIMESTAMPTZ.toArrayType()) && !value.type().equals(type)) { return call(ScalarFunction.CAST_IN_ZONE, type, value, name); }
-boolean returnsInstant = type.equals(Type.TIMESTAMPTZ);
+        if (type.equals(Type.TIMESTAMPTZ.toArrayType()) && !value.type().equals(type)) {
+            return call(ScalarFunction.CAST_IN_ZONE, type, value, name);
+        }
+        boolean returnsInstant = type.equals(Type.TIMESTAMPTZ);
         if (equals(UTC) || value.type().equals(Type.TIMESTAMPTZ) == returnsInstant) {
             return cast(value, type);
         }

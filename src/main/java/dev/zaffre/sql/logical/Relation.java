@@ -120,9 +120,9 @@ public sealed interface Relation {
     }
 
     /** Each input row once for each element of {@code source}. It adds the columns of {@link PlanNode.Unnest}. */
-record Unnest(Relation input, ColumnReference source, List<ColumnReference> columns) implements Relation {}
+    record Unnest(Relation input, ColumnReference source, List<ColumnReference> columns) implements Relation {}
 
-/** Each input row once for each list of projections. */
+    /** Each input row once for each list of projections. */
     record Expand(Relation input, List<ColumnReference> columns, List<List<Expression>> projectionLists)
             implements Relation {}
 

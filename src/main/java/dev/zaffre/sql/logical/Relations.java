@@ -98,7 +98,7 @@ public final class Relations {
             case Barrier barrier -> List.of(barrier.input());
             case Extend extend -> List.of(extend.input());
             case RandomColumn random -> List.of(random.input());
-case Relation.Unnest unnest -> List.of(unnest.input());
+            case Relation.Unnest unnest -> List.of(unnest.input());
             case Aggregate aggregate -> List.of(aggregate.input());
             case Expand expand -> List.of(expand.input());
             case Sort sort -> List.of(sort.input());
@@ -121,8 +121,9 @@ case Relation.Unnest unnest -> List.of(unnest.input());
             case Sort sort -> new Sort(mapper.apply(sort.input()), sort.order(), sort.offset(), sort.limit());
             case RandomColumn random ->
                 new RandomColumn(mapper.apply(random.input()), random.column(), random.seed(), random.fields());
-            case Relation.Unnest unnest -> new Relation.Unnest(mapper.apply(unnest.input()), unnest.source(), unnest.columns());
-case Window window -> window.withInput(mapper.apply(window.input()));
+            case Relation.Unnest unnest ->
+                new Relation.Unnest(mapper.apply(unnest.input()), unnest.source(), unnest.columns());
+            case Window window -> window.withInput(mapper.apply(window.input()));
             case Join join -> join.withInputs(mapper.apply(join.left()), mapper.apply(join.right()));
             case Union union ->
                 new Union(union.inputs().stream().map(mapper).toList(), union.columns(), union.inputColumns());
@@ -171,7 +172,7 @@ case Window window -> window.withInput(mapper.apply(window.input()));
                         findIds(aggregate.keys()),
                         findIds(aggregate.aggregations().keySet()));
             case Expand expand -> findIds(expand.columns());
-case Relation.Unnest unnest -> unite(findOutputs(unnest.input()), findIds(unnest.columns()));
+            case Relation.Unnest unnest -> unite(findOutputs(unnest.input()), findIds(unnest.columns()));
             case Sort sort -> findOutputs(sort.input());
             case Window window ->
                 unite(findOutputs(window.input()), findIds(window.calls().keySet()));
@@ -194,7 +195,7 @@ case Relation.Unnest unnest -> unite(findOutputs(unnest.input()), findIds(unnest
             case Scan scan -> scan.filters();
             case Values _, RandomColumn _, Snapshot _, Barrier _ -> List.of();
             case Filter filter -> filter.conjuncts();
-case Relation.Unnest unnest -> List.of(unnest.source());
+            case Relation.Unnest unnest -> List.of(unnest.source());
             case Extend extend -> List.copyOf(extend.assignments().values());
             case Join join -> join.conditions();
             case Aggregate aggregate -> concatenate(aggregate.keys(), listArguments(aggregate));
@@ -222,7 +223,7 @@ case Relation.Unnest unnest -> List.of(unnest.source());
         return switch (relation) {
             case Sort sort when !sort.order().isEmpty() -> sort.order();
             case Relation.Unnest unnest -> findOrder(unnest.input());
-case Sort _, Filter _, Extend _, RandomColumn _, Barrier _ ->
+            case Sort _, Filter _, Extend _, RandomColumn _, Barrier _ ->
                 findOrder(listInputs(relation).getFirst());
             case Window window
             when window.partitionKeys().isEmpty() && window.order().isEmpty() ->

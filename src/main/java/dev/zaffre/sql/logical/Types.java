@@ -1,10 +1,9 @@
 package dev.zaffre.sql.logical;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
@@ -84,10 +83,13 @@ public final class Types {
             return first;
         }
         if (first.isArray() && second.isArray()) {
- Type element = findCommonType(first.getElementType(), second.getElementType());
- return element == null ? null : element.toArrayType(); }
-if (first.isJson() && second.isJson()) { return Type.JSONB; }
-if (first.isInteger() && second.isInteger()) {
+            Type element = findCommonType(first.getElementType(), second.getElementType());
+            return element == null ? null : element.toArrayType();
+        }
+        if (first.isJson() && second.isJson()) {
+            return Type.JSONB;
+        }
+        if (first.isInteger() && second.isInteger()) {
             return first.kind().compareTo(second.kind()) > 0 ? first : second;
         }
         if (first.isExactNumeric() && second.isExactNumeric()) {
@@ -136,9 +138,13 @@ if (first.isInteger() && second.isInteger()) {
         return target.equals(Type.VARCHAR) || target.equals(findCommonType(source, target));
     }
 
-/** Returns {@code value}, or throws if it is an array or JSON, whose text does not have SQL's order. */
-@CanIgnoreReturnValue
-public static <T extends Expression> T requireOrdered(T value) {
- if (value.type().isArray() || value.type().isJson()) { throw createUnsupportedError("Values of type " + value.type() + " have no order; order by a part of them, or cast them to text"); }
- return value; }
+    /** Returns {@code value}, or throws if it is an array or JSON, whose text does not have SQL's order. */
+    @CanIgnoreReturnValue
+    public static <T extends Expression> T requireOrdered(T value) {
+        if (value.type().isArray() || value.type().isJson()) {
+            throw createUnsupportedError(
+                    "Values of type " + value.type() + " have no order; order by a part of them, or cast them to text");
+        }
+        return value;
+    }
 }

@@ -221,7 +221,7 @@ public final class Estimator {
             case Extend extend -> estimateRowCount(extend.input());
             case RandomColumn random -> estimateRowCount(random.input());
             case Relation.Unnest unnest -> ELEMENTS_PER_ARRAY * estimateRowCount(unnest.input());
-case Window window -> estimateWindow(window);
+            case Window window -> estimateWindow(window);
             case Expand expand ->
                 estimateRowCount(expand.input()) * expand.projectionLists().size();
             case Aggregate aggregate -> estimateGroupCount(aggregate.input(), aggregate.keys());

@@ -78,8 +78,9 @@ final class PredicatePushdown {
             }
             case Barrier barrier ->
                 pushOnKeys(barrier, columns.listInfallible(Relations.findOutputs(barrier)), conjuncts);
-            case Relation.Unnest unnest -> pushOnKeys(unnest, columns.list(Relations.findOutputs(unnest.input())), conjuncts);
-case Union union -> pushIntoUnion(union, conjuncts);
+            case Relation.Unnest unnest ->
+                pushOnKeys(unnest, columns.list(Relations.findOutputs(unnest.input())), conjuncts);
+            case Union union -> pushIntoUnion(union, conjuncts);
             case Join join -> pushIntoJoin(join, conjuncts);
             default -> stop(relation, conjuncts);
         };

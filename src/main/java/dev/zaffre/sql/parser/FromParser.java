@@ -1,8 +1,5 @@
 package dev.zaffre.sql.parser;
 
-import dev.zaffre.sql.ast.SqlExpression;
-import dev.zaffre.sql.ast.QueryBody;
-
 import static java.util.Objects.requireNonNullElse;
 
 import dev.zaffre.sql.ast.FromItem;
@@ -16,6 +13,8 @@ import dev.zaffre.sql.ast.Identifier;
 import dev.zaffre.sql.ast.Position;
 import dev.zaffre.sql.ast.QualifiedName;
 import dev.zaffre.sql.ast.Query;
+import dev.zaffre.sql.ast.QueryBody;
+import dev.zaffre.sql.ast.SqlExpression;
 import dev.zaffre.sql.ast.SqlExpression.FunctionCall;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -80,20 +79,39 @@ final class FromParser {
             return new TableFunction(call, tokens.accept("with", "ordinality"), parseAlias());
         }
         NamedTable table = new NamedTable(name, parseAlias());
-        return tokens.accept("tablesample") ? parseSample(table) : table; }
+        return tokens.accept("tablesample") ? parseSample(table) : table;
+    }
 
-/** Both methods keep each row with the given probability, which is a valid sample of blocks too. */
-private FromItem parseSample(NamedTable table) {
- if (!tokens.accept("system")) { tokens.expect("bernoulli"); }
- Position position = table.position();
- tokens.expect("(");
- SqlExpression percentage = expressions.parseExpression();
- tokens.expect(")");
- tokens.rejectUnsupported("repeatable");
- Alias alias = table.alias();
- QueryBody.Select sample = new QueryBody.Select(position, List.of(new QueryBody.SelectItem(new SqlExpression.Star(position, null), null)), List.of(table),
-  new SqlExpression.BinaryOperation(position, "<", new SqlExpression.BinaryOperation(position, "*", new FunctionCall(position, "random", List.of()), new SqlExpression.NumberLiteral(position, "100")), percentage));
- return new FromItem.DerivedTable(position, new Query(sample), /* isLateral= */ false, alias == null ? new Alias(table.name().parts().getLast(), List.of()) : alias); }
+    /** Both methods keep each row with the given probability, which is a valid sample of blocks too. */
+    private FromItem parseSample(NamedTable table) {
+        if (!tokens.accept("system")) {
+            tokens.expect("bernoulli");
+        }
+        Position position = table.position();
+        tokens.expect("(");
+        SqlExpression percentage = expressions.parseExpression();
+        tokens.expect(")");
+        tokens.rejectUnsupported("repeatable");
+        Alias alias = table.alias();
+        QueryBody.Select sample = new QueryBody.Select(
+                position,
+                List.of(new QueryBody.SelectItem(new SqlExpression.Star(position, null), null)),
+                List.of(table),
+                new SqlExpression.BinaryOperation(
+                        position,
+                        "<",
+                        new SqlExpression.BinaryOperation(
+                                position,
+                                "*",
+                                new FunctionCall(position, "random", List.of()),
+                                new SqlExpression.NumberLiteral(position, "100")),
+                        percentage));
+        return new FromItem.DerivedTable(
+                position,
+                new Query(sample),
+                /* isLateral= */ false,
+                alias == null ? new Alias(table.name().parts().getLast(), List.of()) : alias);
+    }
 
     private FromItem parseParenthesized(Position position, boolean isLateral) {
         Query query;

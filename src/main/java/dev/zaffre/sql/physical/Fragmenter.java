@@ -141,7 +141,7 @@ public final class Fragmenter {
                         .select(required);
             }
             case Expand expand -> planExpand(expand, required);
-case Relation.Unnest unnest -> planUnnest(unnest, required);
+            case Relation.Unnest unnest -> planUnnest(unnest, required);
             case Union union -> planUnion(union, required);
             case Aggregate aggregate -> planAggregate(aggregate, required, aggregate.keys());
             case Sort sort -> new SortPlanner(this, options.sortStrategy(), sort).plan(required);
@@ -196,12 +196,19 @@ case Relation.Unnest unnest -> planUnnest(unnest, required);
     }
 
     private RowStream planUnnest(Relation.Unnest unnest, List<ColumnReference> required) {
- List<ColumnReference> copied = required.stream().filter(column -> !unnest.columns().contains(column)).toList();
- RowStream input = plan(unnest.input(), listColumns(concatenate(copied, List.of(unnest.source()))));
- List<Integer> outputs = RowStream.findPositions(copied, input.layout());
- return input.append(node -> new PlanNode.Unnest(node, input.layout().indexOf(unnest.source()), outputs), concatenate(copied, unnest.columns())).withPartitionKeys(List.of()).select(required); }
+        List<ColumnReference> copied = required.stream()
+                .filter(column -> !unnest.columns().contains(column))
+                .toList();
+        RowStream input = plan(unnest.input(), listColumns(concatenate(copied, List.of(unnest.source()))));
+        List<Integer> outputs = RowStream.findPositions(copied, input.layout());
+        return input.append(
+                        node -> new PlanNode.Unnest(node, input.layout().indexOf(unnest.source()), outputs),
+                        concatenate(copied, unnest.columns()))
+                .withPartitionKeys(List.of())
+                .select(required);
+    }
 
-private RowStream planExpand(Expand expand, List<ColumnReference> required) {
+    private RowStream planExpand(Expand expand, List<ColumnReference> required) {
         List<Integer> positions = RowStream.findPositions(required, expand.columns());
         List<List<Expression>> lists = expand.projectionLists().stream()
                 .map(list -> positions.stream().map(list::get).toList())

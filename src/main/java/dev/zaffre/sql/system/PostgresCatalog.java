@@ -1,17 +1,15 @@
 package dev.zaffre.sql.system;
 
-import dev.zaffre.plan.ScalarFunction;
-
-import dev.zaffre.common.PropertyResources;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.PropertyResources;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.ast.SqlExpression;
 import dev.zaffre.sql.ast.SqlExpression.CastKind;
 import dev.zaffre.sql.ast.SqlExpression.Collate;
@@ -33,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Resolves the relations, functions and types of {@code pg_catalog} and {@code information_schema} for one statement. */
 public final class PostgresCatalog implements SystemCatalog {
-    private static final Map<String, String> BODIES_BY_SIGNATURE = PropertyResources.loadResource(PostgresCatalog.class, "functions.properties");
+    private static final Map<String, String> BODIES_BY_SIGNATURE =
+            PropertyResources.loadResource(PostgresCatalog.class, "functions.properties");
     private static final Map<String, String> BASE_TYPES_BY_NAME = Map.of("oid", "int8", "name", "text");
     /** A body may repeat an argument, so nested calls grow exponentially. */
     private static final int MAX_INLINED_CALL_COUNT = 10_000;
@@ -60,24 +59,37 @@ public final class PostgresCatalog implements SystemCatalog {
         return relation == null ? null : rows.createTable(relation);
     }
 
-    @Override public @Nullable ConstantTable findFunctionRows(String name) { return null; }
+    @Override
+    public @Nullable ConstantTable findFunctionRows(String name) {
+        return null;
+    }
 
-@Override public @Nullable Expression bindExpression(SqlExpression node, Function<SqlExpression, Expression> binder) {
+    @Override
+    public @Nullable Expression bindExpression(SqlExpression node, Function<SqlExpression, Expression> binder) {
         return switch (node) {
             case FunctionCall call when isScalarCall(call) -> bindCall(call, binder);
             case TypeCast cast -> bindCast(cast, binder);
             case Collate collate
             when collate.collation().getSimpleName().equals("default") -> binder.apply(collate.operand());
             // Only the empty relations of indexes have records, so none reaches these expressions.
-case SqlExpression.FieldSelection selection when readsSystemRelation -> refuseRecords(binder.apply(selection.operand()));
-case FunctionCall call when readsSystemRelation && call.name().getSimpleName().equals("_pg_expandarray") && call.arguments().size() == 1 -> refuseRecords(binder.apply(call.arguments().getFirst()));
-default -> null; };
+            case SqlExpression.FieldSelection selection
+            when readsSystemRelation -> refuseRecords(binder.apply(selection.operand()));
+            case FunctionCall call
+            when readsSystemRelation
+                    && call.name().getSimpleName().equals("_pg_expandarray")
+                    && call.arguments().size() == 1 ->
+                refuseRecords(binder.apply(call.arguments().getFirst()));
+            default -> null;
+        };
     }
 
     private static Expression refuseRecords(Expression operand) {
-return Scalars.createCase(Scalars.createPredicate(ScalarFunction.IS_NOT_NULL, operand), Scalars.raise(Type.INTEGER, ErrorCode.UNSUPPORTED, "Records are not supported")); }
+        return Scalars.createCase(
+                Scalars.createPredicate(ScalarFunction.IS_NOT_NULL, operand),
+                Scalars.raise(Type.INTEGER, ErrorCode.UNSUPPORTED, "Records are not supported"));
+    }
 
-private static boolean isScalarCall(FunctionCall call) {
+    private static boolean isScalarCall(FunctionCall call) {
         String schemaName = call.name().findQualifier();
         return (schemaName == null || schemaName.equals(CatalogObjects.PG_CATALOG))
                 && !call.isDistinct()

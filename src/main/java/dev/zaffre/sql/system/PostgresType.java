@@ -28,9 +28,9 @@ public enum PostgresType {
     INTERVAL(1186, 1187, 16, "interval"),
     NUMERIC(1700, 1231, -1, "numeric"),
     UUID(2950, 2951, 16, "uuid"),
-TIME(1083, 1183, 8, "time without time zone"),
-JSON(114, 199, -1, "json"),
-JSONB(3802, 3807, -1, "jsonb");
+    TIME(1083, 1183, 8, "time without time zone"),
+    JSON(114, 199, -1, "json"),
+    JSONB(3802, 3807, -1, "jsonb");
 
     private static final Map<Integer, PostgresType> TYPES_BY_OID =
             Maps.uniqueIndex(List.of(values()), PostgresType::getOid);
@@ -56,15 +56,21 @@ JSONB(3802, 3807, -1, "jsonb");
     }
 
     /** Returns the OID of {@code type}, which may be an array type. */
-public static int getOid(Type type) { return type.isArray() ? from(type).arrayOid : from(type).oid; }
+    public static int getOid(Type type) {
+        return type.isArray() ? from(type).arrayOid : from(type).oid;
+    }
 
-/** Returns -1 for a variable size. */
-public static int getSize(Type type) { return type.isArray() ? -1 : from(type).size; }
+    /** Returns -1 for a variable size. */
+    public static int getSize(Type type) {
+        return type.isArray() ? -1 : from(type).size;
+    }
 
-/** Returns the type of the elements if {@code type} is an array type. */
-public static PostgresType from(Type type) {
-if (type.isArray()) { return type.getElementType().equals(Type.UUID) ? UUID : from(type.getElementType()); }
-return switch (type.kind()) {
+    /** Returns the type of the elements if {@code type} is an array type. */
+    public static PostgresType from(Type type) {
+        if (type.isArray()) {
+            return type.getElementType().equals(Type.UUID) ? UUID : from(type.getElementType());
+        }
+        return switch (type.kind()) {
             case BOOLEAN -> BOOL;
             case TINYINT, SMALLINT -> INT2;
             case INTEGER -> INT4;
@@ -74,7 +80,8 @@ return switch (type.kind()) {
             case DECIMAL, NUMERIC -> NUMERIC;
             case TIMESTAMPTZ -> TIMESTAMPTZ;
             case INTERVAL -> INTERVAL;
-            case VARCHAR -> type.equals(Type.TIME) ? TIME : type.equals(Type.JSON) ? JSON : type.equals(Type.JSONB) ? JSONB : TEXT;
+            case VARCHAR ->
+                type.equals(Type.TIME) ? TIME : type.equals(Type.JSON) ? JSON : type.equals(Type.JSONB) ? JSONB : TEXT;
             case VARBINARY -> BYTEA;
             case DATE -> DATE;
             case TIMESTAMP -> TIMESTAMP;

@@ -1,13 +1,12 @@
 package dev.zaffre.sql.system;
 
-import dev.zaffre.common.PropertyResources;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.PropertyResources;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.sql.binder.SystemCatalog.ConstantTable;
 import java.util.ArrayList;
@@ -36,8 +35,9 @@ record SystemRelation(String schemaName, String name, List<Column> columns, List
             Type.VARCHAR,
             "timestamptz",
             Type.TIMESTAMPTZ);
-    private static final Map<String, SystemRelation> RELATIONS_BY_NAME = new TreeMap<>(
-            Maps.transformEntries(PropertyResources.loadResource(PostgresCatalog.class, "relations.properties"), SystemRelation::parseDefinition));
+    private static final Map<String, SystemRelation> RELATIONS_BY_NAME = new TreeMap<>(Maps.transformEntries(
+            PropertyResources.loadResource(PostgresCatalog.class, "relations.properties"),
+            SystemRelation::parseDefinition));
 
     static Collection<SystemRelation> listRelations() {
         return RELATIONS_BY_NAME.values();
@@ -76,7 +76,7 @@ record SystemRelation(String schemaName, String name, List<Column> columns, List
         for (String column : definition.split(", ", -1)) {
             String[] fields = column.split("[ =]", 3);
             Type element = requireNonNull(TYPES_BY_NAME.get(fields[1].replace("[]", "")), column);
-Type type = fields[1].endsWith("[]") ? element.toArrayType() : element;
+            Type type = fields[1].endsWith("[]") ? element.toArrayType() : element;
             columns.add(new Column(fields[0], type));
             Literal value =
                     new Literal(type, fields.length == 3 ? fields[2] : type.equals(Type.BOOLEAN) ? "false" : null);

@@ -135,7 +135,8 @@ enum DocumentedDifference {
                                 ? row.hasTemplate("a::(smallint|integer|bigint)|reverse.*")
                                 : row.hasOperand("smallint", "integer", "bigint") && row.hasTemplate("a::bytea"));
             case FORMATTED_NUMBER ->
-                row.hasTemplate("to_char.*") && (actual.isRefused() || actual.hasError("of to_char is not supported"))
+                row.hasTemplate("to_char.*")
+                        && (actual.isRefused() || actual.hasError("of to_char is not supported"))
                         && !row.hasOperand("date", "timestamp", "timestamptz");
             case CONSTANT_PATTERN ->
                 row.hasOperand("text") && actual.hasError("The pattern of substring must be a string constant");

@@ -1,12 +1,11 @@
 package dev.zaffre.differential.postgres;
 
-import com.google.common.collect.Streams;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.zaffre.client.JsonRowsDecoder;
 import dev.zaffre.client.QueryRequest;
 import dev.zaffre.client.ZaffreClient;
@@ -123,7 +122,10 @@ class PostgresDifferentialTest {
     }
 
     static Stream<String> readQueries() throws IOException {
-        return Streams.concat(PostgresServer.readCases("queries.sql"), PostgresServer.readCases("scopes-and-coercions.sql"), PostgresServer.readCases("arrays-and-json.sql"));
+        return Streams.concat(
+                PostgresServer.readCases("queries.sql"),
+                PostgresServer.readCases("scopes-and-coercions.sql"),
+                PostgresServer.readCases("arrays-and-json.sql"));
     }
 
     static List<String> generateAggregations() {

@@ -1,10 +1,9 @@
 package dev.zaffre.execution.expression.function;
 
-import dev.zaffre.columnar.Interval;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.zaffre.columnar.Int128;
+import dev.zaffre.columnar.Interval;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Numeric;
 import dev.zaffre.columnar.Type;
@@ -34,8 +33,11 @@ final class Casts {
         Type target = call.type();
         boolean isSourceExact = source.isExactNumeric() || (source.kind() == Kind.BOOLEAN && target.isInteger());
         if (source.kind() == Kind.VARCHAR) {
-            return new HeapCopyingKernel(new ParseKernel(target, Kernels.getLiteralZone(call)), target.isArray() || target.isJson());
-} else if (target.equals(Type.TIME)) { return Casts::convertTimestampToTime; } else if (target.kind() == Kind.VARCHAR) {
+            return new HeapCopyingKernel(
+                    new ParseKernel(target, Kernels.getLiteralZone(call)), target.isArray() || target.isJson());
+        } else if (target.equals(Type.TIME)) {
+            return Casts::convertTimestampToTime;
+        } else if (target.kind() == Kind.VARCHAR) {
             ZoneOffsets zone = Kernels.getLiteralZone(call);
             Kernel kernel = invocation -> formatValues(invocation, source, zone);
             return source.kind() == Kind.VARBINARY ? new HeapCopyingKernel(kernel) : kernel;
@@ -209,12 +211,21 @@ final class Casts {
     }
 
     private static void convertTimestampToTime(Invocation invocation) {
- for (int row = 0; row < invocation.rowCount(); row++) { if (!invocation.isNull(row)) {
-   long micros = invocation.getArgument(0).getLong(row);
-   if (InfiniteTimes.isInfinite(micros, Type.TIMESTAMP)) { throw new ZaffreException(ErrorCode.INVALID_VALUE, "An infinite timestamp has no time of day"); }
-   invocation.setString(row, TextTypes.formatTime(Math.floorMod(micros, Interval.MICROS_PER_DAY)).getBytes(UTF_8)); } } }
+        for (int row = 0; row < invocation.rowCount(); row++) {
+            if (!invocation.isNull(row)) {
+                long micros = invocation.getArgument(0).getLong(row);
+                if (InfiniteTimes.isInfinite(micros, Type.TIMESTAMP)) {
+                    throw new ZaffreException(ErrorCode.INVALID_VALUE, "An infinite timestamp has no time of day");
+                }
+                invocation.setString(
+                        row,
+                        TextTypes.formatTime(Math.floorMod(micros, Interval.MICROS_PER_DAY))
+                                .getBytes(UTF_8));
+            }
+        }
+    }
 
-private static void convertBinary(Invocation invocation, boolean isUuid) {
+    private static void convertBinary(Invocation invocation, boolean isUuid) {
         Vector values = invocation.getArgument(0);
         for (int row = 0; row < invocation.rowCount(); row++) {
             if (isUuid && !invocation.isNull(row)) {

@@ -1,9 +1,8 @@
 package dev.zaffre.execution.expression.function;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Vector;
-
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.zaffre.common.Cancellation;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Units;
@@ -28,17 +27,28 @@ record HeapCopyingKernel(Kernel kernel, boolean parsesArguments) implements Kern
     private static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(100);
 
     /** The objects of an array's elements or of JSON's members take up to this many times the heap of a text. */
-private static final int PARSED_WEIGHT = 4;
+    private static final int PARSED_WEIGHT = 4;
 
-HeapCopyingKernel(Kernel kernel) { this(kernel, /* parsesArguments= */ false); }
+    HeapCopyingKernel(Kernel kernel) {
+        this(kernel, /* parsesArguments= */ false);
+    }
 
-/** Wraps a kernel that divides any of its string arguments into objects. */
-static Kernel wrapParser(Kernel kernel) { return new HeapCopyingKernel(kernel, /* parsesArguments= */ true); }
+    /** Wraps a kernel that divides any of its string arguments into objects. */
+    static Kernel wrapParser(Kernel kernel) {
+        return new HeapCopyingKernel(kernel, /* parsesArguments= */ true);
+    }
 
-@Override public void apply(Invocation invocation) { int length = 0;
-for (Vector argument : parsesArguments ? invocation.arguments() : invocation.arguments().subList(0, 1)) {
- for (int row = 0; row < invocation.rowCount() && argument.getLayout() == Layout.STRING; row++) { length = Math.max(length, invocation.isNull(row) ? 0 : argument.getStringLength(row)); } }
-int weight = parsesArguments ? PARSED_WEIGHT : 1;
+    @Override
+    public void apply(Invocation invocation) {
+        int length = 0;
+        for (Vector argument : parsesArguments
+                ? invocation.arguments()
+                : invocation.arguments().subList(0, 1)) {
+            for (int row = 0; row < invocation.rowCount() && argument.getLayout() == Layout.STRING; row++) {
+                length = Math.max(length, invocation.isNull(row) ? 0 : argument.getStringLength(row));
+            }
+        }
+        int weight = parsesArguments ? PARSED_WEIGHT : 1;
         if (length <= MAX_UNACCOUNTED_LENGTH) {
             kernel.apply(invocation);
             return;
@@ -46,9 +56,15 @@ int weight = parsesArguments ? PARSED_WEIGHT : 1;
         if (length > MAX_LENGTH / weight) {
             throw new ZaffreException(
                     ErrorCode.MEMORY_LIMIT_EXCEEDED,
-                    "A string of %s exceeds the maximum of %s for %s, which is 1/%d of a node's Java heap".formatted(Units.formatSize(length), Units.formatSize(MAX_LENGTH / weight), parsesArguments ? "arrays and JSON" : "casts, letter case and regular expressions", 32 * weight));
+                    "A string of %s exceeds the maximum of %s for %s, which is 1/%d of a node's Java heap"
+                            .formatted(
+                                    Units.formatSize(length),
+                                    Units.formatSize(MAX_LENGTH / weight),
+                                    parsesArguments ? "arrays and JSON" : "casts, letter case and regular expressions",
+                                    32 * weight));
         }
-        while (!Uninterruptibles.tryAcquireUninterruptibly(AVAILABLE_LENGTH, length * weight, CANCELLATION_CHECK_INTERVAL)) {
+        while (!Uninterruptibles.tryAcquireUninterruptibly(
+                AVAILABLE_LENGTH, length * weight, CANCELLATION_CHECK_INTERVAL)) {
             Cancellation.throwIfCancelled();
         }
         try {

@@ -1,7 +1,5 @@
 package dev.zaffre.execution.expression.function;
 
-import dev.zaffre.plan.ScalarFunction;
-
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.ZoneOffsets;
@@ -11,6 +9,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
 import java.util.Objects;
 import java.util.function.Function;
 
@@ -39,8 +38,8 @@ public final class Kernels {
             case REGEXP_LIKE -> new HeapCopyingKernel(new RegexKernel(getLiteralText(call, 1), memory));
             case REGEXP_EXTRACT -> new HeapCopyingKernel(new RegexExtractKernel(call, memory));
             case TEXT_FUNCTION -> TextFunctionKernel.create(call);
-case BITWISE_AND, BITWISE_OR -> new BitwiseKernel(call.function() == ScalarFunction.BITWISE_AND);
-case MD5 -> new Md5Kernel();
+            case BITWISE_AND, BITWISE_OR -> new BitwiseKernel(call.function() == ScalarFunction.BITWISE_AND);
+            case MD5 -> new Md5Kernel();
             case TO_LOCAL_TIME, FROM_LOCAL_TIME, TRUNCATE_LOCAL_TIME -> new TimeZoneKernel(call);
             case MAKE_INTERVAL,
                     LENGTH_TO_INTERVAL,

@@ -75,7 +75,9 @@ final class ParseKernel implements Kernel {
             case DATE, TIMESTAMP, TIMESTAMPTZ -> output.setLong(row, TimeText.parse(trimmed, type, zone));
             case INTERVAL -> invocation.setInterval(row, IntervalParser.parse(trimmed, "second"));
             case VARBINARY -> invocation.setString(row, type.equals(Type.UUID) ? parseUuid(text) : parseBytes(text));
-            case VARCHAR -> invocation.setString(row, TextTypes.normalizeText(text, type, zone).getBytes(UTF_8));
+            case VARCHAR ->
+                invocation.setString(
+                        row, TextTypes.normalizeText(text, type, zone).getBytes(UTF_8));
         }
     }
 

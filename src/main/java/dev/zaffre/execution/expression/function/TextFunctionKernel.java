@@ -1,18 +1,19 @@
 package dev.zaffre.execution.expression.function;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.UserText;
 import dev.zaffre.common.ZaffreException;
-import java.util.List;
+import dev.zaffre.execution.expression.text.TextFunction;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.plan.Expression.Call;
 import java.util.ArrayList;
-import dev.zaffre.common.UserText;
-import org.jspecify.annotations.Nullable;
-import dev.zaffre.execution.expression.text.TextFunction;
-import dev.zaffre.columnar.Layout;
+import java.util.List;
 import java.util.Objects;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.jspecify.annotations.Nullable;
 
 /** TEXT_FUNCTION. */
 record TextFunctionKernel(TextFunction function) implements Kernel {
@@ -30,7 +31,9 @@ record TextFunctionKernel(TextFunction function) implements Kernel {
             if (invocation.scratch().getType().getLayout() == Layout.STRING) {
                 invocation.setString(row, Objects.toString(result, "").getBytes(UTF_8));
             } else {
-                invocation.output().setLong(row, result instanceof Integer number ? number : Boolean.TRUE.equals(result) ? 1 : 0);
+                invocation
+                        .output()
+                        .setLong(row, result instanceof Integer number ? number : Boolean.TRUE.equals(result) ? 1 : 0);
             }
         }
     }
@@ -42,13 +45,18 @@ record TextFunctionKernel(TextFunction function) implements Kernel {
 
     private @Nullable Object computeResult(Invocation invocation, int row) {
         List<String> arguments = new ArrayList<>();
-        for (Vector argument : invocation.arguments().subList(0, invocation.arguments().size() - 1)) {
-            arguments.add(argument.getLayout() == Layout.STRING ? Utf8.decode(argument, row) : Long.toString(argument.getLong(row)));
+        for (Vector argument :
+                invocation.arguments().subList(0, invocation.arguments().size() - 1)) {
+            arguments.add(
+                    argument.getLayout() == Layout.STRING
+                            ? Utf8.decode(argument, row)
+                            : Long.toString(argument.getLong(row)));
         }
         try {
             return function.apply(arguments);
         } catch (IllegalArgumentException e) {
-            throw new ZaffreException(ErrorCode.INVALID_VALUE, UserText.truncateText(String.valueOf(e.getMessage()), 200), e);
+            throw new ZaffreException(
+                    ErrorCode.INVALID_VALUE, UserText.truncateText(String.valueOf(e.getMessage()), 200), e);
         }
     }
 }

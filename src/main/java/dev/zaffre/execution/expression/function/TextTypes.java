@@ -1,26 +1,27 @@
 package dev.zaffre.execution.expression.function;
 
-import dev.zaffre.execution.expression.ConstantFolder;
-import dev.zaffre.columnar.Type;
-import java.util.List;
-import java.math.BigDecimal;
-import dev.zaffre.common.TimeZones;
-import dev.zaffre.plan.Expression.Call;
-import dev.zaffre.execution.expression.text.JsonText;
-import dev.zaffre.plan.ScalarFunction;
-import java.math.RoundingMode;
-import java.util.regex.Matcher;
-import dev.zaffre.common.ArrayText;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
-import dev.zaffre.columnar.Interval;
-import com.google.common.base.CharMatcher;
-import dev.zaffre.plan.Expression.Literal;
-import com.google.common.primitives.Ints;
-import dev.zaffre.columnar.ZoneOffsets;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Ints;
+import dev.zaffre.columnar.Interval;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.ZoneOffsets;
+import dev.zaffre.common.ArrayText;
+import dev.zaffre.common.TimeZones;
+import dev.zaffre.execution.expression.ConstantFolder;
+import dev.zaffre.execution.expression.text.JsonText;
+import dev.zaffre.plan.Expression.Call;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each value of a variant of VARCHAR its one text, so that equal values have equal bytes. */
 public final class TextTypes {
@@ -36,7 +37,8 @@ public final class TextTypes {
     static String normalizeText(String text, Type type, ZoneOffsets zone) {
         if (type.isArray()) {
             List<@Nullable String> elements = ArrayText.listElements(text.strip());
-            elements.replaceAll(element -> element == null ? null : normalizeElement(element, type.getElementType(), zone));
+            elements.replaceAll(
+                    element -> element == null ? null : normalizeElement(element, type.getElementType(), zone));
             return ArrayText.formatArray(elements);
         }
         if (type.isJson()) {
@@ -75,13 +77,17 @@ public final class TextTypes {
     /** The texts of two times have the order of the times. */
     public static String formatTime(long micros) {
         StringBuilder text = new StringBuilder();
-        ValueFormatter.appendPadded(text, (int) (micros / Interval.MICROS_PER_HOUR), 2).append(':');
-        ValueFormatter.appendPadded(text, (int) (micros / Interval.MICROS_PER_MINUTE % 60), 2).append(':');
+        ValueFormatter.appendPadded(text, (int) (micros / Interval.MICROS_PER_HOUR), 2)
+                .append(':');
+        ValueFormatter.appendPadded(text, (int) (micros / Interval.MICROS_PER_MINUTE % 60), 2)
+                .append(':');
         ValueFormatter.appendPadded(text, (int) (micros / Interval.MICROS_PER_SECOND % 60), 2);
         int fraction = (int) (micros % Interval.MICROS_PER_SECOND);
         return fraction == 0
                 ? text.toString()
-                : CharMatcher.is('0').trimTrailingFrom(ValueFormatter.appendPadded(text.append('.'), fraction, FRACTION_DIGIT_COUNT));
+                : CharMatcher.is('0')
+                        .trimTrailingFrom(
+                                ValueFormatter.appendPadded(text.append('.'), fraction, FRACTION_DIGIT_COUNT));
     }
 
     /** An instant is written in UTC, whatever the session's zone. */
@@ -96,7 +102,8 @@ public final class TextTypes {
         if (number != null) {
             return number.toString();
         }
-        String normalized = requireNonNull(castLiteral(castLiteral(new Literal(Type.VARCHAR, text), type), Type.VARCHAR).text());
+        String normalized = requireNonNull(castLiteral(castLiteral(new Literal(Type.VARCHAR, text), type), Type.VARCHAR)
+                .text());
         return type.equals(Type.BOOLEAN) ? normalized.substring(0, 1) : normalized;
     }
 

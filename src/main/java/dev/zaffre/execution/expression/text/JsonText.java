@@ -1,23 +1,5 @@
 package dev.zaffre.execution.expression.text;
 
-import java.util.StringJoiner;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import com.google.common.primitives.Longs;
-import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.Map;
-import dev.zaffre.columnar.Numeric;
-import dev.zaffre.common.Cancellation;
-import java.math.BigDecimal;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Arrays;
-import java.io.IOException;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -26,12 +8,31 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import com.google.common.primitives.Longs;
+import dev.zaffre.columnar.Numeric;
+import dev.zaffre.common.Cancellation;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Operations on the text of JSON values. Invalid text is an IllegalArgumentException. */
 public final class JsonText {
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-            .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(200).build())
+            .streamReadConstraints(
+                    StreamReadConstraints.builder().maxNestingDepth(200).build())
             .build();
 
     /** PostgreSQL puts shorter keys first. */
@@ -39,7 +40,8 @@ public final class JsonText {
             (String key) -> key.getBytes(UTF_8),
             Comparator.<byte[]>comparingInt(bytes -> bytes.length).thenComparing(Arrays::compareUnsigned));
 
-    private static final Pattern PATH_STEP = Pattern.compile("\\.([^.\\[\\]*\"]+)|\\[(\\d+)]|\\[\"([^\"]*)\"]|\\.\"([^\"]*)\"");
+    private static final Pattern PATH_STEP =
+            Pattern.compile("\\.([^.\\[\\]*\"]+)|\\[(\\d+)]|\\[\"([^\"]*)\"]|\\.\"([^\"]*)\"");
 
     /** A field of an object, or with the empty {@code key} an element of an array. {@code json} is part of the original text. */
     record Member(String key, String json) {}
@@ -89,7 +91,11 @@ public final class JsonText {
 
     /** Throws unless {@code json} has the type {@code typeName}, which is "object" or "array". */
     static List<Member> listMembers(String json, String typeName) {
-        checkArgument(getTypeName(json).equals(typeName), "Expected a JSON %s, not a value of type %s", typeName, getTypeName(json));
+        checkArgument(
+                getTypeName(json).equals(typeName),
+                "Expected a JSON %s, not a value of type %s",
+                typeName,
+                getTypeName(json));
         return parseText(json, parser -> {
             List<Member> members = new ArrayList<>();
             String key = "";
@@ -99,9 +105,12 @@ public final class JsonText {
                     continue;
                 }
                 int start = (int) parser.currentTokenLocation().getCharOffset();
-                boolean isBare = parser.currentToken().isScalarValue() && parser.currentToken() != JsonToken.VALUE_STRING;
+                boolean isBare =
+                        parser.currentToken().isScalarValue() && parser.currentToken() != JsonToken.VALUE_STRING;
                 parser.skipChildren().finishToken();
-                int end = isBare ? start + parser.getTextLength() : (int) parser.currentLocation().getCharOffset();
+                int end = isBare
+                        ? start + parser.getTextLength()
+                        : (int) parser.currentLocation().getCharOffset();
                 members.add(new Member(key, json.substring(start, end)));
             }
             return members;
@@ -123,7 +132,9 @@ public final class JsonText {
     static @Nullable String findElement(String json, long index) {
         List<Member> elements = getTypeName(json).equals("array") ? listMembers(json, "array") : List.of();
         long position = index < 0 ? elements.size() + index : index;
-        return position >= 0 && position < elements.size() ? elements.get((int) position).json() : null;
+        return position >= 0 && position < elements.size()
+                ? elements.get((int) position).json()
+                : null;
     }
 
     static @Nullable String findPath(String json, List<? extends @Nullable String> path) {
@@ -133,7 +144,9 @@ public final class JsonText {
                 return null;
             }
             Long index = Longs.tryParse(step);
-            value = index != null && getTypeName(value).equals("array") ? findElement(value, index) : findField(value, step);
+            value = index != null && getTypeName(value).equals("array")
+                    ? findElement(value, index)
+                    : findField(value, step);
         }
         return value;
     }
@@ -146,7 +159,10 @@ public final class JsonText {
         Matcher step = PATH_STEP.matcher(path);
         for (int offset = 1; offset < path.length(); offset = step.end()) {
             checkArgument(step.region(offset, path.length()).lookingAt(), expectation, path);
-            IntStream.rangeClosed(1, step.groupCount()).mapToObj(step::group).filter(Objects::nonNull).forEach(steps::add);
+            IntStream.rangeClosed(1, step.groupCount())
+                    .mapToObj(step::group)
+                    .filter(Objects::nonNull)
+                    .forEach(steps::add);
         }
         return steps;
     }
@@ -166,8 +182,10 @@ public final class JsonText {
         return switch (typeName) {
             case "object", "array" -> {
                 List<Member> members = listMembers(json, typeName);
-                yield listMembers(part, typeName).stream().allMatch(expected -> members.stream()
-                        .anyMatch(member -> member.key().equals(expected.key()) && containsNested(member.json(), expected.json())));
+                yield listMembers(part, typeName).stream()
+                        .allMatch(expected -> members.stream()
+                                .anyMatch(member -> member.key().equals(expected.key())
+                                        && containsNested(member.json(), expected.json())));
             }
             case "number" -> new BigDecimal(json).compareTo(new BigDecimal(part)) == 0;
             default -> json.equals(part);
@@ -197,7 +215,10 @@ public final class JsonText {
             case VALUE_STRING -> quoteString(parser.getText());
             case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
                 BigDecimal number = parser.getDecimalValue();
-                checkArgument(Math.abs((long) number.scale()) <= Numeric.MAX_EXPONENT, "The number %s is out of range", number);
+                checkArgument(
+                        Math.abs((long) number.scale()) <= Numeric.MAX_EXPONENT,
+                        "The number %s is out of range",
+                        number);
                 yield number.toPlainString();
             }
             default -> parser.getText();

@@ -1,12 +1,13 @@
 package dev.zaffre.execution.expression.text;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import dev.zaffre.common.ZaffreException;
-import static java.util.Objects.requireNonNullElse;
 
 /** PostgreSQL's {@code to_char} of a number, with the patterns 9, 0, the point, the group separator, S, MI and FM. */
 final class NumberFormat {
@@ -20,7 +21,8 @@ final class NumberFormat {
         Matcher parts = FORMAT.matcher(format);
         if (!parts.matches()) {
             throw new ZaffreException(
-                    ErrorCode.UNSUPPORTED, "The format '" + format + "' of to_char is not supported; a number takes FM, S, 9, 0, G, D and MI");
+                    ErrorCode.UNSUPPORTED,
+                    "The format '" + format + "' of to_char is not supported; a number takes FM, S, 9, 0, G, D and MI");
         }
         boolean isCompact = parts.group("fill") != null;
         String integerPattern = parts.group("integer").replaceAll("[Gg]", ",");
@@ -31,7 +33,9 @@ final class NumberFormat {
         int pointIndex = digits.length() - fractionPattern.length();
         boolean overflows = pointIndex > integerPattern.replace(",", "").length();
 
-        String integer = overflows ? integerPattern.replaceAll("[90]", "#") : fillDigits(integerPattern, digits.substring(0, pointIndex));
+        String integer = overflows
+                ? integerPattern.replaceAll("[90]", "#")
+                : fillDigits(integerPattern, digits.substring(0, pointIndex));
         String fraction = overflows ? "#".repeat(fractionPattern.length()) : digits.substring(pointIndex);
         while (isCompact && fraction.length() > fractionPattern.lastIndexOf('0') + 1 && fraction.endsWith("0")) {
             fraction = fraction.substring(0, fraction.length() - 1);
@@ -44,7 +48,10 @@ final class NumberFormat {
         boolean showsPlus = parts.group("leadingSign") != null || "S".equalsIgnoreCase(trailingSign);
         String sign = number.signum() < 0 ? "-" : showsPlus ? "+" : isCompact ? "" : " ";
         String magnitude = integer + (parts.group("point") == null ? "" : ".") + fraction;
-        return parts.group("prefix") + padding + (trailingSign == null ? sign + magnitude : magnitude + sign) + parts.group("suffix");
+        return parts.group("prefix")
+                + padding
+                + (trailingSign == null ? sign + magnitude : magnitude + sign)
+                + parts.group("suffix");
     }
 
     /** Returns the end of {@code pattern} with {@code digits}, from the first of them or from its first 0. */
@@ -53,7 +60,8 @@ final class NumberFormat {
         StringBuilder text = new StringBuilder();
         int remainingCount = digits.length();
         for (int index = pattern.length() - 1; remainingCount > 0 || index >= firstZeroIndex; index--) {
-            text.append(pattern.charAt(index) == ',' ? ',' : remainingCount > 0 ? digits.charAt(--remainingCount) : '0');
+            text.append(
+                    pattern.charAt(index) == ',' ? ',' : remainingCount > 0 ? digits.charAt(--remainingCount) : '0');
         }
         return text.reverse().toString();
     }

@@ -1,23 +1,22 @@
 package dev.zaffre.execution.expression.text;
 
-import java.util.List;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.stream.Collectors;
-import com.google.common.collect.Lists;
-import dev.zaffre.common.ArrayText;
-import com.google.common.collect.Streams;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
-import dev.zaffre.common.SqlIdentifiers;
-import java.util.Collections;
-import com.google.common.base.Splitter;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import static dev.zaffre.common.ArrayText.formatArray;
 import static dev.zaffre.common.ArrayText.listElements;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import dev.zaffre.common.ArrayText;
+import dev.zaffre.common.SqlIdentifiers;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The functions of arrays, JSON and names. They take and return PostgreSQL's text of their values, one row at a time. Array indexes
@@ -77,7 +76,9 @@ public enum TextFunction {
             case ARRAY_ELEMENT -> findElement(listElements(first), Long.parseLong(last));
             case ARRAY_LENGTH -> listElements(first).size();
             case ARRAY_SEARCH -> searchElement(listElements(first), last);
-            case ARRAY_CONCATENATE -> formatArray(Streams.concat(listElements(first).stream(), listElements(last).stream()).toList());
+            case ARRAY_CONCATENATE ->
+                formatArray(Streams.concat(listElements(first).stream(), listElements(last).stream())
+                        .toList());
             case ARRAY_REMOVE -> {
                 List<@Nullable String> elements = listElements(first);
                 elements.removeAll(listElements(last));
@@ -105,7 +106,9 @@ public enum TextFunction {
             case JSON_KEYS -> formatArray(Lists.transform(JsonText.listMembers(first, "object"), JsonText.Member::key));
             case JSON_CONTAINS -> JsonText.containsValue(first, last);
             case QUOTE_IDENTIFIER -> SqlIdentifiers.quoteName(first);
-            case QUOTE_LITERAL -> (first.contains("\\") ? "E'" : "'") + first.replace("\\", "\\\\").replace("'", "''") + "'";
+            case QUOTE_LITERAL ->
+                (first.contains("\\") ? "E'" : "'")
+                        + first.replace("\\", "\\\\").replace("'", "''") + "'";
             case PARSE_IDENTIFIER -> formatArray(SqlIdentifiers.parseName(first));
             case HASH_TEXT -> TextHash.hashBytes(first.getBytes(UTF_8));
             case FORMAT_NUMBER -> NumberFormat.formatNumber(first, last);
@@ -140,7 +143,9 @@ public enum TextFunction {
             case "json" -> text;
             case "boolean" -> String.valueOf(text.startsWith("t"));
             case "number" -> Character.isDigit(text.charAt(text.length() - 1)) ? text : JsonText.quoteString(text);
-            case "timestamp" -> JsonText.quoteString(WHOLE_HOUR_OFFSET.matcher(text.replaceFirst(" ", "T")).replaceFirst("$0:00"));
+            case "timestamp" ->
+                JsonText.quoteString(
+                        WHOLE_HOUR_OFFSET.matcher(text.replaceFirst(" ", "T")).replaceFirst("$0:00"));
             default -> JsonText.quoteString(text);
         };
     }
