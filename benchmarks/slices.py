@@ -4,7 +4,10 @@
 A slice has all sales of a few stores, of one hash bucket or of one category, for 2 to 30 days, and the whole dimensions. One worker
 loads one slice at a time, with the part of the layout that its queries use. Each query runs over one day and over all days of the
 slice; the line through those two figures gives its cost for its real days. The first page and the row count of each query are
-checked against DuckDB. Requires duckdb, 14 GB of disk and 14 GB of memory.
+checked against DuckDB. Requires duckdb, 14 GB of disk and 14 GB of memory; 200M customers need 12 GB more memory.
+
+The slice `plain` is one worker's share of a table without the layout, and runs all queries. With `--set storage.column_cache=off`, the
+bytes read are those that a worker without any cache would read from its disks.
 """
 
 import argparse
@@ -15,6 +18,7 @@ import re
 import shutil
 import statistics
 import subprocess
+import sys
 import time
 import urllib.request
 from pathlib import Path
@@ -27,6 +31,8 @@ DAILY_ROW_COUNT = 2_400_000_000
 BUCKET_COUNT = 300
 CORE_COUNT = 4_800
 PAGE_ROW_COUNT = 1_000
+# The 10th to the 90th percentile of the stores that dashboards draw.
+STORE_RANKS = (0, 12, 67, 213, 603)
 DIMENSIONS = ("product", "store", "customer_profile")
 
 # Queries in each second of `steady`. A tenth of the analysts add LIKE to A1 or A3; cancelled queries count in full.
@@ -37,22 +43,22 @@ DAY_COUNTS = {"D1": 4, "D2": 4, "D3": 7, "D4": 1, "A1": 90, "A1 LIKE": 90, "A2":
 
 @dataclasses.dataclass(frozen=True)
 class Slice:
-    """`layout_name` is the table or view whose statement of the layout applies."""
+    """`layout_name` is the table or view whose statement of the layout applies, if any."""
 
     generator_options: str
     day_count: int
-    layout_name: str
+    layout_name: str | None
     query_names: tuple[str, ...]
 
 
 SLICES = {
-    # The five stores are the 10th to the 90th percentile of the stores that dashboards draw.
-    "store": Slice("--slice store:0,12,67,213,603", 2, "sales", ("D3", "D4", "A3")),
+    "store": Slice(f"--slice store:{','.join(map(str, STORE_RANKS))}", 2, "sales", ("D3", "D4", "A3")),
     "product": Slice(f"--slice product:150/{BUCKET_COUNT}", 10, "sales_by_product", ("A1", "A1 LIKE")),
     "customer": Slice(f"--slice customer:150/{BUCKET_COUNT}", 30, "sales_by_customer", ("A2",)),
     "category": Slice("--slice category:0", 2, "sales_by_category_product", ("D2",)),
     # 1/1,200 of the sales has nearly all of the 40,000 groups of a day.
     "sample": Slice("--sales-rows 1460000000", 4, "sales_by_store_category", ("D1",)),
+    "plain": Slice(f"--shard 0/{BUCKET_COUNT}", 8, None, tuple(RATES)),
 }
 
 
@@ -63,7 +69,7 @@ class Cluster:
         self.url = f"http://127.0.0.1:{options.port}"
 
     def run_command(self, *arguments):
-        subprocess.run([self.options.zaffre, *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
+        return subprocess.run([self.options.zaffre, *map(str, arguments)], check=True, stdout=subprocess.PIPE, text=True).stdout
 
     def generate_tables(self, output_directory, table_names, *arguments):
         self.run_command("generate", "--preset", "full", "--customer-rows", self.options.customer_rows,
@@ -86,7 +92,7 @@ class Cluster:
         return rows, status["row_count"]
 
     def read_usage(self):
-        """Returns the worker's CPU seconds without its JIT compiler, and the bytes that it has sent."""
+        """Returns the worker's CPU seconds without its JIT compiler, and the bytes that it has sent and read from files."""
         nodes = json.loads((self.state_directory / "cluster.json").read_text())["nodes"]
         worker = next(node for node in nodes if node["role"] == "worker")
         nanoseconds = 0
@@ -97,8 +103,9 @@ class Cluster:
             except OSError:  # The thread has ended.
                 continue
         with urllib.request.urlopen(worker["http_url"] + "/metrics") as response:
-            sent = re.search(r"^zaffre_transport_sent_bytes_total (\S+)", response.read().decode(), re.MULTILINE)
-        return nanoseconds / 1e9, float(sent[1])
+            metrics = dict(re.findall(r"^zaffre_transport_(\w+)_bytes_total (\S+)", response.read().decode(), re.MULTILINE))
+        read_byte_count = int(re.search(r"rchar: (\d+)", Path(f"/proc/{worker['pid']}/io").read_text())[1])
+        return nanoseconds / 1e9, float(metrics["sent"]), read_byte_count - float(metrics["received"])
 
 
 def format_query(name, day_count, index, store_ids):
@@ -123,7 +130,7 @@ def check_answer(cluster, oracle, sql):
 
 
 def measure_query(cluster, name, day_count, store_ids):
-    """Returns the CPU seconds and sent bytes for the query's real days in each round. A round averages five parameters."""
+    """Returns the CPU seconds, sent bytes and read bytes for the query's real days in each round. A round averages five parameters."""
     indexes = iter(range(5, 1_000_000))
 
     def measure_batch(days):
@@ -143,15 +150,21 @@ def measure_query(cluster, name, day_count, store_ids):
     return rounds
 
 
-def load_sales(cluster, data_directory, statement):
-    """Loads the sales, and applies one statement of the layout."""
-    is_table_layout = statement.startswith("ALTER")
-    properties = re.findall(r"(\w+) = '([^']*)'", statement) if is_table_layout else []
+def load_sales(cluster, data_directory, layout_name):
+    """Loads the sales, applies the statement of the layout for `layout_name`, and prints the size of the result."""
+    layout = re.sub(r"--.*", "", cluster.options.layout.read_text())
+    statement = layout_name and re.search(rf"(ALTER TABLE|CREATE MATERIALIZED VIEW) {layout_name}\b[^;]*", layout)[0]
+    if layout_name == "sales":
+        properties = re.findall(r"(\w+) = '([^']*)'", statement)
+    else:
+        properties = [("cluster_by", cluster.options.cluster_by)] if cluster.options.cluster_by and not layout_name else []
     cluster.run_command("table", "add", "sales", "--state-dir", cluster.state_directory, "--data", data_directory / "sales",
                         "--replicas", 1, *(f"--property={key}={value}" for key, value in properties))
-    if not is_table_layout:
+    if layout_name not in (None, "sales"):
         # Without a bucket count, each of 300 workers has one bucket.
         cluster.run_query(re.sub(r"(distribute_by = 'hash[^']*')(?!.*bucket_count)", r"\1, bucket_count = '1'", statement))
+    listing = cluster.run_command("table", "list", "--state-dir", cluster.state_directory)
+    print(re.sub(" +", " ", re.search(rf"^{layout_name or 'sales'} .*", listing, re.MULTILINE)[0]), file=sys.stderr)
 
 
 def measure_slice(cluster, oracle, data_slice):
@@ -161,19 +174,24 @@ def measure_slice(cluster, oracle, data_slice):
     oracle.execute(f"CREATE OR REPLACE VIEW sales AS FROM '{data_directory}/sales/*.parquet'")
     store_counts = oracle.execute("SELECT store_id, count(*) FROM sales GROUP BY 1 ORDER BY 1").fetchall()
     store_ids = [store_id for store_id, _ in store_counts]
+    if not data_slice.layout_name:
+        store_ids_by_rank = [store_id for store_id, _ in sorted(store_counts, key=lambda pair: -pair[1])]
+        store_ids = [store_ids_by_rank[rank] for rank in STORE_RANKS]
     fraction = sum(count for _, count in store_counts) / data_slice.day_count / DAILY_ROW_COUNT
-    layout = re.sub(r"--.*", "", cluster.options.layout.read_text())
-    load_sales(cluster, data_directory,
-               re.search(rf"(ALTER TABLE|CREATE MATERIALIZED VIEW) {data_slice.layout_name}\b[^;]*", layout)[0])
+    load_sales(cluster, data_directory, data_slice.layout_name)
     seconds_by_name = {}
     for name in data_slice.query_names:
         day_count = min(data_slice.day_count, DAY_COUNTS[name])
         check_answer(cluster, oracle, format_query(name, day_count, 1, store_ids))
-        factor = 1 / fraction if name == "A3" else BUCKET_COUNT if name.startswith("A") else 1
-        seconds, byte_counts = zip(*measure_query(cluster, name, day_count, store_ids))
+        if name == "A3" or not data_slice.layout_name:
+            factor = 1 / fraction
+        else:
+            factor = BUCKET_COUNT if name.startswith("A") else 1
+        seconds, *byte_counts = zip(*measure_query(cluster, name, day_count, store_ids))
+        sent_megabytes, read_megabytes = (factor * statistics.median(counts) / 1e6 for counts in byte_counts)
         seconds_by_name[name] = factor * statistics.median(seconds)
         print(f"| {name} | {factor:.0f} | {seconds_by_name[name]:.4f} | {factor * min(seconds):.4f} to {factor * max(seconds):.4f}"
-              f" | {factor * statistics.median(byte_counts) / 1e6:.3f} | {RATES[name] * seconds_by_name[name]:.1f} |", flush=True)
+              f" | {sent_megabytes:.3f} | {read_megabytes:.1f} | {RATES[name] * seconds_by_name[name]:.1f} |", flush=True)
     cluster.run_query("DROP TABLE sales CASCADE")
     shutil.rmtree(data_directory)
     return seconds_by_name
@@ -184,7 +202,10 @@ def main():
     parser.add_argument("directory", type=Path, help="the work directory; it keeps the dimensions between runs")
     parser.add_argument("--zaffre", default=SCRIPT_DIRECTORY.parent / "bin/zaffre")
     parser.add_argument("--layout", type=Path, default=SCRIPT_DIRECTORY / "layout.sql")
-    parser.add_argument("--slices", nargs="+", choices=SLICES, default=list(SLICES))
+    parser.add_argument("--slices", nargs="+", choices=SLICES, default=[name for name in SLICES if name != "plain"])
+    parser.add_argument("--cluster-by", help="the clustering key of the slice `plain`")
+    parser.add_argument("--max-days", type=int, default=30, help="the most days of a slice")
+    parser.add_argument("--set", action="append", default=[], dest="settings", metavar="KEY=VALUE")
     parser.add_argument("--customer-rows", type=int, default=20_000_000)
     parser.add_argument("--port", type=int, default=8470)
     parser.add_argument("--node-memory", default="12GB")
@@ -201,12 +222,14 @@ def main():
 
     cluster.run_command("cluster", "start", "--state-dir", cluster.state_directory, "--data", dimension_directory, "--workers", 1,
                         "--port", options.port, "--lookup-table", "customer_profile:customer_id",
-                        "--set", f"node.memory={options.node_memory}", "--set", "worker.aggregate_cache=off")
+                        "--set", f"node.memory={options.node_memory}", "--set", "worker.aggregate_cache=off",
+                        *(f"--set={setting}" for setting in options.settings))
     try:
-        print("| query | slices in the table | CPU s | range of the rounds | MB sent | cores |", flush=True)
+        print("| query | slices in the table | CPU s | range of the rounds | MB sent | MB read | cores |", flush=True)
         seconds_by_name = {}
         for name in options.slices:
-            seconds_by_name |= measure_slice(cluster, oracle, SLICES[name])
+            data_slice = dataclasses.replace(SLICES[name], day_count=min(SLICES[name].day_count, options.max_days))
+            seconds_by_name |= measure_slice(cluster, oracle, data_slice)
         core_count = sum(RATES[name] * seconds for name, seconds in seconds_by_name.items())
         print(f"These queries need {core_count:.0f} cores, a core ratio of {core_count / CORE_COUNT:.3f}")
     finally:
