@@ -1,8 +1,6 @@
 package dev.zaffre.broadcast;
 
 import dev.zaffre.broadcast.cache.SectionOrigin;
-import dev.zaffre.columnar.Layout;
-import dev.zaffre.columnar.Type;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.join.image.Image;
 import dev.zaffre.plan.ColumnBounds;
@@ -34,12 +32,9 @@ public record ImageDescriptor(
         return sections;
     }
 
-    /** Returns whether the image outlives its query, and has one key column of the LONG layout without duplicates. */
-    public boolean hasSharedUniqueIntegerKey(List<Type> imageTypes) {
-        return index.id().shared()
-                && index.id().index().uniqueKeys()
-                && keys.size() == 1
-                && imageTypes.get(keys.getFirst()).getLayout() == Layout.LONG;
+    /** Returns whether the image outlives its query, and has a key without duplicates. */
+    public boolean hasSharedUniqueKey() {
+        return index.id().shared() && index.id().index().uniqueKeys() && !keys.isEmpty();
     }
 
     /** Returns whether the column at {@code columnIndex} takes more than a word for each row, as strings without codes do. */

@@ -128,7 +128,7 @@ public final class ImageStore implements AutoCloseable {
     }
 
     /**
-     * Opens the image of a join for a scan that absorbs it; see {@link ImageDescriptor#hasSharedUniqueIntegerKey}. {@code
+     * Opens the image of a join for a scan that absorbs it; see {@link ImageDescriptor#hasSharedUniqueKey}. {@code
      * imageFilter} is the part of the build filter that the scan leaves to the index.
      */
     public JoinIndex openJoinIndex(
@@ -136,10 +136,10 @@ public final class ImageStore implements AutoCloseable {
             @Nullable Expression imageFilter,
             ImageDescriptor descriptor,
             FragmentContext fragment) {
-        BitSet columnIndexes = new JoinDefinition(node, descriptor.keys()).findImageColumns();
+        JoinDefinition join = new JoinDefinition(node, descriptor.keys());
         return new JoinIndex(
-                openImage(descriptor, node.imageTypes(), columnIndexes, fragment),
-                node.imageTypes(),
+                openImage(descriptor, node.imageTypes(), join.findImageColumns(), fragment),
+                join,
                 Lists.transform(descriptor.columns(), SectionDescriptor::id),
                 acquireFilter(imageFilter, node, descriptor));
     }

@@ -1,10 +1,11 @@
 package dev.zaffre.execution;
 
+import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Dictionary;
 import dev.zaffre.columnar.Vector;
 import org.jspecify.annotations.Nullable;
 
-/** Computes one column from another, row by row. It belongs to one task. */
+/** Computes one column from others, row by row. It belongs to one task. */
 public interface ColumnMapper {
     /**
      * Names a function that raises no errors, in every process.
@@ -16,6 +17,11 @@ public interface ColumnMapper {
 
     /** Maps up to a batch of rows. The result is valid until the next call. */
     Vector map(Vector input, int rowCount);
+
+    /** Maps the rows of several input columns; a mapper of one needs only {@link #map(Vector, int)}. */
+    default Vector map(Batch inputs) {
+        return map(inputs.getColumn(0), inputs.rowCount());
+    }
 
     /** Returns the identity under which results may be stored; absent if they may not, as flat strings. */
     default @Nullable Identity getIdentity() {

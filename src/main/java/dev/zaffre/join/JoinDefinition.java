@@ -41,7 +41,7 @@ public record JoinDefinition(BroadcastJoin node, List<Integer> imageKeys) {
     }
 
     /** Returns whether an image column has the bits of the only probe key in every match. */
-    boolean isEqualToProbeKey(int imageColumnIndex) {
+    public boolean isEqualToProbeKey(int imageColumnIndex) {
         return hasExactKey() && imageKeys.contains(imageColumnIndex);
     }
 
@@ -51,20 +51,25 @@ public record JoinDefinition(BroadcastJoin node, List<Integer> imageKeys) {
         if (hasExactKey()) {
             return null;
         }
-        int probeColumnCount = node.input().getOutputTypes().size();
+        return compareKeys(node.probeKeys(), node.input().getOutputTypes().size());
+    }
+
+    /** Compares the {@code probeKeys} among {@code probeColumnCount} columns with the keys of the image, whose columns follow. */
+    @Nullable
+    Expression compareKeys(List<Integer> probeKeys, int probeColumnCount) {
         List<Expression> comparisons = new ArrayList<>();
         for (int keyIndex = 0; keyIndex < imageKeys.size(); keyIndex++) {
             // The probe key has the layout and scale of this type.
             Type type = node.imageTypes().get(imageKeys.get(keyIndex));
             List<Expression> operands = List.of(
-                    new ColumnReference(node.probeKeys().get(keyIndex), type),
+                    new ColumnReference(probeKeys.get(keyIndex), type),
                     new ColumnReference(probeColumnCount + imageKeys.get(keyIndex), type));
             comparisons.add(new Call(ScalarFunction.EQUAL, operands, Type.BOOLEAN));
         }
         return Expressions.combineConjuncts(comparisons);
     }
 
-    private boolean hasExactKey() {
+    boolean hasExactKey() {
         return KeyIndex.isExact(imageKeys.stream().map(node.imageTypes()::get).toList());
     }
 }

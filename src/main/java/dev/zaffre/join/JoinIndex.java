@@ -30,7 +30,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An image with a unique integer key, as functions whose results a scan can store: from a key to its image row, and from
+ * An image with a unique key, as functions whose results a scan can store: from a key to its image row, and from
  * that row to a column. Every result is NULL for a key without a match.
  */
 public final class JoinIndex implements AutoCloseable {
@@ -50,15 +50,17 @@ public final class JoinIndex implements AutoCloseable {
     }
 
     private final ImageHandle handle;
+    private final JoinDefinition join;
     private final List<Type> imageTypes;
     private final List<SectionId> columnIds;
     private final @Nullable BuildFilter buildFilter;
 
     /** Takes over {@code handle} and {@code buildFilter}. */
     public JoinIndex(
-            ImageHandle handle, List<Type> imageTypes, List<SectionId> columnIds, @Nullable BuildFilter buildFilter) {
+            ImageHandle handle, JoinDefinition join, List<SectionId> columnIds, @Nullable BuildFilter buildFilter) {
         this.handle = handle;
-        this.imageTypes = imageTypes;
+        this.join = join;
+        imageTypes = join.node().imageTypes();
         this.columnIds = columnIds;
         this.buildFilter = buildFilter;
     }
@@ -70,7 +72,9 @@ public final class JoinIndex implements AutoCloseable {
 
     /** Returns a mapper from keys to INTEGER image rows. */
     public ColumnMapper createRowMapper(OperatorContext context) {
-        return new RowMapper(getImage().index(), context);
+        return join.hasExactKey()
+                ? new RowMapper(getImage().index(), context)
+                : new HashedKeyMapper(getImage(), join, columnIds, context);
     }
 
     /** Returns a mapper from image rows to FALSE, whose stored form takes one bit for each row. */

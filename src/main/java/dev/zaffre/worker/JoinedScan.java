@@ -1,5 +1,6 @@
 package dev.zaffre.worker;
 
+import com.google.common.collect.Lists;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Layout;
@@ -8,21 +9,26 @@ import dev.zaffre.execution.ColumnMapper;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.join.JoinDefinition;
 import dev.zaffre.join.JoinIndex;
+import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanNode.BroadcastJoin;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.storage.scan.DerivedColumn;
+import dev.zaffre.storage.scan.FingerprintMapper;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 
 /**
  * Turns the many-to-one joins that follow a scan into columns and conditions of that scan. The worker then stores
@@ -46,16 +52,18 @@ final class JoinedScan {
         outputs = scan.outputs();
     }
 
-    static boolean canAbsorb(BroadcastJoin join, ImageDescriptor image) {
-        if (!image.hasSharedUniqueIntegerKey(join.imageTypes())
-                || !image.allowsBatchSize(
-                        REQUIRED_BATCH_SIZE, new JoinDefinition(join, image.keys()).findImageColumns())) {
+    boolean canAbsorb(BroadcastJoin join, ImageDescriptor image) {
+        JoinDefinition definition = new JoinDefinition(join, image.keys());
+        if (!image.hasSharedUniqueKey()
+                || !image.allowsBatchSize(REQUIRED_BATCH_SIZE, definition.findImageColumns())
+                || join.probeKeys().stream().map(outputs::get).anyMatch(this::isJoinedString)) {
             return false;
         }
         boolean hasCondition = join.buildFilter() != null || join.residual() != null;
         // A worker does not load the image's key column to emit it; it emits the probe key instead.
         int keyIndex = image.keys().getFirst();
-        boolean emitsKey = join.buildOutputs().contains(keyIndex);
+        boolean emitsKey =
+                definition.isEqualToProbeKey(keyIndex) && join.buildOutputs().contains(keyIndex);
         Type probeKeyType = join.input().getOutputTypes().get(join.probeKeys().getFirst());
         return switch (join.joinType()) {
             case INNER -> !emitsKey || probeKeyType.equals(join.imageTypes().get(keyIndex));
@@ -86,15 +94,16 @@ final class JoinedScan {
 
     /** Makes the scan emit what {@code join} would emit for the scan's rows. */
     void absorb(BroadcastJoin join, ImageDescriptor image, JoinIndex index) {
-        int keyColumn = outputs.get(join.probeKeys().getFirst());
-        int rowColumn = addColumn(Type.INTEGER, keyColumn, index::createRowMapper);
+        JoinDefinition definition = new JoinDefinition(join, image.keys());
+        List<Integer> keyColumns = join.probeKeys().stream().map(outputs::get).toList();
+        int rowColumn = addColumn(Type.INTEGER, keyColumns, index::createRowMapper);
         boolean outer = join.joinType() == JoinType.LEFT;
         Map<Integer, Integer> valueColumns = new HashMap<>();
         IntUnaryOperator toValueColumn = imageColumn -> valueColumns.computeIfAbsent(
                 imageColumn,
                 _ -> addColumn(
                         join.imageTypes().get(imageColumn),
-                        rowColumn,
+                        List.of(rowColumn),
                         context -> index.createValueMapper(imageColumn, context)));
         if (!outer) {
             addConditions(join, findImageConjuncts(join, image), index, rowColumn, toValueColumn);
@@ -103,10 +112,40 @@ final class JoinedScan {
                 new ArrayList<>(join.probeOutputs().stream().map(outputs::get).toList());
         if (outer || join.joinType() == JoinType.INNER) {
             for (int imageColumn : join.buildOutputs()) {
-                joinOutputs.add(image.keys().contains(imageColumn) ? keyColumn : toValueColumn.applyAsInt(imageColumn));
+                joinOutputs.add(
+                        definition.isEqualToProbeKey(imageColumn)
+                                ? keyColumns.getFirst()
+                                : toValueColumn.applyAsInt(imageColumn));
             }
         }
         outputs = joinOutputs;
+    }
+
+    /** Precedes each search for strings in a column that {@code isWide} by one for their fingerprints. Call it before any join. */
+    void addFingerprintTests(Predicate<Column> isWide, MemoryContext memory) {
+        List<Expression> tests = new ArrayList<>();
+        for (Iterator<Expression> iterator = conjuncts.iterator(); iterator.hasNext(); ) {
+            if (iterator.next() instanceof Call(ScalarFunction function, List<Expression> arguments, Type _)
+                    && (function == ScalarFunction.EQUAL || function == ScalarFunction.IN)
+                    && arguments.getFirst() instanceof ColumnReference column
+                    && column.type().getLayout() == Layout.STRING
+                    && arguments.stream().skip(1).allMatch(Literal.class::isInstance)
+                    && isWide.test(columns.get(column.index()))) {
+                List<Literal> strings = Lists.transform(arguments.subList(1, arguments.size()), Literal.class::cast);
+                List<Expression> operands = new ArrayList<>(new FingerprintMapper(memory).mapLiterals(strings, memory));
+                operands.addFirst(new ColumnReference(
+                        addColumn(
+                                Type.INTEGER,
+                                List.of(column.index()),
+                                context -> new FingerprintMapper(context.getMemory())),
+                        Type.INTEGER));
+                tests.add(new Call(function, operands, Type.BOOLEAN));
+                // A scan would test an equality before any derived column.
+                tests.add(new Call(ScalarFunction.IN, arguments, Type.BOOLEAN));
+                iterator.remove();
+            }
+        }
+        conjuncts.addAll(0, tests);
     }
 
     PlanNode.Scan toScan() {
@@ -132,7 +171,7 @@ final class JoinedScan {
         List<Expression> columnConjuncts = new ArrayList<>(Expressions.splitConjuncts(join.buildFilter()));
         columnConjuncts.removeAll(imageConjuncts);
         if (columnConjuncts.isEmpty() || !Expressions.comparesColumnWithLiteral(columnConjuncts.getFirst())) {
-            int matchColumn = addColumn(Type.BOOLEAN, rowColumn, index::createMatchMapper);
+            int matchColumn = addColumn(Type.BOOLEAN, List.of(rowColumn), index::createMatchMapper);
             conjuncts.add(new Call(
                     join.joinType() == JoinType.ANTI ? ScalarFunction.IS_NULL : ScalarFunction.IS_NOT_NULL,
                     List.of(new ColumnReference(matchColumn, Type.BOOLEAN)),
@@ -140,8 +179,8 @@ final class JoinedScan {
         }
         columnConjuncts.forEach(conjunct -> conjuncts.add(Expressions.remapColumns(conjunct, toValueColumn)));
         if (!imageConjuncts.isEmpty()) {
-            conjuncts.add(
-                    new ColumnReference(addColumn(Type.BOOLEAN, rowColumn, index::createFilterMapper), Type.BOOLEAN));
+            conjuncts.add(new ColumnReference(
+                    addColumn(Type.BOOLEAN, List.of(rowColumn), index::createFilterMapper), Type.BOOLEAN));
         }
         int probeCount = outputs.size();
         for (Expression conjunct : Expressions.splitConjuncts(join.residual())) {
@@ -152,9 +191,16 @@ final class JoinedScan {
         }
     }
 
-    private int addColumn(Type type, int inputIndex, Function<OperatorContext, ColumnMapper> mapperFactory) {
+    /** Such strings may be flat, and nothing that is computed from those is stored. */
+    private boolean isJoinedString(int columnIndex) {
+        return columnIndex >= storedScan.columns().size()
+                && columns.get(columnIndex).type().getLayout() == Layout.STRING;
+    }
+
+    private int addColumn(
+            Type type, List<Integer> inputIndexes, Function<OperatorContext, ColumnMapper> mapperFactory) {
         columns.add(new Column("", type));
-        derivedColumns.add(new DerivedColumn(inputIndex, mapperFactory));
+        derivedColumns.add(new DerivedColumn(inputIndexes, mapperFactory));
         return columns.size() - 1;
     }
 }

@@ -12,6 +12,7 @@ import dev.zaffre.join.JoinIndex;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.storage.scan.FingerprintMapper;
 import dev.zaffre.storage.scan.ScanFactory;
 import dev.zaffre.storage.scan.ScanResources;
 import dev.zaffre.storage.scan.ScanSplit;
@@ -32,11 +33,19 @@ final class WorkerScan implements ScanStep {
     WorkerScan(TaskGroup group, IntFunction<ImageDescriptor> images, DataServices services, FragmentContext fragment) {
         try {
             List<PlanNode> steps = group.root().listSteps();
-            JoinedScan scan = absorbJoins(steps, images, services, fragment);
+            List<ScanSplit> allSplits =
+                    services.storage().resolveSplits(group.splits().scanned());
+            JoinedScan scan = new JoinedScan((PlanNode.Scan) steps.getFirst());
+            if (services.usesJoinIndexes()) {
+                scan.addFingerprintTests(
+                        column ->
+                                !allSplits.isEmpty() && FingerprintMapper.isWorthStoring(column, allSplits.getFirst()),
+                        fragment.memory());
+                absorbJoins(scan, steps, images, services, fragment);
+            }
+            List<ScanSplit> splits = allSplits;
             List<PlanNode> laterSteps = steps.subList(getStepCount(), steps.size());
             ScanResources resources = services.storage().getScanResources();
-            List<ScanSplit> splits =
-                    services.storage().resolveSplits(group.splits().scanned());
             if (services.cachesAggregates()
                     && skipProjections(laterSteps) instanceof PlanNode.Aggregate aggregate
                     && aggregate.partial()) {
@@ -80,15 +89,14 @@ final class WorkerScan implements ScanStep {
     }
 
     /** Opens the {@link #indexes} of the joins that the scan absorbs. */
-    private JoinedScan absorbJoins(
+    private void absorbJoins(
+            JoinedScan scan,
             List<PlanNode> steps,
             IntFunction<ImageDescriptor> images,
             DataServices services,
             FragmentContext fragment) {
-        JoinedScan scan = new JoinedScan((PlanNode.Scan) steps.getFirst());
-        for (PlanNode step : steps.subList(1, services.usesJoinIndexes() ? steps.size() : 1)) {
-            if (!(step instanceof PlanNode.BroadcastJoin join)
-                    || !JoinedScan.canAbsorb(join, images.apply(join.imageId()))) {
+        for (PlanNode step : steps.subList(1, steps.size())) {
+            if (!(step instanceof PlanNode.BroadcastJoin join) || !scan.canAbsorb(join, images.apply(join.imageId()))) {
                 break;
             }
             ImageDescriptor image = images.apply(join.imageId());
@@ -97,7 +105,6 @@ final class WorkerScan implements ScanStep {
             image.listSections().forEach(section -> imageHashes.add(section.id().contentHash()));
             scan.absorb(join, image, indexes.getLast());
         }
-        return scan;
     }
 
     private static @Nullable PlanNode skipProjections(List<PlanNode> steps) {

@@ -34,10 +34,12 @@ final class WorkerScanTest {
     private static final String WORKER = "worker-0";
     private static final String FACTS = """
             SELECT range // 8192 AS day, nullif(7919 * (hash(range) %% 3300)::BIGINT, 0) AS code, range %% 1000 AS amount,
-                'channel ' || range %% 3 AS channel, md5(range::VARCHAR) AS note
+                'channel ' || range %% 3 AS channel, md5(range::VARCHAR) AS note,
+                nullif(md5((hash(range) %% 3300)::VARCHAR), md5('7')) AS label, nullif(range %% 57, 3) AS high, range %% 59 AS low
             FROM range(%d, %d)""";
     private static final String DIMENSION = """
-            SELECT 7919 * range AS code, 'kind ' || nullif(range %% %d, 2) AS kind, md5(range::VARCHAR) AS name, range %% 90 AS cost
+            SELECT 7919 * range AS code, 'kind ' || nullif(range %% %d, 2) AS kind, md5(range::VARCHAR) AS name, range %% 90 AS cost,
+                range // 59 AS high, range %% 59 AS low
             FROM range(%d, %d)""";
     private static final List<String> QUERIES = List.of(
             "SELECT count(*), sum(amount * cost) FROM f JOIN d USING (code) WHERE day BETWEEN 1 AND 3 GROUP BY kind",
@@ -49,6 +51,13 @@ final class WorkerScanTest {
             "SELECT count(*), sum(amount) FROM f JOIN d USING (code) WHERE name LIKE '%ab%' AND cost < 70",
             "SELECT count(name), count(kind) FROM f LEFT JOIN d USING (code)",
             "SELECT count(*), sum(amount) FROM f WHERE NOT EXISTS (SELECT 1 FROM d WHERE d.code = f.code)",
+            "SELECT count(*), sum(amount * cost), max(name) FROM f JOIN d ON label = name WHERE day > 0 GROUP BY kind",
+            "SELECT count(*), sum(cost), max(d.low) FROM f JOIN d ON f.high = d.high AND f.low = d.low WHERE kind = 'kind 1'",
+            "SELECT count(d.high), count(kind) FROM f LEFT JOIN d ON f.high = d.low AND f.low = d.high",
+            "SELECT count(*), sum(amount) FROM f WHERE NOT EXISTS (SELECT 1 FROM d WHERE name = label)",
+            "SELECT count(*), sum(e.cost) FROM f JOIN d USING (code) JOIN d e ON d.name = e.name",
+            "SELECT day, amount FROM f WHERE note = md5('12345')",
+            "SELECT day, amount FROM f WHERE note IN (md5('5'), md5('44000'), 'absent', NULL) AND amount < 900",
             "SELECT count(*), sum(amount) FROM f GROUP BY code");
 
     @TempDir

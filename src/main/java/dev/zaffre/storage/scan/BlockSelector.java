@@ -55,7 +55,7 @@ final class BlockSelector implements SplitFilter {
             ScanColumn column = columns.get(index);
             ScanColumn input = column.derivation() == null
                     ? null
-                    : columns.get(column.derivation().inputIndex());
+                    : columns.get(column.derivation().getFirstInputIndex());
             if (input != null && SummaryLoad.supportsColumn(column, input)) {
                 selectors.add(new BlockSelector(
                         index, column, requireNonNull(Expressions.combineConjuncts(conjuncts)), memory));

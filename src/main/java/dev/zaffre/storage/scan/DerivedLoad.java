@@ -2,6 +2,7 @@ package dev.zaffre.storage.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Dictionary;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
@@ -15,8 +16,11 @@ import dev.zaffre.storage.segment.Chunk;
 import dev.zaffre.storage.segment.ChunkEncoder;
 import dev.zaffre.storage.segment.ChunkValues;
 import dev.zaffre.storage.segment.Rows;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -69,9 +73,8 @@ final class DerivedLoad extends ColumnLoad {
             case IDLE -> startLoad(whole);
             case LOCATING -> enterState(chooseSource(whole), whole);
             case READING -> finishRead();
-            case MAPPING ->
-                whole ? enterState(startComputation(), true) : getInput().prepareRows(false);
-            case COMPUTING -> getInput().prepareRows(true) && computeBatch();
+            case MAPPING -> whole ? enterState(startComputation(), true) : prepareInputs(false);
+            case COMPUTING -> prepareInputs(true) && computeBatch();
         };
     }
 
@@ -79,7 +82,7 @@ final class DerivedLoad extends ColumnLoad {
     Vector readSelectedRows(Rows rows) {
         return getChunk() != null
                 ? super.readSelectedRows(rows)
-                : mapper.map(getInput().readSelectedRows(rows), rows.getCount());
+                : mapper.map(readInputs(rows, ColumnLoad::readSelectedRows));
     }
 
     @Override
@@ -89,7 +92,23 @@ final class DerivedLoad extends ColumnLoad {
     }
 
     private ColumnLoad getInput() {
-        return load.getColumn(derivation.inputIndex());
+        return load.getColumn(derivation.getFirstInputIndex());
+    }
+
+    private boolean prepareInputs(boolean whole) {
+        boolean isPrepared = true;
+        for (int index : derivation.inputIndexes()) {
+            isPrepared &= load.getColumn(index).prepareRows(whole);
+        }
+        return isPrepared;
+    }
+
+    private Batch readInputs(Rows rows, BiFunction<ColumnLoad, Rows, Vector> readRows) {
+        List<Vector> vectors = new ArrayList<>();
+        for (int index : derivation.inputIndexes()) {
+            vectors.add(readRows.apply(load.getColumn(index), rows));
+        }
+        return new Batch(rows.getCount(), vectors);
     }
 
     private boolean enterState(State nextState, boolean whole) {
@@ -154,12 +173,12 @@ final class DerivedLoad extends ColumnLoad {
         int rowCount = load.getSplit().getRowCount();
         Rows rows =
                 Rows.ofRange(results.getRowCount(), Math.min(load.getBatchSize(), rowCount - results.getRowCount()));
-        Vector input = getInput().readRows(rows);
+        Batch inputs = readInputs(rows, ColumnLoad::readRows);
         Chunk earlier = chunkRead.resultNow().orElse(null);
         Vector batch = earlier == null
-                ? mapper.map(input, rows.getCount())
+                ? mapper.map(inputs)
                 : mapper.update(
-                        input,
+                        inputs.getColumn(0),
                         new ChunkValues(earlier, null, true).read(rows, computation.earlierScratch()),
                         rows.getCount());
         results.appendRange(new Vector(results.getType(), batch.values(), batch.nulls(), null), 0, rows.getCount());

@@ -23,8 +23,12 @@ record ScanColumn(
         @Nullable Identity identity,
         ScratchVector scratch,
         @Nullable Derivation derivation) {
-    /** {@code mapper} computes the column from the scan's column at {@code inputIndex}, which has {@code inputVersion}. */
-    record Derivation(int inputIndex, long inputVersion, ColumnMapper mapper) {}
+    /** {@code mapper} computes the column from the scan's columns at {@code inputIndexes}, which together have {@code inputVersion}. */
+    record Derivation(List<Integer> inputIndexes, long inputVersion, ColumnMapper mapper) {
+        int getFirstInputIndex() {
+            return inputIndexes.getFirst();
+        }
+    }
 
     /** Returns the columns of a scan, the last of which are {@code derivedColumns}. */
     static List<ScanColumn> createAll(
@@ -39,8 +43,11 @@ record ScanColumn(
             } else {
                 DerivedColumn derived = derivedColumns.get(derivedIndex);
                 ColumnMapper mapper = derived.mapperFactory().apply(context);
-                Identity input = requireNonNull(result.get(derived.inputIndex()).identity());
-                Derivation derivation = new Derivation(derived.inputIndex(), input.version(), mapper);
+                Identity input = derived.inputIndexes().stream()
+                        .map(index -> requireNonNull(result.get(index).identity()))
+                        .reduce((first, second) -> requireNonNull(composeIdentities(first, second)))
+                        .orElseThrow();
+                Derivation derivation = new Derivation(derived.inputIndexes(), input.version(), mapper);
                 result.add(new ScanColumn(column, composeIdentities(input, mapper.getIdentity()), scratch, derivation));
             }
         }

@@ -40,7 +40,7 @@ final class SummaryLoad extends ColumnLoad {
     SummaryLoad(SplitLoad load, ScanColumn joinedColumn) {
         super(load, new ScanColumn(joinedColumn.column(), getIdentity(joinedColumn), joinedColumn.scratch(), null));
         this.joinedColumn = joinedColumn;
-        indexColumn = load.getColumn(getDerivation(joinedColumn).inputIndex()).column;
+        indexColumn = load.getColumn(getDerivation(joinedColumn).getFirstInputIndex()).column;
     }
 
     /** Returns whether {@code column} holds integers or codes that are derived from the derived {@code inputColumn}, and are stored. */
