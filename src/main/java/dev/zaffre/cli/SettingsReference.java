@@ -86,7 +86,7 @@ final class SettingsReference {
         };
     }
 
-    private static String formatDuration(Duration duration) {
+    static String formatDuration(Duration duration) {
         if (duration.toNanosPart() % 1_000_000 != 0) {
             return duration.toNanos() / 1000 + "us";
         }

@@ -2,6 +2,8 @@ package dev.zaffre.cli;
 
 import dev.zaffre.common.TextTable;
 import dev.zaffre.common.Units;
+import dev.zaffre.storage.object.Locations;
+import dev.zaffre.table.load.SourceOptions;
 import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.Append;
@@ -14,7 +16,6 @@ import dev.zaffre.table.load.TableAdministration.TableSummary;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.RequestType;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -35,6 +36,7 @@ final class TableCommand {
     private static final List<String> HEADER = List.of("table", "version", "rows", "files", "size", "live replicas");
     private static final List<String> VIEW_HEADER =
             List.of("materialized view", "fact table", "rows", "files", "size", "live replicas", "uncovered rows");
+    private static final List<String> SYNC_HEADER = List.of("synchronized table", "source", "snapshot", "interval");
     private static final int FIRST_NUMERIC_COLUMN = 2;
     private static final String PRIVATE_DESCRIPTION =
             "Grant nothing to PUBLIC, so that only admins and the users with a GRANT read the table.";
@@ -45,12 +47,35 @@ final class TableCommand {
 
         @Option(
                 names = "--data",
-                required = true,
-                paramLabel = "DIR",
-                description = "The table's Parquet files, on the machine of the coordinator.")
-        Path directory;
+                paramLabel = "SOURCE",
+                description =
+                        "Parquet or CSV files, or an Iceberg or Delta table: s3://BUCKET/PREFIX, or a path on the machine of the coordinator.")
+        @Nullable
+        String location;
 
-        @Option(names = "--on-workers", description = "Each worker has a part of the files in DIR on its own machine.")
+        @Option(
+                names = "--iceberg-table",
+                paramLabel = "NAMESPACE.TABLE",
+                description = "Instead of --data, a table of the REST catalog at iceberg.catalog_url.")
+        @Nullable
+        String icebergTable;
+
+        @Option(
+                names = "--option",
+                paramLabel = "KEY=VALUE",
+                description =
+                        "How to read CSV files: format, delimiter, header, encoding, quote, null, skip_lines, date_order, decimal_separator or empty_rows. Repeatable. Default: inferred.")
+        Map<String, String> options = new LinkedHashMap<>();
+
+        @Option(
+                names = "--column",
+                paramLabel = "NAME=TYPE",
+                description = "The SQL type of a column of CSV files. Repeatable. Default: inferred.")
+        Map<String, String> columnTypes = new LinkedHashMap<>();
+
+        @Option(
+                names = "--on-workers",
+                description = "Each worker has a part of the files in SOURCE on its own machine.")
         boolean isOnWorkers;
 
         @Option(
@@ -82,12 +107,16 @@ final class TableCommand {
             if (replicaCount != null) {
                 Arguments.requirePositive("--replicas", replicaCount);
             }
+            if ((location == null) == (icebergTable == null)) {
+                throw Arguments.createError("Pass either --data or --iceberg-table");
+            }
             return new Source(
-                    directory.toAbsolutePath().toString(),
+                    location == null ? "" : Locations.parseLocation(location),
                     isOnWorkers,
                     replicaCount == null ? 0 : replicaCount,
                     clusteringKey == null ? null : Arguments.splitNames(clusteringKey),
-                    properties);
+                    properties,
+                    new SourceOptions(options, columnTypes, icebergTable, null));
         }
     }
 
@@ -118,6 +147,8 @@ final class TableCommand {
     @Command(name = "list", description = "List the stored tables and the materialized views.")
     void listTables(@Mixin WriterOption writer) throws IOException {
         printTables(writer.call(TableAdministration.LIST_TABLES, Empty.INSTANCE, LIST_TIMEOUT));
+        printSyncs(writer.call(TableAdministration.LIST_SYNCS, Empty.INSTANCE, LIST_TIMEOUT)
+                .tables());
     }
 
     @Command(name = "add", description = "Copy a new table to the workers.")
@@ -172,6 +203,39 @@ final class TableCommand {
         }
     }
 
+    @Command(name = "sync", description = "Bring a table to the current snapshot of its Iceberg or Delta source.")
+    void syncTable(
+            @Parameters(paramLabel = "NAME", description = "The table.") String name,
+            @Option(
+                            names = "--interval",
+                            paramLabel = "DURATION",
+                            description = "From now on, the cluster repeats this so often; off ends that.")
+                    @Nullable
+                    String interval,
+            @Mixin WriterOption writer)
+            throws IOException {
+        Long intervalMillis = interval == null ? null : parseIntervalMillis(interval);
+        TableAdministration.SyncResult result = requestChange(
+                writer, TableAdministration.SYNC_TABLE, new TableAdministration.Sync(name, intervalMillis));
+        if (intervalMillis != null && intervalMillis == 0) {
+            System.out.println("The cluster no longer synchronizes " + name + ".");
+            return;
+        }
+        System.out.println(
+                result.isChanged()
+                        ? "Synchronized %s to snapshot %s: loaded %s from %s, and removed %s."
+                                .formatted(
+                                        name,
+                                        result.snapshotId(),
+                                        formatCount(result.loadedRowCount(), "row"),
+                                        formatCount(result.loadedFileCount(), "file"),
+                                        formatCount(result.removedRowCount(), "row"))
+                        : "Nothing changed: " + name + " has the current snapshot, " + result.snapshotId() + ".");
+        if (interval != null) {
+            System.out.println("The cluster synchronizes " + name + " every " + interval + ".");
+        }
+    }
+
     @Command(name = "delete", description = "Remove rows from a table atomically.")
     void deleteRows(
             @Parameters(paramLabel = "NAME", description = "The table.") String name,
@@ -211,6 +275,37 @@ final class TableCommand {
         } finally {
             isPending.set(false);
         }
+    }
+
+    private static long parseIntervalMillis(String text) {
+        try {
+            return text.equals("off")
+                    ? 0
+                    : Math.max(1, Units.parseDuration(text).toMillis());
+        } catch (IllegalArgumentException e) {
+            throw Arguments.createError("Invalid --interval '" + text + "': " + e.getMessage() + ", or off");
+        }
+    }
+
+    private static void printSyncs(List<TableAdministration.SyncSummary> tables) {
+        if (tables.isEmpty()) {
+            return;
+        }
+        System.out.println();
+        System.out.print(new TextTable(SYNC_HEADER, _ -> false)
+                .formatRows(tables.stream()
+                        .map(table -> List.of(
+                                table.name(),
+                                table.source(),
+                                table.snapshotId(),
+                                table.intervalMillis() == 0
+                                        ? "off"
+                                        : SettingsReference.formatDuration(Duration.ofMillis(table.intervalMillis()))))
+                        .toList()));
+        tables.stream()
+                .filter(table -> table.failure() != null)
+                .forEach(table -> ClusterCommand.printWarning(
+                        "The last synchronization of " + table.name() + " failed. " + table.failure()));
     }
 
     private static void printDeletion(RowCounts counts, String tableName) {

@@ -1,7 +1,12 @@
 package dev.zaffre.common;
 
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Runs blocking work on reused platform threads. Zaffre uses no virtual threads, which can deadlock while classes
@@ -14,6 +19,32 @@ public final class BlockingTasks {
 
     public static void start(Runnable task) {
         SHARED_EXECUTOR.execute(task);
+    }
+
+    /**
+     * Returns the results of {@code function} in the order of {@code inputs}, from up to {@code threadCount} concurrent calls. After a
+     * failure no call starts, and that of the first input is thrown when the running ones have ended.
+     */
+    public static <T, R> List<R> mapConcurrently(List<T> inputs, int threadCount, Function<T, R> function) {
+        List<CompletableFuture<R>> results =
+                inputs.stream().map(_ -> new CompletableFuture<R>()).toList();
+        AtomicInteger nextIndex = new AtomicInteger();
+        Runnable runCalls = () -> {
+            for (int index = nextIndex.getAndIncrement(); index < inputs.size(); index = nextIndex.getAndIncrement()) {
+                T input = inputs.get(index);
+                if (results.get(index)
+                        .completeAsync(() -> function.apply(input), Runnable::run)
+                        .isCompletedExceptionally()) {
+                    nextIndex.set(inputs.size());
+                }
+            }
+        };
+        List<CompletableFuture<Void>> threads = IntStream.range(1, Math.min(threadCount, inputs.size()))
+                .mapToObj(_ -> CompletableFuture.runAsync(runCalls, SHARED_EXECUTOR))
+                .toList();
+        runCalls.run();
+        Futures.whenAllEnd(threads).join();
+        return results.stream().map(Futures::getResult).toList();
     }
 
     /** Returns an executor that starts each task at once, on a daemon thread that ends after a minute without work. */

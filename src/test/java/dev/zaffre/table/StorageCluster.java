@@ -189,7 +189,7 @@ public final class StorageCluster implements AutoCloseable {
         if (!fatalType.equals(SourceHost.OPEN_SOURCE)) {
             SourceHost.registerHandlers(transport, BlockingTasks::start);
             SingleTaskExecutor.registerHandler(
-                    transport, LocalSegments.createOperators(id, root.resolve(id), new NodeStore(transport)));
+                    transport, LocalSegments.createOperators(id, root.resolve(id), new NodeStore(transport, null)));
         }
         return joinWithoutFiles(transport, Long.MAX_VALUE);
     }

@@ -42,7 +42,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes of some columns of one split of a segment or Parquet file, in memory, so that decoding waits for no I/O. */
-public final class EncodedSplit {
+public final class EncodedSplit implements SourceSplit {
     private final FileIndex index;
     private final int splitIndex;
     private final List<Column> columns;
@@ -88,24 +88,26 @@ public final class EncodedSplit {
         }
     }
 
-    int getRowCount() {
+    @Override
+    public int getRowCount() {
         return index.getRowCount(splitIndex);
     }
 
-    int getColumnCount() {
+    @Override
+    public int getColumnCount() {
         return columns.size();
     }
 
-    /** Returns about the memory that {@link #decodeColumn} allocates for all rows of all columns. */
-    long estimateDecodedSize() {
+    @Override
+    public long estimateDecodedSize() {
         long wordCount = columns.stream()
                 .mapToLong(column -> column.type().getLayout().getWordCount())
                 .sum();
         return payloadSize + Long.BYTES * wordCount * getRowCount();
     }
 
-    /** Returns a flat vector of the requested type. Any failure is a ZaffreException that names the file. */
-    Vector decodeColumn(int columnIndex, int firstRow, int rowCount, MemoryContext memory) {
+    @Override
+    public Vector decodeColumn(int columnIndex, int firstRow, int rowCount, MemoryContext memory) {
         Column column = columns.get(columnIndex);
         int storedIndex = storedIndexes[columnIndex];
         try {
@@ -162,6 +164,11 @@ public final class EncodedSplit {
         if (FileIndex.haveSameRepresentation(stored.type(), type)) {
             return new Vector(type, stored.values(), stored.nulls(), null);
         }
+        return castValues(stored, type, rowCount, memory);
+    }
+
+    /** Returns {@code stored} after the cast of SQL to {@code type}. */
+    public static Vector castValues(Vector stored, Type type, int rowCount, MemoryContext memory) {
         // A column of NULLs may have a type without a cast.
         if (IntStream.range(0, rowCount).allMatch(stored::isNull)) {
             return repeatValue(type, null, rowCount, memory);
@@ -170,7 +177,7 @@ public final class EncodedSplit {
         return Evaluator.create(cast, memory).evaluate(new Batch(rowCount, List.of(stored)));
     }
 
-    private static Vector repeatValue(Type type, @Nullable Object value, int rowCount, MemoryContext memory) {
+    public static Vector repeatValue(Type type, @Nullable Object value, int rowCount, MemoryContext memory) {
         VectorBuilder row = new VectorBuilder(type, memory);
         JavaValues.append(row, value);
         return new ScratchVector(type, memory).gather(row.build(), new int[rowCount], rowCount);

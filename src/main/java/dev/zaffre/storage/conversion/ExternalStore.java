@@ -1,11 +1,26 @@
 package dev.zaffre.storage.conversion;
 
+import dev.zaffre.columnar.Column;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.plan.ExternalSlice;
 import dev.zaffre.storage.file.FileIndex;
+import java.util.List;
 
 /** Reads immutable Parquet files outside the cluster by byte ranges. Its methods block. Thread-safe. */
 public interface ExternalStore {
+    /** Opens {@code columns} of {@code slice}. */
+    default SplitStream openSlice(ExternalSlice slice, List<Column> columns) {
+        FileIndex index = readIndex(slice);
+        return SplitStream.of(
+                index.getSplitCount(),
+                (splitIndex, memory) -> new EncodedSplit(
+                        index,
+                        splitIndex,
+                        columns,
+                        (offset, target) -> readRange(slice.location(), offset, target),
+                        memory));
+    }
+
     /** Returns the file's name and columns, and the locations of the splits of {@code slice} alone. */
     FileIndex readIndex(ExternalSlice slice);
 

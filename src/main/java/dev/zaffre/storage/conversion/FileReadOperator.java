@@ -25,15 +25,7 @@ public final class FileReadOperator implements SourceOperator {
     /** The decoded rows take at most this fraction of the node's query memory. */
     private static final int MEMORY_DIVISOR = 8;
 
-    /** A file whose {@code reader} blocks. */
-    public record OpenFile(int splitCount, SplitReader reader) {}
-
-    /** Reads one split of a file. */
-    public interface SplitReader {
-        EncodedSplit readSplit(int splitIndex, MemoryContext memory) throws IOException;
-    }
-
-    private record Read(MemoryContext memory, CompletableFuture<Optional<EncodedSplit>> split) {}
+    private record Read(MemoryContext memory, CompletableFuture<Optional<SourceSplit>> split) {}
 
     private final OperatorContext context;
     private final Queue<Read> reads = new ArrayDeque<>();
@@ -45,14 +37,13 @@ public final class FileReadOperator implements SourceOperator {
     private int sourceId;
     private boolean isFinished;
 
-    /** These three belong to the one read that is running. */
-    private final Iterator<OpenFile> files;
+    /** These two belong to the one read that is running. */
+    private final Iterator<SplitStream> files;
 
-    private @Nullable OpenFile file;
-    private int nextSplitIndex;
+    private @Nullable SplitStream file;
 
     /** {@code files} may block. */
-    public FileReadOperator(Iterator<OpenFile> files, OperatorContext context) {
+    public FileReadOperator(Iterator<SplitStream> files, OperatorContext context) {
         this.files = files;
         this.context = context;
         partMemory = context.getMemory().createChild();
@@ -69,7 +60,7 @@ public final class FileReadOperator implements SourceOperator {
         if (!reads.element().split().isDone()) {
             return null;
         }
-        EncodedSplit split = Futures.getResult(reads.element().split()).orElse(null);
+        SourceSplit split = Futures.getResult(reads.element().split()).orElse(null);
         if (split == null) {
             isFinished = true;
             return null;
@@ -98,7 +89,14 @@ public final class FileReadOperator implements SourceOperator {
         return read == null || read.split().isDone() ? null : read.split();
     }
 
-    private void startPart(EncodedSplit split) {
+    @Override
+    public void close() {
+        if (file != null) {
+            BlockingTasks.start(file::close);
+        }
+    }
+
+    private void startPart(SourceSplit split) {
         long partCount =
                 1 + split.estimateDecodedSize() / (context.getMemory().getPool().getLimit() / MEMORY_DIVISOR);
         partRowCount = (int) Math.min(split.getRowCount() - partStartRow, Math.ceilDiv(split.getRowCount(), partCount));
@@ -126,14 +124,22 @@ public final class FileReadOperator implements SourceOperator {
         reads.add(new Read(memory, context.runIo(BlockingTasks::start, () -> readNextSplit(memory))));
     }
 
-    private Optional<EncodedSplit> readNextSplit(MemoryContext memory) throws IOException {
-        while (file == null || nextSplitIndex == file.splitCount()) {
-            if (!files.hasNext()) {
-                return Optional.empty();
+    private Optional<SourceSplit> readNextSplit(MemoryContext memory) throws IOException {
+        while (file != null || files.hasNext()) {
+            if (file == null) {
+                file = files.next();
             }
-            file = files.next();
-            nextSplitIndex = 0;
+            MemoryContext splitMemory = memory.createChild();
+            SourceSplit split = file.readNextSplit(splitMemory);
+            if (split != null && split.getRowCount() > 0) {
+                return Optional.of(split);
+            }
+            splitMemory.close();
+            if (split == null) {
+                file.close();
+                file = null;
+            }
         }
-        return Optional.of(file.reader().readSplit(nextSplitIndex++, memory));
+        return Optional.empty();
     }
 }

@@ -21,10 +21,7 @@ final class ChunkPages {
     /** Reads the page headers and verifies the page CRCs. */
     ChunkPages(MemorySegment file, ColumnMetaData chunk, long rowCount) throws IOException {
         codec = chunk.getCodec().getValue();
-        long offset = chunk.getData_page_offset();
-        if (chunk.getDictionary_page_offset() > 0 && (offset == 0 || chunk.getDictionary_page_offset() < offset)) {
-            offset = chunk.getDictionary_page_offset();
-        }
+        long offset = findFirstOffset(chunk);
         long pageRowCount = 0;
         while (pageRowCount < rowCount) {
             Page page = Page.read(file, offset);
@@ -42,6 +39,14 @@ final class ChunkPages {
             throw new IOException("column %s has %d values in a row group of %d rows"
                     .formatted(chunk.getPath_in_schema(), chunk.getNum_values(), rowCount));
         }
+    }
+
+    static long findFirstOffset(ColumnMetaData chunk) {
+        long dataOffset = chunk.getData_page_offset();
+        long dictionaryOffset = chunk.getDictionary_page_offset();
+        return dictionaryOffset > 0 && (dataOffset == 0 || dictionaryOffset < dataOffset)
+                ? dictionaryOffset
+                : dataOffset;
     }
 
     /** The decoder allocates the size that a page states. Small pages do not depend on a writer's total being right. */

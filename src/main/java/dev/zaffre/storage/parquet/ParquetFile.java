@@ -58,7 +58,7 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, Map<St
     /** The top-level columns and the row count that a footer states. */
     public record Summary(List<String> columnNames, long rowCount) {}
 
-    private interface FooterFunction<T> {
+    interface FooterFunction<T> {
         T apply(FileMetaData footer) throws IOException;
     }
 
@@ -86,7 +86,7 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, Map<St
                                 .sum()));
     }
 
-    private static <T> T decodeFooter(MemorySegment file, FooterFunction<T> function) throws IOException {
+    static <T> T decodeFooter(MemorySegment file, FooterFunction<T> function) throws IOException {
         int footerSize = (int) (file.byteSize() - 8 - findFooterOffset(file));
         if (footerSize > MAX_FOOTER_SIZE) {
             throw new ZaffreException(
@@ -105,9 +105,7 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, Map<St
     private static ParquetFile parseRowGroups(MemorySegment file, FileMetaData footer) throws IOException {
         List<Field> allFields = SchemaConverter.convertSchema(footer);
         List<String> columnNames = allFields.stream().map(Field::name).toList();
-        if (new HashSet<>(columnNames).size() != columnNames.size()) {
-            throw new IOException("a name occurs twice among the columns " + columnNames);
-        }
+        requireDistinctNames(columnNames);
         Map<String, String> declaredUnits = ArrowMetadata.readDurationUnits(footer);
         Map<String, String> durationUnits = new TreeMap<>();
         List<Field> fields = new ArrayList<>();
@@ -116,7 +114,8 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, Map<St
                 fields.add(field);
             } else if (hasOnlyNulls(file, footer, field)) {
                 // With any supported type, it merges with the columns of other files.
-                fields.add(new Field(field.name(), field.leafIndex(), field.physicalColumn(), field.physicalColumn()));
+                fields.add(new Field(
+                        field.name(), field.id(), field.leafIndex(), field.physicalColumn(), field.physicalColumn()));
             }
             if (declaredUnits.containsKey(field.name()) && !hasOnlyNulls(file, footer, field)) {
                 durationUnits.put(field.name(), declaredUnits.get(field.name()));
@@ -133,6 +132,12 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, Map<St
             splits.addAll(divideRowGroup(rowGroup, pages));
         }
         return new ParquetFile(columnNames, new ParquetLayout(columns, splits), durationUnits);
+    }
+
+    static void requireDistinctNames(List<String> columnNames) throws IOException {
+        if (new HashSet<>(columnNames).size() != columnNames.size()) {
+            throw new IOException("a name occurs twice among the columns " + columnNames);
+        }
     }
 
     public static long findFooterOffset(MemorySegment file) throws IOException {
@@ -182,7 +187,7 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, Map<St
         return ThriftReader.readStruct(new FileMetaData(), new ByteArrayInputStream(footer), footer.length);
     }
 
-    private static List<RowGroup> listRowGroups(FileMetaData footer) {
+    static List<RowGroup> listRowGroups(FileMetaData footer) {
         return footer.getRow_groups().stream()
                 .filter(rowGroup -> rowGroup.getNum_rows() != 0)
                 .toList();
@@ -192,7 +197,7 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, Map<St
         return rowGroup.getColumns().get(field.leafIndex()).getMeta_data();
     }
 
-    private static List<SplitLayout> divideRowGroup(RowGroup rowGroup, List<ChunkPages> chunks) throws IOException {
+    static List<SplitLayout> divideRowGroup(RowGroup rowGroup, List<ChunkPages> chunks) throws IOException {
         long rowCount = rowGroup.getNum_rows();
         if (rowCount < 0 || rowCount > Integer.MAX_VALUE) {
             throw new IOException("a row group has the invalid row count " + rowCount);

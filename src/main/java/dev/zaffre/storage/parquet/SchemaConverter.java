@@ -26,6 +26,7 @@ final class SchemaConverter {
      */
     record Field(
             String name,
+            @Nullable Integer id,
             int leafIndex,
             @Nullable ParquetColumn column,
             @Nullable ParquetColumn physicalColumn) {}
@@ -57,7 +58,12 @@ final class SchemaConverter {
                         column.optional(),
                         findHybridCalendarZone(element, column, calendar));
             }
-            fields.add(new Field(element.getName(), leafCount, column, convertField(physical)));
+            fields.add(new Field(
+                    element.getName(),
+                    element.isSetField_id() ? element.getField_id() : null,
+                    leafCount,
+                    column,
+                    convertField(physical)));
             leafCount += skipDescendants(element, elements);
         }
         return fields;

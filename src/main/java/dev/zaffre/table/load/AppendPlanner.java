@@ -2,6 +2,7 @@ package dev.zaffre.table.load;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -31,6 +32,9 @@ final class AppendPlanner {
     /** A request id of which the table has no rows may be used again this long after its append. */
     private static final Duration REQUEST_ID_RETENTION = Duration.ofDays(7);
 
+    private static final HistoryIndex<AppendedSnapshot> SNAPSHOTS =
+            new HistoryIndex<>("snapshot", AppendedSnapshot.class);
+
     private static final Plan REPEATED_REQUEST = new Plan(FileSelection.of(List.of()), 0, 0, "");
 
     /**
@@ -44,6 +48,9 @@ final class AppendPlanner {
             return files.getFileCount() == 0;
         }
     }
+
+    /** The number of data files that an Iceberg or Delta table had when it was appended. */
+    private record AppendedSnapshot(int fileCount) {}
 
     /** Equal for the copies of one file on several workers. */
     private record NamedRows(String name, long rowsHash) {}
@@ -89,9 +96,15 @@ final class AppendPlanner {
                 .toList());
         Map<DescribedFile, FileStatus> statuses = new LinkedHashMap<>();
         Streams.forEachPair(files.stream(), history.classifyFiles(files).stream(), statuses::put);
-        statuses.putAll(earlierLoads.classifyFiles(table, selectFiles(statuses, FileStatus.New.class::isInstance)));
+        // Earlier releases loaded only plain Parquet files from the machines of the nodes.
+        if (Iterables.all(files, file -> file.file().external() == null)) {
+            statuses.putAll(earlierLoads.classifyFiles(table, selectFiles(statuses, FileStatus.New.class::isInstance)));
+        }
         FileSelection newFiles = FileSelection.of(selectFiles(statuses, FileStatus.New.class::isInstance));
         List<NamedRows> allFiles = listDistinctFiles(unchanged, files);
+        if (request.requestId() == null && source.findSnapshot().isPresent()) {
+            refuseRewrittenSnapshot(table, allFiles.size() - newFiles.getFileCount());
+        }
         FileSelection selection = newFiles;
         if (!request.loadsOnlyNewFiles() && request.requestId() == null) {
             refuseAmbiguousFiles(statuses);
@@ -114,7 +127,38 @@ final class AppendPlanner {
         List<BlobTrie.Item> requests = request.requestId() == null
                 ? List.of()
                 : List.of(LoadedRequest.INDEX.createItem(LoadedRequest.computeKey(request.requestId()), loaded));
-        return LoadedFiles.recordLoad(history, plan.files(), requests, blobs);
+        LoadHistory next = LoadedFiles.recordLoad(history, plan.files(), requests, blobs);
+        return source.findSnapshot().isEmpty()
+                ? next
+                : LoadedFiles.replaceFiles(
+                        next,
+                        next.files()
+                                .addItems(
+                                        List.of(SNAPSHOTS.createItem(
+                                                describeSnapshotSource(),
+                                                new AppendedSnapshot(
+                                                        source.listFiles().size()))),
+                                        blobs));
+    }
+
+    /** A compaction or a delete in an Iceberg or Delta table gives new files with rows that were loaded before. */
+    private void refuseRewrittenSnapshot(Manifest table, int knownFileCount) throws IOException {
+        String name = describeSnapshotSource();
+        if (SyncState.readState(table, blobs)
+                        .filter(sync -> sync.describeSource().equals(name))
+                        .isPresent()
+                || SNAPSHOTS.findValues(table.loadHistory().files(), List.of(name), blobs).values().stream()
+                        .anyMatch(snapshot -> snapshot.fileCount() > knownFileCount)) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "The append to %s %s: the table has loaded %s before, and its new files may repeat those rows. No table was changed. `table sync` follows a source that `table add` or `table replace` has loaded"
+                            .formatted(request.tableName(), TableAdministration.AMBIGUOUS_APPEND_REASON, name));
+        }
+    }
+
+    private String describeSnapshotSource() {
+        return requireNonNullElse(
+                request.source().options().icebergTable(), request.source().directory());
     }
 
     private boolean isRepeatedRequest(Manifest table, String requestId) throws IOException {

@@ -1,6 +1,7 @@
 package dev.zaffre.table.load;
 
 import com.google.common.hash.Hashing;
+import dev.zaffre.storage.external.FileSummary;
 import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.storage.file.Partitions;
 import java.util.List;
@@ -11,8 +12,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A source file whose content has been read. */
 public record DescribedFile(ListedFile file, Content content) {
-    /** The size, the hash and the footer's summary of a file. */
-    public record Content(long size, String hash, long rowCount, List<String> columnNames) {}
+    /** The size, the hash and the footer's summary of a file; {@code summary} is that of a {@link ListedFile#external} one. */
+    public record Content(
+            long size,
+            String hash,
+            long rowCount,
+            List<String> columnNames,
+            @Nullable FileSummary summary) {
+        public Content(long size, String hash, long rowCount, List<String> columnNames) {
+            this(size, hash, rowCount, columnNames, null);
+        }
+    }
 
     /** Returns the normalized values of the partition directories that no stored column hides, by lower-case column name. */
     Map<String, @Nullable String> getPartitionValues() {
@@ -34,6 +44,13 @@ public record DescribedFile(ListedFile file, Content content) {
 
     public SourceLocation toLocation() {
         return new SourceLocation(
-                file.workerId(), file.realPath(), file.name(), content.size(), content.hash(), content.rowCount());
+                file.workerId(),
+                file.realPath(),
+                file.name(),
+                content.size(),
+                content.hash(),
+                content.rowCount(),
+                file.external(),
+                content.summary());
     }
 }

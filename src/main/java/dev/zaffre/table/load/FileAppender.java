@@ -20,7 +20,6 @@ import dev.zaffre.table.transaction.CatalogChange;
 import dev.zaffre.table.transaction.RevisionCommitter;
 import dev.zaffre.table.write.FileRewrites;
 import dev.zaffre.table.write.RowRemoval;
-import dev.zaffre.table.write.WorkerCalls;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.Collection;
@@ -35,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** Appends source files to tables. Concurrent changes have the effect of running one after another. Thread-safe. */
 public final class FileAppender {
     private final SourceWriter writer;
-    private final WorkerCalls workerCalls;
+    private final LoadServices services;
     private final FileRewrites fileRewrites;
     private final RevisionCommitter committer;
     private final BlobReader blobs;
@@ -43,16 +42,15 @@ public final class FileAppender {
 
     public FileAppender(
             SourceWriter writer,
-            WorkerCalls workerCalls,
+            LoadServices services,
             FileRewrites fileRewrites,
             RevisionCommitter committer,
-            BlobReader blobs,
             InstantSource clock) {
         this.writer = writer;
-        this.workerCalls = workerCalls;
+        this.services = services;
         this.fileRewrites = fileRewrites;
         this.committer = committer;
-        this.blobs = blobs;
+        blobs = services.blobs();
         this.clock = clock;
     }
 
@@ -77,11 +75,12 @@ public final class FileAppender {
         removal.planPredicate(tables, table);
         TableLayout layout = TableLayout.of(manifest);
         LoadSource source = new LoadSource(
-                workerCalls,
+                services,
                 tables.getState(),
                 name,
                 request.source(),
-                Lists.transform(layout.partitionColumns(), Column::name));
+                Lists.transform(layout.partitionColumns(), Column::name),
+                Lists.transform(layout.columns(), Column::name));
         AppendPlanner planner = new AppendPlanner(
                 request,
                 source,
@@ -182,6 +181,10 @@ public final class FileAppender {
                     .toList();
             List<String> addedNames = subtractNames(names, tableNames);
             List<String> missingNames = addedNames.isEmpty() ? List.of() : subtractNames(tableNames, names);
+            if (file.content().columnNames().isEmpty()) {
+                // An empty CSV file has no columns.
+                continue;
+            }
             if (addedNames.size() == names.size()) {
                 throw new ZaffreException(
                         ErrorCode.INVALID_REQUEST,

@@ -1,5 +1,6 @@
 package dev.zaffre.table.load;
 
+import dev.zaffre.plan.external.ExternalFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param name the table's name, the file's other partition directories, and {@code relativePath}
  * @param statusHash a hash of the paths and of the inode's status, which changes with the content; absent if the file changed so
  *     recently that another change could leave its status equal
+ * @param external absent for a plain Parquet file on a node's machine
  */
 public record ListedFile(
         @Nullable String workerId,
@@ -19,4 +21,20 @@ public record ListedFile(
         String relativePath,
         String name,
         long modifiedMillis,
-        @Nullable String statusHash) {}
+        @Nullable String statusHash,
+        @Nullable ExternalFile external) {
+    public ListedFile(
+            @Nullable String workerId,
+            String path,
+            String realPath,
+            String relativePath,
+            String name,
+            long modifiedMillis,
+            @Nullable String statusHash) {
+        this(workerId, path, realPath, relativePath, name, modifiedMillis, statusHash, null);
+    }
+
+    ListedFile withExternal(ExternalFile file) {
+        return new ListedFile(workerId, path, realPath, relativePath, name, modifiedMillis, statusHash, file);
+    }
+}

@@ -5,10 +5,21 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
+import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.external.ExternalFile;
+import dev.zaffre.plan.external.FileFormat;
+import dev.zaffre.plan.external.TableField;
+import dev.zaffre.storage.external.ExternalFiles;
+import dev.zaffre.storage.external.FileSummary;
+import dev.zaffre.storage.lakehouse.Lakehouses;
+import dev.zaffre.storage.lakehouse.SourceSnapshot;
+import dev.zaffre.storage.object.Locations;
 import dev.zaffre.table.load.DescribedFile.Content;
 import dev.zaffre.table.load.SourceScanner.Contents;
 import dev.zaffre.table.load.SourceScanner.FileList;
@@ -27,6 +38,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -35,7 +47,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The source of one command, on the coordinator's machine or on those of the workers. It lists the files once, and reads each
+ * The source of one command: in S3, on the coordinator's machine or on those of the workers. It lists the files once, and reads each
  * at most once. Its methods block. Not thread-safe.
  */
 public final class LoadSource {
@@ -48,18 +60,40 @@ public final class LoadSource {
     private final Source source;
     private final CatalogState state;
     private final Supplier<List<ListedFile>> listing;
+    private final ExternalFiles externalFiles;
+    private final Supplier<Optional<SourceSnapshot>> snapshot;
+    private List<Column> boundedColumns = List.of();
 
-    /** {@code partitionColumns} are those of {@link PartitionPaths}. */
+    /**
+     * Reads nothing yet.
+     *
+     * @param partitionColumns see {@link PartitionPaths}
+     * @param tableColumnNames see {@link FileFormat.Csv}
+     */
     LoadSource(
-            WorkerCalls workerCalls,
+            LoadServices services,
             CatalogState state,
             String tableName,
             Source source,
-            List<String> partitionColumns) {
-        this.workerCalls = workerCalls;
+            List<String> partitionColumns,
+            List<String> tableColumnNames) {
+        workerCalls = services.workerCalls();
+        externalFiles = services.externalFiles();
         this.source = source;
         this.state = state;
-        listing = Suppliers.memoize(() -> fetchListing(tableName, partitionColumns));
+        snapshot = Suppliers.memoize(this::fetchSnapshot);
+        listing = Suppliers.memoize(() -> fetchListing(
+                new ObjectListing(externalFiles, tableName, source.options(), tableColumnNames), partitionColumns));
+    }
+
+    /** Returns the current version of the source, if it is an Iceberg or Delta table. */
+    Optional<SourceSnapshot> findSnapshot() {
+        return snapshot.get();
+    }
+
+    /** Makes the summaries of the files of a snapshot have the bounds of {@code columns}. */
+    void setBoundedColumns(List<Column> columns) {
+        boundedColumns = columns;
     }
 
     /** Returns the files in table order. Several workers may have a copy of one file. */
@@ -70,13 +104,15 @@ public final class LoadSource {
     List<DescribedFile> describeFiles(List<ListedFile> files) {
         List<ListedFile> unread =
                 files.stream().filter(file -> !descriptions.containsKey(file)).toList();
-        mapFiles(
+        Map<ListedFile, Content> contents = Iterables.all(unread, file -> file.external() == null)
+                ? mapFiles(
                         unread,
                         SourceScanner.DESCRIBE_FILES,
                         FileList::new,
                         SourceScanner::describeFiles,
                         this::internColumnNames)
-                .forEach((file, content) -> descriptions.put(file, new DescribedFile(file, content)));
+                : Maps.transformEntries(summarizeFiles(unread), LoadSource::createContent);
+        contents.forEach((file, content) -> descriptions.put(file, new DescribedFile(file, content)));
         return files.stream()
                 .map(file -> requireNonNull(descriptions.get(file)))
                 .toList();
@@ -89,7 +125,7 @@ public final class LoadSource {
         while (true) {
             List<SourceLocation> locations = files.listLocations(lostIds);
             try {
-                return writer.writeFiles(target, locations, predicate);
+                return writer.writeFiles(target.withSource(source.options(), listFields()), locations, predicate);
             } catch (ZaffreException e) {
                 Set<String> absentIds = locations.stream()
                         .map(SourceLocation::workerId)
@@ -151,7 +187,81 @@ public final class LoadSource {
         return results;
     }
 
-    private List<ListedFile> fetchListing(String tableName, List<String> partitionColumns) {
+    /** The node that has a CSV file reads it. Any worker can read all other external files. */
+    private Map<ListedFile, FileSummary> summarizeFiles(List<ListedFile> files) {
+        Function<List<ListedFile>, List<ExternalFile>> listExternal = list ->
+                list.stream().map(file -> requireNonNull(file.external())).toList();
+        if (!Locations.isUrl(source.directory()) && findSnapshot().isEmpty()) {
+            return mapFiles(
+                    files,
+                    ExternalFiles.DESCRIBE_FILES,
+                    batch -> new ExternalFiles.DescribeRequest(listExternal.apply(batch), List.of()),
+                    externalFiles::describeFiles,
+                    ExternalFiles.Summaries::files);
+        }
+        Map<ListedFile, FileSummary> summaries = new HashMap<>();
+        Streams.forEachPair(
+                files.stream(),
+                new FileDescriber(workerCalls, state.drainedWorkerIds())
+                        .describeFiles(listExternal.apply(files), boundedColumns).stream(),
+                summaries::put);
+        return summaries;
+    }
+
+    private static Content createContent(ListedFile file, FileSummary summary) {
+        return requireNonNull(file.external()).format() instanceof FileFormat.TableFile table
+                ? new Content(
+                        summary.object().size(),
+                        requireNonNull(file.statusHash()),
+                        summary.countRows(),
+                        Lists.transform(table.fields(), TableField::name),
+                        summary)
+                : new Content(
+                        summary.object().size(),
+                        summary.contentHash(),
+                        summary.countRows(),
+                        summary.schema().names(),
+                        summary);
+    }
+
+    private @Nullable List<TableField> listFields() {
+        List<Column> copyColumns = source.options().copyColumns();
+        return copyColumns != null
+                ? Lists.transform(copyColumns, TableField::ofColumn)
+                : findSnapshot().map(SourceSnapshot::fields).orElse(null);
+    }
+
+    private Optional<SourceSnapshot> fetchSnapshot() {
+        String icebergTable = source.options().icebergTable();
+        if (source.onWorkers() && (icebergTable != null || Locations.isUrl(source.directory()))) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "--on-workers needs a directory. All workers read a URL or an --iceberg-table anyway");
+        }
+        if (source.onWorkers() || source.options().copyColumns() != null) {
+            return Optional.empty();
+        }
+        if (icebergTable == null
+                && !Locations.isUrl(source.directory())
+                && !SourceDirectory.mayBeTableFormat(Path.of(source.directory()))) {
+            return Optional.empty();
+        }
+        Lakehouses lakehouses = new Lakehouses(externalFiles.getStore());
+        return icebergTable != null
+                ? Optional.of(lakehouses.readCatalogTable(icebergTable))
+                : lakehouses.findSnapshot(Locations.parseLocation(source.directory()));
+    }
+
+    private List<ListedFile> fetchListing(ObjectListing objects, List<String> partitionColumns) {
+        if (findSnapshot().isPresent()) {
+            return objects.listSnapshotFiles(findSnapshot().get());
+        }
+        return Locations.isUrl(source.directory())
+                ? objects.listObjects(Locations.parseLocation(source.directory()), partitionColumns)
+                : objects.addFormats(listLocalFiles(objects.tableName(), partitionColumns));
+    }
+
+    private List<ListedFile> listLocalFiles(String tableName, List<String> partitionColumns) {
         if (!source.onWorkers()) {
             ListRequest request = new ListRequest(null, tableName, source.directory(), partitionColumns);
             return SourceScanner.listFiles(request, Path.of(""), Instant.now()).files();

@@ -95,6 +95,16 @@ final class LoadedFiles {
                 history.upgrade());
     }
 
+    static LoadHistory replaceFiles(LoadHistory history, BlobTrie files) {
+        return new LoadHistory(
+                history.sourceCount(),
+                history.deletedSources(),
+                files,
+                history.requests(),
+                history.partitionColumns(),
+                history.upgrade());
+    }
+
     /** Returns the {@link DescribedFile#hashRows} of those {@code files} that are unchanged since a load, and have all their rows. */
     Map<ListedFile, Long> findUnchangedFiles(List<ListedFile> files) throws IOException {
         ListMultimap<String, UnchangedFile> loads = BY_STATUS.findValues(

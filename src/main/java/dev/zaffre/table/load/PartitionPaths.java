@@ -2,12 +2,14 @@ package dev.zaffre.table.load;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.storage.file.Partitions;
+import dev.zaffre.storage.object.Locations;
 import dev.zaffre.table.metadata.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,7 +63,7 @@ public final class PartitionPaths {
         String name = prependPartitions(sourcePartitions, relativePath.toString());
         Path path = directory.resolve(relativePath);
         for (int linkCount = 0; linkCount <= MAX_LINK_COUNT; linkCount++) {
-            name = prependPartitions(listTablePartitions(path.normalize().resolveSibling("")), name);
+            name = prependPartitions(listTablePartitions(path.normalize().resolveSibling(""), partitionColumns), name);
             int linkEnd = findFirstLinkEnd(path);
             if (linkEnd < 0) {
                 break;
@@ -79,6 +81,15 @@ public final class PartitionPaths {
             path = remainingCount == 0 ? target : target.resolve(path.subpath(linkEnd, path.getNameCount()));
         }
         return name;
+    }
+
+    /** Like {@link #nameFile}, for an object below the key prefix {@code directory}. */
+    static String nameObject(String directory, String relativePath, List<String> partitionColumns) {
+        Path parent = Path.of("/" + directory);
+        Splitter.on('/').split(Locations.getDirectory(relativePath)).forEach(name -> requireUtf8(Path.of(name)));
+        return prependPartitions(
+                listTablePartitions(parent, partitionColumns),
+                prependPartitions(listTrailingPartitions(parent), relativePath));
     }
 
     /** Returns the number of components up to and including the first symbolic link of {@code path}, or -1. */
@@ -107,7 +118,7 @@ public final class PartitionPaths {
         return completed;
     }
 
-    private List<Path> listTablePartitions(Path parent) {
+    private static List<Path> listTablePartitions(Path parent, List<String> partitionColumns) {
         return Lists.newArrayList(parent).stream()
                 .filter(component -> namesAnyColumn(component, partitionColumns))
                 .toList();

@@ -1,8 +1,11 @@
 package dev.zaffre.table.load;
 
+import com.google.common.collect.Iterables;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.file.IoErrors;
+import dev.zaffre.storage.lakehouse.Lakehouses;
+import dev.zaffre.storage.object.Locations;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileVisitOption;
@@ -31,6 +34,9 @@ public final class SourceDirectory {
     /** Skipped only in a directory, because a program may also pass its own complete temporary file as the source. */
     private static final Pattern TEMPORARY_NAME = Pattern.compile("(?is).*\\.te?mp");
 
+    /** Amazon EMR writes an empty object with this suffix for each directory. */
+    private static final String DIRECTORY_MARKER_SUFFIX = "_$folder$";
+
     private SourceDirectory() {}
 
     /** Returns the data files below {@code source} in table order, or that path if it is a file. */
@@ -53,10 +59,35 @@ public final class SourceDirectory {
         return Files.isDirectory(source) ? source : source.resolveSibling("");
     }
 
+    /** Returns false unless {@code source} may be a Delta or Iceberg table, or the metadata file of one. */
+    static boolean mayBeTableFormat(Path source) {
+        try {
+            return String.valueOf(source.getFileName()).contains(".metadata.json") || findTableFormat(source) != null;
+        } catch (IOException e) {
+            throw createListError(source, e);
+        }
+    }
+
     /** Returns whether the last component of {@code path} is hidden or a writer's marker, such as _SUCCESS. */
     static boolean isHidden(Path path) {
         String fileName = String.valueOf(path.getFileName());
         return fileName.startsWith(".") || (fileName.startsWith("_") && !fileName.contains("="));
+    }
+
+    /** Returns whether the file at {@code relativePath} below a source's directory has data. */
+    static boolean isDataPath(String relativePath) {
+        Path path = Path.of("/" + relativePath);
+        String name = Locations.getFileName(relativePath);
+        return !Iterables.any(path, SourceDirectory::isHidden)
+                && !name.startsWith("_")
+                && !name.endsWith(DIRECTORY_MARKER_SUFFIX)
+                && !INCOMPLETE_NAME.matcher(name).matches()
+                && !TEMPORARY_NAME.matcher(name).matches();
+    }
+
+    static ZaffreException createEmptyPrefixError(String location) {
+        return new ZaffreException(
+                ErrorCode.INVALID_REQUEST, location + " is no object, and as a prefix" + EMPTY_SUFFIX);
     }
 
     static ZaffreException createEmptySourceError(Path source) {
@@ -84,8 +115,8 @@ public final class SourceDirectory {
         if (format != null) {
             throw new ZaffreException(
                     ErrorCode.UNSUPPORTED,
-                    directory + " is " + format + " table, whose Parquet files include deleted and superseded rows."
-                            + " Export its current rows to a directory of plain Parquet files");
+                    directory + " is " + format + " table, whose Parquet files include deleted and superseded rows. "
+                            + Lakehouses.ADVICE);
         }
     }
 
@@ -156,11 +187,7 @@ public final class SourceDirectory {
 
         private boolean isDataFile(Path file) {
             String name = String.valueOf(file.getFileName());
-            return !INCOMPLETE_NAME.matcher(name).matches()
-                    && (file.equals(source)
-                            || !(name.startsWith(".")
-                                    || name.startsWith("_")
-                                    || TEMPORARY_NAME.matcher(name).matches()));
+            return file.equals(source) ? !INCOMPLETE_NAME.matcher(name).matches() : isDataPath(name);
         }
     }
 }

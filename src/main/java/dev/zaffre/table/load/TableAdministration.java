@@ -25,6 +25,13 @@ public final class TableAdministration {
     public static final RequestType<Deletion, RowCounts> DELETE_ROWS =
             new RequestType<>("storage.delete_rows", Deletion.class, RowCounts.class);
 
+    /** The response confirms what that of {@link #APPEND_ROWS} does. */
+    public static final RequestType<Sync, SyncResult> SYNC_TABLE =
+            new RequestType<>("storage.sync_table", Sync.class, SyncResult.class);
+
+    public static final RequestType<Empty, SyncList> LIST_SYNCS =
+            new RequestType<>("storage.list_syncs", Empty.class, SyncList.class);
+
     /** Part of the message that refuses an append whose request id had rows, of which the table has none left. */
     public static final String DELETED_APPEND_REASON = "its rows were deleted since";
 
@@ -51,6 +58,7 @@ public final class TableAdministration {
     /**
      * Where the files of a new version are.
      *
+     * @param directory a path or an S3 URL; empty for a table of the Iceberg catalog
      * @param onWorkers whether each worker has a part of the table in {@code directory}; otherwise the coordinator has it
      * @param replicaCount 0 for the default
      * @param clusteringKey absent for that of the table's current version
@@ -61,7 +69,17 @@ public final class TableAdministration {
             boolean onWorkers,
             int replicaCount,
             @Nullable List<String> clusteringKey,
-            Map<String, String> properties) {
+            Map<String, String> properties,
+            SourceOptions options) {
+        public Source(
+                String directory,
+                boolean onWorkers,
+                int replicaCount,
+                @Nullable List<String> clusteringKey,
+                Map<String, String> properties) {
+            this(directory, onWorkers, replicaCount, clusteringKey, properties, SourceOptions.NONE);
+        }
+
         public Source(String directory, boolean onWorkers, int replicaCount) {
             this(directory, onWorkers, replicaCount, null);
         }
@@ -120,6 +138,24 @@ public final class TableAdministration {
             this(appendedRowCount, deletedRowCount, isRepeat, 0, 0);
         }
     }
+
+    /** {@code intervalMillis} is absent to keep the table's interval; 0 only ends its periodic synchronization. */
+    public record Sync(String tableName, @Nullable Long intervalMillis) {}
+
+    /** What a synchronization did. The removed rows include those that it loaded again. */
+    public record SyncResult(
+            String snapshotId, boolean isChanged, int loadedFileCount, long loadedRowCount, long removedRowCount) {}
+
+    /** The tables that have an Iceberg or Delta source. */
+    public record SyncList(List<SyncSummary> tables) {}
+
+    /** {@code failure} is that of the last periodic synchronization. */
+    public record SyncSummary(
+            String name,
+            String source,
+            String snapshotId,
+            long intervalMillis,
+            @Nullable String failure) {}
 
     /** The current tables, in the order of their names. */
     public record TableList(List<TableSummary> tables) {}

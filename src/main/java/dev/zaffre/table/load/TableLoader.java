@@ -2,6 +2,7 @@ package dev.zaffre.table.load;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.access.Securable;
@@ -11,7 +12,9 @@ import dev.zaffre.table.load.TableAdministration.TableChange;
 import dev.zaffre.table.metadata.LoadHistory;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestCodec.BlobReader;
+import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.table.metadata.TableVersion;
 import dev.zaffre.table.placement.CopySets;
 import dev.zaffre.table.transaction.AccessEntries;
 import dev.zaffre.table.transaction.CatalogChange;
@@ -21,21 +24,28 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Adds, replaces and drops tables. Thread-safe. */
 public final class TableLoader {
     private static final Pattern TABLE_NAME = Pattern.compile("[^/\\p{Cntrl}]{1,128}");
 
     private final SourceWriter writer;
+    private final LoadServices services;
     private final WorkerCalls workerCalls;
     private final BlobReader blobs;
 
-    private record WrittenTable(FileSelection sources, Manifest manifest) {}
+    /** {@code sync} is present for an Iceberg or Delta source. */
+    private record WrittenTable(
+            FileSelection sources,
+            Manifest manifest,
+            @Nullable SyncState sync) {}
 
-    public TableLoader(SourceWriter writer, WorkerCalls workerCalls, BlobReader blobs) {
+    public TableLoader(SourceWriter writer, LoadServices services) {
         this.writer = writer;
-        this.workerCalls = workerCalls;
-        this.blobs = blobs;
+        this.services = services;
+        workerCalls = services.workerCalls();
+        blobs = services.blobs();
     }
 
     /** Blocks until the change is confirmed. */
@@ -81,7 +91,23 @@ public final class TableLoader {
                 workerCalls.listEligibleWorkers(state.drainedWorkerIds()).size();
         int replicaCount =
                 request.replicaCount() > 0 ? request.replicaCount() : chooseReplicaCount(workerCount, tables);
-        LoadSource source = new LoadSource(workerCalls, state, name, request, List.of());
+        LoadSource source = new LoadSource(services, state, name, request, List.of(), List.of());
+        SyncState sync = null;
+        if (source.findSnapshot().isPresent()) {
+            Manifest previous =
+                    tables.findTable(name).map(TableVersion::getManifest).orElse(null);
+            List<Column> boundedColumns = TableSynchronizer.chooseBoundedColumns(
+                    source.findSnapshot().get(),
+                    previous == null ? TableProperties.NONE : previous.properties(),
+                    request.properties());
+            source.setBoundedColumns(boundedColumns);
+            Optional<SyncState> previousSync =
+                    previous == null ? Optional.empty() : SyncState.readState(previous, blobs);
+            long intervalMillis =
+                    previousSync.map(each -> each.schedule().intervalMillis()).orElse(0L);
+            sync = SyncState.createState(
+                    request, source.findSnapshot().get(), boundedColumns, new SyncState.Schedule(intervalMillis, null));
+        }
         FileSelection files = FileSelection.of(source.describeFiles(source.listFiles()));
         ImportTarget target = new ImportTarget(
                 name,
@@ -90,7 +116,7 @@ public final class TableLoader {
                 request.getPropertyValues(),
                 tables.findTable(name).orElse(null),
                 /* isAppend= */ false);
-        return new WrittenTable(files, source.writeFiles(writer, target, files, null));
+        return new WrittenTable(files, source.writeFiles(writer, target, files, null), sync);
     }
 
     /** Returns the manifest to commit on {@code base}. Its history continues that of the version that it replaces. */
@@ -99,9 +125,18 @@ public final class TableLoader {
                 .map(previous -> previous.getManifest().loadHistory().recordReplacement())
                 .orElse(LoadHistory.EMPTY);
         Manifest manifest = FileSelection.numberSources(table.manifest(), history.sourceCount());
-        return manifest.withEntries(workerCalls.evacuateFiles(
-                        manifest.entries(), base.getState().drainedWorkerIds()))
-                .withLoadHistory(LoadedFiles.recordLoad(history, table.sources(), List.of(), blobs));
+        manifest = manifest.withEntries(
+                workerCalls.evacuateFiles(manifest.entries(), base.getState().drainedWorkerIds()));
+        FileSelection sources = table.sources();
+        return table.sync() == null
+                ? manifest.withLoadHistory(LoadedFiles.recordLoad(history, sources, List.of(), blobs))
+                : table.sync()
+                        .recordState(
+                                manifest,
+                                history,
+                                sources.getFileCount(),
+                                SyncState.numberFiles(sources, history.sourceCount()),
+                                blobs);
     }
 
     /** Absent workers count, so that a restart cannot lower the replica count of a table. */

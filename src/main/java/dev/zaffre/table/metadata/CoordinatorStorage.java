@@ -10,6 +10,7 @@ import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.storage.StorageSettings;
+import dev.zaffre.storage.external.ExternalFiles;
 import dev.zaffre.storage.file.BlockingHandlers;
 import dev.zaffre.storage.file.DiskMonitor;
 import dev.zaffre.storage.file.FileTransfer;
@@ -66,6 +67,7 @@ public final class CoordinatorStorage implements AutoCloseable {
     private final ReplicaLocations replicaLocations;
     private final TablePins pins;
     private final CoordinatorCatalog catalog;
+    private final ExternalFiles externalFiles;
     private final TableChanges tableChanges;
     private final PlacementWriter placement;
     private final WorkerReports reports;
@@ -88,7 +90,9 @@ public final class CoordinatorStorage implements AutoCloseable {
         reports = new WorkerReports(
                 catalog, pins, replicaLocations, options.configuration().get(StorageSettings.RESTORE_DELAY));
         reports.registerHandler(transport);
-        tableChanges = new TableChanges(transport, catalog, pins, replicaLocations);
+        externalFiles = new ExternalFiles(
+                options.configuration(), options.directory(), new BlockingHandlers(transport, executor));
+        tableChanges = new TableChanges(transport, externalFiles, catalog, pins, replicaLocations);
         placement = tableChanges.getPlacement();
         registerHandlers(transport, directory);
         new BackupService(options.configuration(), catalog, pins, replicaLocations).registerHandlers(handlers);
@@ -97,6 +101,7 @@ public final class CoordinatorStorage implements AutoCloseable {
                 stallGuard.failPendingTasks(TableAdministration.createInDoubtException(createStallError()));
             }
         });
+        executor.execute(() -> tableChanges.getLoads().getScheduler().runRounds(catalog::isMaintenanceCoordinator));
         executor.execute(() -> runPlacementRepairs(options.configuration().get(StorageSettings.REPORT_INTERVAL)));
         executor.execute(() -> tableChanges
                 .getMaintenance()
@@ -214,6 +219,7 @@ public final class CoordinatorStorage implements AutoCloseable {
         disk.close();
         catalog.close();
         reports.close();
+        externalFiles.close();
         executor.shutdownNow();
     }
 

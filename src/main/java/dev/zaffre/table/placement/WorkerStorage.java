@@ -10,6 +10,7 @@ import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.storage.StorageSettings;
 import dev.zaffre.storage.StorageSettings.CacheMode;
+import dev.zaffre.storage.external.ExternalFiles;
 import dev.zaffre.storage.file.BlockingHandlers;
 import dev.zaffre.storage.file.DiskMonitor;
 import dev.zaffre.storage.file.FileTransfer;
@@ -50,6 +51,7 @@ public final class WorkerStorage implements AutoCloseable {
     private final NodeCatalog catalog;
     private final DiskMonitor disk;
     private final Reconciler reconciler;
+    private final ExternalFiles externalFiles;
     private final WriteOperators writeOperators;
     private final ScanResources scanResources;
 
@@ -79,8 +81,9 @@ public final class WorkerStorage implements AutoCloseable {
                 new ColumnCache(cachePool, isCacheOn ? cachePool.getLimit() : 0),
                 new DerivedStore(nodeDirectory.resolve("derived"), reconciler.getFiles()::getSizesByFileId),
                 metrics);
-        writeOperators =
-                new WriteOperators(options.nodeId(), directory, reconciler.getFiles(), new NodeStore(transport));
+        externalFiles = new ExternalFiles(configuration, nodeDirectory, new BlockingHandlers(transport, executor));
+        writeOperators = new WriteOperators(
+                options.nodeId(), directory, reconciler.getFiles(), new NodeStore(transport, externalFiles));
         catalog.service().getNode().registerMetrics(metrics);
         registerHandlers(transport, directory);
         BackupFiles.registerHandlers(new BlockingHandlers(transport, executor), reconciler, configuration);
@@ -128,6 +131,10 @@ public final class WorkerStorage implements AutoCloseable {
         return writeOperators;
     }
 
+    public ExternalFiles getExternalFiles() {
+        return externalFiles;
+    }
+
     public ScanResources getScanResources() {
         return scanResources;
     }
@@ -157,6 +164,7 @@ public final class WorkerStorage implements AutoCloseable {
         catalog.service().close();
         executor.shutdownNow();
         scanResources.close();
+        externalFiles.close();
     }
 
     private ScanSplit resolveSplit(Split split) {

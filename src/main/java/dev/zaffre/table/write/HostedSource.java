@@ -8,7 +8,7 @@ import dev.zaffre.common.Futures;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.ExternalSlice;
-import dev.zaffre.plan.WriteSpec;
+import dev.zaffre.table.load.DurationUnits;
 import dev.zaffre.table.load.ImportTarget;
 import dev.zaffre.table.load.SchemaMerger;
 import dev.zaffre.table.load.SourceLocation;
@@ -25,7 +25,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The source files of one load on one node, which its {@link SourceHost} serves until this is closed. Its methods block. */
-final class HostedSource implements AutoCloseable {
+final class HostedSource implements OpenSource {
     /** A host reads all of its files before it responds. A lost one ends the call earlier, by its connection. */
     private static final Duration TIMEOUT = Duration.ofHours(12);
 
@@ -50,7 +50,7 @@ final class HostedSource implements AutoCloseable {
         workerId = files.getFirst().workerId();
         Worker worker = workerId == null ? null : services.locations().findWorker(workerId);
         if (workerId != null && worker == null) {
-            throw createLossError();
+            throw createLossError(workerId, files.getFirst().name());
         }
         address = worker == null
                 ? services.transport().getAddress()
@@ -62,35 +62,38 @@ final class HostedSource implements AutoCloseable {
                 TIMEOUT);
     }
 
-    SourceHost.SourceSummary getSummary() {
+    private SourceHost.SourceSummary getSummary() {
         return awaitResponse(summary);
     }
 
-    /** The host reads a column only if a merge needs its statistics. In an error message, {@code role} follows a file's name. */
-    SchemaMerger.FileSchema describeSchema(String role) {
+    /** The host reads a column only if a merge needs its statistics. */
+    @Override
+    public List<SchemaMerger.FileSchema> describeSchemas(String role) {
         Map<String, @Nullable Type> typesByName = new LinkedHashMap<>();
         getSummary().columnNames().forEach(name -> typesByName.put(name, null));
         getSummary().columns().forEach(column -> typesByName.put(column.name(), column.type()));
-        return new SchemaMerger.FileSchema(
+        return List.of(new SchemaMerger.FileSchema(
                 typesByName,
                 name -> describeColumn(name).fileName() + (workerId == null ? "" : " on " + workerId) + role,
-                column -> describeColumn(column.name()).statistics());
+                column -> describeColumn(column.name()).statistics()));
     }
 
-    /** Cuts each file at its splits into slices of at least about {@code sliceRowCount} rows, or of as many splits as a stored file may have. */
-    List<InputSlice> listSlices(long sliceRowCount, int columnCount) {
+    @Override
+    public List<DurationUnits.ColumnUnit> listDurationUnits() {
+        return getSummary().durationUnits();
+    }
+
+    @Override
+    public List<InputSlice> listSlices(long sliceRowCount, int columnCount) {
         List<InputSlice> slices = new ArrayList<>();
         for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
             String location = NodeStore.formatLocation(address, new SourceHost.FileKey(sourceId, fileIndex));
             List<Integer> rowCounts = getSummary().splitRowCounts().get(fileIndex);
-            int splitCount = rowCounts.size();
-            long sliceCount = Math.clamp(
-                    files.get(fileIndex).rowCount() / sliceRowCount,
-                    Math.ceilDiv(splitCount, WriteSpec.getMaxFileSplitCount(columnCount)),
-                    splitCount);
-            for (long slice = 0; slice < sliceCount; slice++) {
-                int start = (int) (slice * splitCount / sliceCount);
-                int end = (int) ((slice + 1) * splitCount / sliceCount);
+            int[] bounds = OpenSource.divideSplits(
+                    rowCounts.size(), files.get(fileIndex).rowCount(), sliceRowCount, columnCount);
+            for (int index = 1; index < bounds.length; index++) {
+                int start = bounds[index - 1];
+                int end = bounds[index];
                 slices.add(new InputSlice.External(
                         this,
                         new ExternalSlice(location, start, end - start),
@@ -103,10 +106,10 @@ final class HostedSource implements AutoCloseable {
         return slices;
     }
 
-    /** Ends the load if the host is lost, because no other node has opened its files. */
-    void requireHost() {
+    @Override
+    public void requireHost() {
         if (!connection.isOpen()) {
-            throw createLossError();
+            throw createLossError(workerId, files.getFirst().name());
         }
     }
 
@@ -129,10 +132,10 @@ final class HostedSource implements AutoCloseable {
         }
     }
 
-    private ZaffreException createLossError() {
+    static ZaffreException createLossError(@Nullable String workerId, String fileName) {
         return new FinalFailure(
                 ErrorCode.DATA_UNAVAILABLE,
                 "%s was lost with the only copy of %s. The table would lack the files on the absent workers [%1$s]"
-                        .formatted(workerId, files.getFirst().name()));
+                        .formatted(workerId, fileName));
     }
 }

@@ -29,7 +29,7 @@ sealed interface InputSlice {
 
     /** A part of a source file. Any worker can read it by byte ranges. */
     record External(
-            HostedSource source,
+            OpenSource source,
             ExternalSlice slice,
             String name,
             List<Integer> splitRowCounts,

@@ -1,11 +1,14 @@
 package dev.zaffre.table.write;
 
 import com.google.common.base.Splitter;
+import dev.zaffre.columnar.Column;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.plan.ExternalSlice;
 import dev.zaffre.storage.conversion.ExternalStore;
+import dev.zaffre.storage.conversion.SplitStream;
+import dev.zaffre.storage.external.ExternalFiles;
 import dev.zaffre.storage.file.FileIndex;
 import dev.zaffre.transport.Priority;
 import dev.zaffre.transport.Transport;
@@ -14,8 +17,8 @@ import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.List;
 
-/** Reads the files that a {@link SourceHost} serves. A location is {@code node://HOST:PORT/SOURCE_ID/FILE_INDEX}. */
-public record NodeStore(Transport transport) implements ExternalStore {
+/** Reads external files, and those that a {@link SourceHost} serves, whose location is {@code node://HOST:PORT/SOURCE_ID/FILE_INDEX}. */
+public record NodeStore(Transport transport, ExternalFiles externalFiles) implements ExternalStore {
     private static final String PREFIX = "node://";
     private static final int RANGE_SIZE = 1 << 20;
 
@@ -26,6 +29,13 @@ public record NodeStore(Transport transport) implements ExternalStore {
 
     static String formatLocation(NodeAddress host, SourceHost.FileKey key) {
         return PREFIX + host + "/" + key.sourceId().value() + "/" + key.fileIndex();
+    }
+
+    @Override
+    public SplitStream openSlice(ExternalSlice slice, List<Column> columns) {
+        return slice.file() == null
+                ? ExternalStore.super.openSlice(slice, columns)
+                : externalFiles.openSlice(slice, columns);
     }
 
     @Override

@@ -44,21 +44,26 @@ record SourceLoader(WriteJob job, WriteServices services) implements SourceWrite
                 .size();
         WorkerCalls.requireWorkers(request.replicaCount(), workerCount);
         List<Column> knownColumns = listKnownColumns(request, files);
-        List<HostedSource> sources = new ArrayList<>();
+        List<OpenSource> sources = new ArrayList<>();
         try {
-            IntStream.range(0, files.size())
-                    .boxed()
-                    .collect(Collectors.groupingBy(
-                            index -> requireNonNullElse(files.get(index).workerId(), ""),
-                            LinkedHashMap::new,
-                            Collectors.toList()))
-                    .values()
-                    .forEach(indexes -> sources.add(new HostedSource(request, files, indexes, knownColumns, services)));
+            if (request.fields() != null || files.getFirst().external() != null) {
+                sources.add(new ExternalSource(request, files, services));
+            } else {
+                IntStream.range(0, files.size())
+                        .boxed()
+                        .collect(Collectors.groupingBy(
+                                index -> requireNonNullElse(files.get(index).workerId(), ""),
+                                LinkedHashMap::new,
+                                Collectors.toList()))
+                        .values()
+                        .forEach(indexes ->
+                                sources.add(new HostedSource(request, files, indexes, knownColumns, services)));
+            }
             long rowCount = files.stream().mapToLong(SourceLocation::rowCount).sum();
             job.addPendingRows(rowCount);
             return writeSources(request, sources, rowCount, workerCount, predicate);
         } finally {
-            sources.forEach(HostedSource::close);
+            sources.forEach(OpenSource::close);
         }
     }
 
@@ -74,18 +79,21 @@ record SourceLoader(WriteJob job, WriteServices services) implements SourceWrite
 
     private Manifest writeSources(
             ImportTarget request,
-            List<HostedSource> sources,
+            List<OpenSource> sources,
             long rowCount,
             int workerCount,
             @Nullable String predicate) {
-        Map<String, @Nullable Type> tableTypes = mergeSchemas(request, sources);
+        List<SchemaMerger.FileSchema> schemas = sources.stream()
+                .flatMap(source -> source.describeSchemas(request.isAppend() ? " (appended)" : "").stream())
+                .toList();
+        Map<String, @Nullable Type> tableTypes = mergeSchemas(request, schemas);
         Set<String> sourceNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-        sources.forEach(source -> sourceNames.addAll(source.getSummary().columnNames()));
+        schemas.forEach(schema -> sourceNames.addAll(schema.typesByName().keySet()));
         Map<String, @Nullable Type> sourceTypes = new LinkedHashMap<>(tableTypes);
         sourceTypes.keySet().removeIf(name -> !sourceNames.contains(name));
         List<Column> columns = MergedSchema.listColumns(sourceTypes);
-        List<ColumnUnit> durationUnits = DurationUnits.mergeUnits(
-                Lists.transform(sources, source -> source.getSummary().durationUnits()));
+        List<ColumnUnit> durationUnits =
+                DurationUnits.mergeUnits(Lists.transform(sources, OpenSource::listDurationUnits));
 
         WriteTarget target = services.placeBuckets(createTarget(request, columns, workerCount));
         RowFilter rows = RowFilter.keepAllRows(columns).enforceConstraints(target);
@@ -133,7 +141,8 @@ record SourceLoader(WriteJob job, WriteServices services) implements SourceWrite
     }
 
     /** Returns the columns that the table will have, so that a conflict is refused before any row is written. */
-    private static Map<String, @Nullable Type> mergeSchemas(ImportTarget request, List<HostedSource> sources) {
+    private static Map<String, @Nullable Type> mergeSchemas(
+            ImportTarget request, List<SchemaMerger.FileSchema> sourceSchemas) {
         List<SchemaMerger.FileSchema> schemas = new ArrayList<>();
         if (request.isAppend()) {
             Manifest table = requireNonNull(request.table()).getManifest();
@@ -145,7 +154,7 @@ record SourceLoader(WriteJob job, WriteServices services) implements SourceWrite
                             : new SchemaMerger.FileSchema(
                                     stored.typesByName(), stored.findFileName(), _ -> ChunkStatistics.UNKNOWN));
         }
-        sources.forEach(source -> schemas.add(source.describeSchema(request.isAppend() ? " (appended)" : "")));
+        schemas.addAll(sourceSchemas);
         return SchemaMerger.mergeSchemas(schemas);
     }
 

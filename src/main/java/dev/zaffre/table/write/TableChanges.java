@@ -4,11 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.external.ExternalFiles;
 import dev.zaffre.storage.file.BlockingHandlers;
 import dev.zaffre.table.load.DirectoryImport;
-import dev.zaffre.table.load.FileAppender;
 import dev.zaffre.table.load.TableAdministration;
-import dev.zaffre.table.load.TableLoader;
 import dev.zaffre.table.metadata.ManifestCodec.BlobReader;
 import dev.zaffre.table.metadata.ManifestRevision;
 import dev.zaffre.table.metadata.TablePins;
@@ -28,7 +27,6 @@ import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -50,6 +48,7 @@ public final class TableChanges {
     private final Supplier<CatalogChange> beginPlainChange;
     private final ViewMaintenance viewMaintenance;
     private final RevisionCommitter committer;
+    private final LoadCommands loads;
     private final TableMaintenance maintenance;
     private final PlacementWriter placement;
     private final StatementWriter statements;
@@ -58,13 +57,19 @@ public final class TableChanges {
     private volatile @Nullable MaintenancePlanner viewPlanner;
 
     public TableChanges(
-            Transport transport, CoordinatorCatalog catalog, TablePins pins, ReplicaLocations replicaLocations) {
+            Transport transport,
+            ExternalFiles externalFiles,
+            CoordinatorCatalog catalog,
+            TablePins pins,
+            ReplicaLocations replicaLocations) {
         blobs = catalog::fetchBlob;
         this.pins = pins;
         beginPlainChange = catalog::beginChange;
         WorkerCalls workerCalls = new WorkerCalls(replicaLocations);
-        services = new WriteServices(transport, pins, replicaLocations, workerCalls, new FilePlacement());
+        services =
+                new WriteServices(transport, pins, replicaLocations, workerCalls, new FilePlacement(), externalFiles);
         committer = new RevisionCommitter(workerCalls);
+        loads = new LoadCommands(services, blobs, committer, this::createJob, job -> beginChange(() -> job));
         maintenance = new TableMaintenance(
                 services, this::createJob, new TableCommits(committer, this::beginChange), catalog::isRewriteHeld);
         viewMaintenance =
@@ -83,7 +88,7 @@ public final class TableChanges {
                 (_, request) -> new DirectoryImport(
                                 request,
                                 this::beginChange,
-                                createLoader(createJob())::applyChange,
+                                loads.createLoader(createJob())::applyChange,
                                 pins,
                                 services.locations(),
                                 services.workerCalls())
@@ -93,19 +98,32 @@ public final class TableChanges {
                 requireWritable(request.tableName());
             }
             var _ = runCommand(client, (change, job) -> {
-                createLoader(job).applyChange(request, change);
+                loads.createLoader(job).applyChange(request, change);
                 return Empty.INSTANCE;
             });
             return describeTable.apply(request.tableName());
         });
         handlers.register(TableAdministration.APPEND_ROWS, (client, request) -> {
             requireWritable(request.tableName());
-            return runCommand(client, (change, job) -> createAppender(job).appendFiles(request, change));
+            return runCommand(client, (change, job) -> loads.createAppender(job).appendFiles(request, change));
         });
+        handlers.register(
+                TableAdministration.SYNC_TABLE,
+                (client, request) -> runCommand(
+                        client,
+                        (change, job) -> loads.createSynchronizer(job)
+                                .synchronizeTable(request.tableName(), request.intervalMillis(), change)));
+        handlers.register(
+                TableAdministration.LIST_SYNCS,
+                (_, _) -> new TableAdministration.SyncList(loads.getScheduler().listSyncs()));
         handlers.register(TableAdministration.DELETE_ROWS, (client, request) -> {
             requireWritable(request.tableName());
             return runCommand(client, (change, job) -> deleteRows(request, change, job));
         });
+    }
+
+    public LoadCommands getLoads() {
+        return loads;
     }
 
     public TableMaintenance getMaintenance() {
@@ -193,20 +211,6 @@ public final class TableChanges {
 
     private WriteJob createJob() {
         return new WriteJob(requireNonNull(executor));
-    }
-
-    private TableLoader createLoader(WriteJob job) {
-        return new TableLoader(new SourceLoader(job, services), services.workerCalls(), blobs);
-    }
-
-    private FileAppender createAppender(WriteJob job) {
-        return new FileAppender(
-                new SourceLoader(job, services),
-                services.workerCalls(),
-                new FileRewrites(job, services),
-                committer,
-                blobs,
-                InstantSource.system());
     }
 
     private void refuseLookupTable(String tableName) {

@@ -3,12 +3,11 @@ package dev.zaffre.table.write;
 import com.google.common.collect.Iterators;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.execution.OperatorFactory;
-import dev.zaffre.plan.ExternalSlice;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.storage.conversion.EncodedSplit;
 import dev.zaffre.storage.conversion.ExternalStore;
 import dev.zaffre.storage.conversion.FileReadOperator;
-import dev.zaffre.storage.conversion.FileReadOperator.OpenFile;
+import dev.zaffre.storage.conversion.SplitStream;
 import dev.zaffre.storage.conversion.VerifyingSource;
 import dev.zaffre.storage.file.DataFile;
 import dev.zaffre.storage.file.FileIndex;
@@ -25,7 +24,8 @@ public record WriteOperators(
         return switch (step) {
             case PlanNode.ExternalScan scan ->
                 context -> new FileReadOperator(
-                        Iterators.transform(scan.slices().iterator(), slice -> openSlice(slice, scan.columns())),
+                        Iterators.transform(
+                                scan.slices().iterator(), slice -> externalStore.openSlice(slice, scan.columns())),
                         context);
             case PlanNode.FileScan scan ->
                 context -> new FileReadOperator(
@@ -39,22 +39,10 @@ public record WriteOperators(
         };
     }
 
-    private OpenFile openSlice(ExternalSlice slice, List<Column> columns) {
-        FileIndex index = externalStore.readIndex(slice);
-        return new OpenFile(
-                index.getSplitCount(),
-                (splitIndex, memory) -> new EncodedSplit(
-                        index,
-                        splitIndex,
-                        columns,
-                        (offset, target) -> externalStore.readRange(slice.location(), offset, target),
-                        memory));
-    }
-
-    private OpenFile openCopy(long fileId, List<Column> columns) {
+    private SplitStream openCopy(long fileId, List<Column> columns) {
         LocalFile file = files.getFile(fileId);
         FileIndex index = file.getIndex();
-        return new OpenFile(index.getSplitCount(), (splitIndex, memory) -> {
+        return SplitStream.of(index.getSplitCount(), (splitIndex, memory) -> {
             try {
                 // The chunks of a segment file have checksums of their own.
                 return file.read(source -> new EncodedSplit(

@@ -1,5 +1,6 @@
 package dev.zaffre.table.write;
 
+import dev.zaffre.storage.external.ExternalFiles;
 import dev.zaffre.table.metadata.TablePins;
 import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.placement.BucketPlacement;
@@ -14,7 +15,8 @@ record WriteServices(
         TablePins pins,
         ReplicaLocations locations,
         WorkerCalls workerCalls,
-        FilePlacement placement) {
+        FilePlacement placement,
+        ExternalFiles externalFiles) {
     /** Returns the workers that may get files of {@code target}, and throws if they are fewer than its replicas. */
     List<Worker> listReceivers(WriteTarget target) {
         List<Worker> workers = workerCalls.listEligibleWorkers(target.drainedWorkerIds());

@@ -107,7 +107,8 @@ class SourceScannerTest {
 
     private AppendPlanner createPlanner(int day) {
         Append request = new Append("t", new Source(directory.toString(), false, 0), null, "id");
-        LoadSource source = new LoadSource(null, CatalogState.EMPTY, "t", request.source(), List.of());
+        LoadSource source = new LoadSource(
+                new LoadServices(null, null, null), CatalogState.EMPTY, "t", request.source(), List.of(), List.of());
         return new AppendPlanner(
                 request, source, NO_BLOBS, (_, _) -> false, Duration.ofDays(day).toMillis());
     }

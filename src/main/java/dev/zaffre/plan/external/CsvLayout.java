@@ -1,0 +1,19 @@
+package dev.zaffre.plan.external;
+
+import java.util.List;
+
+/**
+ * The syntax of one CSV file.
+ *
+ * @param encoding the name of its charset
+ * @param nullText an unquoted field that is NULL in any column
+ * @param skipsInitialSpace whether a space follows each delimiter
+ */
+public record CsvLayout(
+        String encoding,
+        char delimiter,
+        char quote,
+        String nullText,
+        boolean skipsInitialSpace,
+        boolean keepsEmptyRows,
+        List<String> columnNames) {}

@@ -1,0 +1,117 @@
+package dev.zaffre.storage.external;
+
+import com.google.common.collect.Streams;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashingInputStream;
+import dev.zaffre.common.BlockingTasks;
+import dev.zaffre.common.StoredObject;
+import dev.zaffre.plan.external.CsvLayout;
+import dev.zaffre.plan.external.CsvOptions;
+import dev.zaffre.plan.external.FileFormat;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/** Reads a whole CSV file, to find its layout, its rows and the types that all values of each column allow. Not thread-safe. */
+final class CsvProfiler {
+    private record BlockProfile(FileSummary.Part part, List<ValueProfile> profiles) {}
+
+    private final StoredObject object;
+    private final FileFormat.Csv format;
+    private final RangeReader reader;
+
+    CsvProfiler(StoredObject object, FileFormat.Csv format, RangeReader reader) {
+        this.object = object;
+        this.format = format;
+        this.reader = reader;
+    }
+
+    /** It parses {@code threadCount} blocks at a time. */
+    FileSummary describeFile(int threadCount) throws IOException {
+        CsvOptions options = format.options();
+        try (HashingInputStream stored =
+                        new HashingInputStream(Hashing.sha256(), reader.openRange(object, 0, object.size()));
+                BufferedInputStream content = CsvText.decompress(object, stored)) {
+            String encoding = options.encoding() != null ? options.encoding() : CsvText.readEncoding(content);
+            InputStream input = CsvText.transcode(content, encoding);
+            byte[] sample = input.readNBytes(CsvSniffer.SAMPLE_SIZE);
+            CsvSniffer.Start start = new CsvSniffer(format, encoding, sample).findStart();
+            CsvLayout layout = start.layout();
+            CsvText text = new CsvText(
+                    new SequenceInputStream(
+                            new ByteArrayInputStream(sample, start.offset(), sample.length - start.offset()), input),
+                    layout,
+                    start.offset(),
+                    start.line());
+            List<FileSummary.Part> parts = new ArrayList<>();
+            List<ValueProfile> profiles =
+                    Collections.nCopies(layout.columnNames().size(), ValueProfile.EMPTY);
+            long endOffset = start.offset();
+            List<CsvText.Block> blocks = new ArrayList<>();
+            for (CsvText.Block block = text.readBlock(); block != null; ) {
+                CsvText.Block next = text.readBlock();
+                blocks.add(next == null && !layout.keepsEmptyRows() ? removeFinalBlankLines(block) : block);
+                endOffset = block.offset() + blocks.getLast().length();
+                if (next == null || blocks.size() == threadCount) {
+                    for (BlockProfile result :
+                            BlockingTasks.mapConcurrently(blocks, threadCount, each -> profileBlock(each, layout))) {
+                        parts.add(result.part());
+                        profiles = Streams.zip(profiles.stream(), result.profiles().stream(), ValueProfile::merge)
+                                .toList();
+                    }
+                    blocks.clear();
+                }
+                block = next;
+            }
+            return new FileSummary(
+                    object,
+                    stored.hash().toString().substring(0, 32),
+                    new FileSummary.StoredColumns(listUsedNames(start, profiles), List.of(), Map.of()),
+                    parts,
+                    List.of(),
+                    new CsvSummary(layout, profiles, endOffset, CsvText.isSeekable(object, encoding)));
+        }
+    }
+
+    /** A column with neither a name nor a value results from a delimiter at the end of each line. */
+    private static List<String> listUsedNames(CsvSniffer.Start start, List<ValueProfile> profiles) {
+        return IntStream.range(0, profiles.size())
+                .filter(index -> !start.unnamedIndexes().contains(index)
+                        || profiles.get(index).hasText())
+                .mapToObj(start.layout().columnNames()::get)
+                .toList();
+    }
+
+    /** It also removes the end-of-file character of DOS. */
+    private static CsvText.Block removeFinalBlankLines(CsvText.Block block) {
+        int length = block.length();
+        while (length > 0 && "\r\n\u001a".indexOf(block.bytes()[length - 1]) >= 0) {
+            length--;
+        }
+        return new CsvText.Block(block.bytes(), length, block.offset(), block.firstLine());
+    }
+
+    private BlockProfile profileBlock(CsvText.Block block, CsvLayout layout) {
+        List<ValueProfile.Builder> builders = layout.columnNames().stream()
+                .map(_ -> new ValueProfile.Builder(object.location()))
+                .toList();
+        AtomicLong rowCount = new AtomicLong();
+        CsvRecords.parseBlock(block, layout, (fields, line) -> {
+            rowCount.incrementAndGet();
+            for (int index = 0; index < fields.size(); index++) {
+                builders.get(index).addValue(fields.get(index), line);
+            }
+        });
+        return new BlockProfile(
+                new FileSummary.Part(rowCount.get(), block.offset(), block.firstLine()),
+                builders.stream().map(ValueProfile.Builder::build).toList());
+    }
+}

@@ -1,0 +1,146 @@
+package dev.zaffre.storage.external;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.common.BlockingTasks;
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.NodeSettings;
+import dev.zaffre.common.StoredObject;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.plan.ExternalSlice;
+import dev.zaffre.plan.external.ExternalFile;
+import dev.zaffre.plan.external.FileFormat;
+import dev.zaffre.storage.conversion.SourceSplit;
+import dev.zaffre.storage.conversion.SplitStream;
+import dev.zaffre.storage.file.BlockingHandlers;
+import dev.zaffre.storage.file.DataFile;
+import dev.zaffre.storage.object.Locations;
+import dev.zaffre.storage.object.ObjectStores;
+import dev.zaffre.transport.RequestType;
+import dev.zaffre.transport.Transport;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+
+/** Describes and reads the {@link ExternalFile}s of loads on one node, whatever their format and store. Its methods block. Thread-safe. */
+public final class ExternalFiles implements AutoCloseable {
+    public static final RequestType<DescribeRequest, Summaries> DESCRIBE_FILES =
+            new RequestType<>("external.describe_files", DescribeRequest.class, Summaries.class);
+
+    /** Describing a Parquet file mostly waits for the store. */
+    private static final int CONCURRENT_FOOTER_COUNT = 16;
+
+    /** Each summary has the bounds of {@code boundedColumns}, which are computed from the rows. */
+    public record DescribeRequest(List<ExternalFile> files, List<Column> boundedColumns) {}
+
+    /** One summary for each file of the request. */
+    public record Summaries(List<FileSummary> files) {}
+
+    private final ObjectStores store;
+    private final Transport transport;
+    private final Path scratchDirectory;
+    private final DeleteFiles deleteFiles;
+    private final int cpuCount;
+
+    /** Registers handlers, so {@code transport} is not started yet. */
+    public ExternalFiles(Configuration configuration, Path nodeDirectory, BlockingHandlers handlers) {
+        store = new ObjectStores(configuration);
+        transport = handlers.transport();
+        scratchDirectory = nodeDirectory.resolve("spill");
+        deleteFiles = new DeleteFiles(scratchDirectory);
+        cpuCount = configuration.get(NodeSettings.CPU_COUNT);
+        handlers.register(DESCRIBE_FILES, (_, request) -> describeFiles(request));
+        NodeRanges.registerHandler(transport, handlers.executor(), store);
+    }
+
+    public ObjectStores getStore() {
+        return store;
+    }
+
+    public NodeAddress getAddress() {
+        return transport.getAddress();
+    }
+
+    public Summaries describeFiles(DescribeRequest request) {
+        boolean readsOnlyFooters = request.boundedColumns().isEmpty()
+                && request.files().stream().allMatch(file -> file.format() instanceof FileFormat.Parquet);
+        return new Summaries(BlockingTasks.mapConcurrently(
+                request.files(),
+                readsOnlyFooters ? CONCURRENT_FOOTER_COUNT : Math.min(CONCURRENT_FOOTER_COUNT, cpuCount + 1),
+                file -> describeFile(
+                        file,
+                        request.boundedColumns(),
+                        Math.max(1, cpuCount / request.files().size()))));
+    }
+
+    /** Opens {@code columns} of a slice that has a {@link ExternalSlice#file}. */
+    public SplitStream openSlice(ExternalSlice slice, List<Column> columns) {
+        ExternalFile file = requireNonNull(slice.file());
+        RangeReader reader = createReader(file.host());
+        SplitStream splits = readFile(
+                file.object(),
+                () -> file.format() instanceof FileFormat.CsvRange range
+                        ? new CsvSplits(file, range, columns, reader)
+                        : new ParquetReader(file, deleteFiles, reader, scratchDirectory)
+                                .openRowGroups(slice.firstSplitIndex(), slice.splitCount(), columns));
+        return new SplitStream() {
+            @Override
+            public @Nullable SourceSplit readNextSplit(MemoryContext memory) {
+                return readFile(file.object(), () -> Optional.ofNullable(splits.readNextSplit(memory)))
+                        .orElse(null);
+            }
+
+            @Override
+            public void close() {
+                splits.close();
+            }
+        };
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+
+    private FileSummary describeFile(ExternalFile listed, List<Column> boundedColumns, int threadCount) {
+        return readFile(listed.object(), () -> {
+            ExternalFile file = listed.object().size() == ExternalFile.UNKNOWN_SIZE
+                    ? new ExternalFile(
+                            store.getObject(listed.object().location()), listed.name(), listed.format(), null)
+                    : listed;
+            RangeReader reader = createReader(file.host());
+            if (file.format() instanceof FileFormat.Csv csv) {
+                return new CsvProfiler(file.object(), csv, reader).describeFile(threadCount);
+            }
+            try (ParquetReader parquet = new ParquetReader(file, deleteFiles, reader, scratchDirectory)) {
+                return parquet.describeFile(boundedColumns);
+            }
+        });
+    }
+
+    private RangeReader createReader(@Nullable NodeAddress host) {
+        return (object, offset, length) ->
+                host == null || Locations.isS3(object.location()) || host.equals(getAddress())
+                        ? store.openRange(object, offset, length)
+                        : new NodeRanges(transport, host).openRange(object, offset, length);
+    }
+
+    /** Any failure of {@code step} becomes a ZaffreException that names {@code object}. */
+    private static <T> T readFile(StoredObject object, Callable<T> step) {
+        try {
+            return step.call();
+        } catch (Exception e) {
+            if (e instanceof ZaffreException named && named.getMessage().contains(object.location())) {
+                throw named;
+            }
+            throw DataFile.createReadError(
+                    object.location(), e instanceof UncheckedIOException io ? requireNonNull(io.getCause()) : e);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package dev.zaffre.table.load;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import dev.zaffre.common.StoredObject;
+import dev.zaffre.plan.external.Deletion;
+import dev.zaffre.plan.external.ExternalFile;
+import dev.zaffre.plan.external.FileFormat;
+import dev.zaffre.storage.external.ExportManifest;
+import dev.zaffre.storage.external.ExternalFiles;
+import dev.zaffre.storage.file.ContentHash;
+import dev.zaffre.storage.lakehouse.Lakehouses;
+import dev.zaffre.storage.lakehouse.SourceSnapshot;
+import dev.zaffre.storage.object.Locations;
+import dev.zaffre.storage.object.ObjectStore;
+import java.util.List;
+import java.util.TreeMap;
+
+/** Lists the sources that any worker can read, in S3 or in a table format, and gives local CSV files their format. Its methods block. */
+record ObjectListing(
+        ExternalFiles externalFiles, String tableName, SourceOptions options, List<String> tableColumnNames) {
+    /** Returns the objects at or below the S3 {@code location}. See {@link PartitionPaths} for {@code partitionColumns}. */
+    List<ListedFile> listObjects(String location, List<String> partitionColumns) {
+        ObjectStore store = externalFiles.getStore();
+        List<StoredObject> objects = store.listObjects(location);
+        boolean isDirectory = !objects.isEmpty();
+        if (!isDirectory) {
+            objects = store.findObject(location).stream().toList();
+        }
+        new Lakehouses(externalFiles.getStore()).refuseTableFiles(location, objects);
+        String directory = isDirectory ? location : Locations.getDirectory(location);
+        List<StoredObject> dataObjects = isDirectory
+                ? ExportManifest.selectCompleteFiles(store, objects).stream()
+                        .filter(object ->
+                                SourceDirectory.isDataPath(Locations.getRelativePath(directory, object.location())))
+                        .toList()
+                : objects;
+        if (dataObjects.isEmpty()) {
+            throw SourceDirectory.createEmptyPrefixError(location);
+        }
+        FileFormat format = chooseFormat(Lists.transform(dataObjects, StoredObject::location));
+        return dataObjects.stream()
+                .map(object -> {
+                    String relativePath = Locations.getRelativePath(directory, object.location());
+                    String name = tableName + "/"
+                            + PartitionPaths.nameObject(Locations.getKey(directory), relativePath, partitionColumns);
+                    return describeObject(
+                            new ExternalFile(object, name, format, null),
+                            relativePath,
+                            ContentHash.compute(object + "\0" + name));
+                })
+                .toList();
+    }
+
+    /** Returns local {@code files}, with their format unless the node that has them serves them as Parquet. */
+    List<ListedFile> addFormats(List<ListedFile> files) {
+        FileFormat format = chooseFormat(Lists.transform(files, ListedFile::path));
+        return format instanceof FileFormat.Parquet
+                ? files
+                : files.stream()
+                        .map(file -> file.withExternal(new ExternalFile(
+                                new StoredObject(file.realPath(), ExternalFile.UNKNOWN_SIZE, ""),
+                                file.name(),
+                                format,
+                                null)))
+                        .toList();
+    }
+
+    /** The {@link ListedFile#statusHash} of each file changes with its deleted rows. */
+    List<ListedFile> listSnapshotFiles(SourceSnapshot snapshot) {
+        var _ = options.isCsv(List.of());
+        Multiset<String> keys = HashMultiset.create();
+        return snapshot.files().get().stream()
+                .map(file -> {
+                    String key = computeKey(file);
+                    // A table may have added one file twice, and then has its rows twice.
+                    String distinctKey = ContentHash.compute(key + keys.add(key, 1));
+                    return describeObject(
+                            new ExternalFile(
+                                    file.object(),
+                                    tableName + "/" + file.name(),
+                                    file.format(),
+                                    externalFiles.getAddress()),
+                            file.name(),
+                            distinctKey);
+                })
+                .toList();
+    }
+
+    /** The keys of a table are stored, so this text must stay as it is. */
+    private static String computeKey(ExternalFile file) {
+        FileFormat.TableFile format = (FileFormat.TableFile) file.format();
+        StringBuilder key = new StringBuilder(file.object().location())
+                .append('\0')
+                .append(file.object().size());
+        new TreeMap<>(format.constants())
+                .values()
+                .forEach(value -> key.append('\0').append(value.text()));
+        for (Deletion deletion : format.deletions()) {
+            key.append('\0')
+                    .append(
+                            switch (deletion) {
+                                case Deletion.Positions positions ->
+                                    positions.object().location();
+                                case Deletion.Keys keys -> keys.object().location();
+                                case Deletion.StoredVector vector ->
+                                    vector.object().location() + '\0' + vector.offset();
+                                case Deletion.InlineVector vector -> vector.content();
+                            });
+        }
+        return key.toString();
+    }
+
+    private FileFormat chooseFormat(List<String> locations) {
+        return options.isCsv(locations)
+                ? new FileFormat.Csv(options.getCsvOptions(), tableColumnNames)
+                : new FileFormat.Parquet();
+    }
+
+    private static ListedFile describeObject(ExternalFile file, String relativePath, String statusHash) {
+        String location = file.object().location();
+        return new ListedFile(null, location, location, relativePath, file.name(), 0, statusHash, file);
+    }
+}

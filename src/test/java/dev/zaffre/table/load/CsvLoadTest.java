@@ -1,0 +1,216 @@
+package dev.zaffre.table.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.table.load.TableAdministration.Action;
+import dev.zaffre.table.load.TableAdministration.RowCounts;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class CsvLoadTest {
+    private static final AtomicInteger TABLE_COUNT = new AtomicInteger();
+    private static final String CLEAN = "id,day,price,name\n1,2026-01-13,1234.5,Zoë\n2,2026-02-01,,\"a, \"\"b\"\"\"\n";
+
+    @TempDir
+    static Path root;
+
+    private static LoadCluster cluster;
+
+    private final String table = "t" + TABLE_COUNT.incrementAndGet();
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = new LoadCluster(root, Map.of());
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    static Stream<String> listOrdinaryFiles() {
+        return Stream.of(
+                CLEAN,
+                "\uFEFF" + CLEAN.replace("\n", "\r\n") + "\r\n\r\n",
+                CLEAN.replace('\n', '\r').strip(),
+                "Sales, by day\nExported today\n\n" + CLEAN,
+                "Sales,,,\n,,,\n" + CLEAN + ",,,\n",
+                CLEAN.replace("\n", ",\n"),
+                "sep=;\nid;day;price;name\n1;13.01.2026;1.234,5;Zoë\n\n2;01.02.2026;NA;\"a, \"\"b\"\"\"\n",
+                "id\tday\tprice\tname\n1\t1/13/2026\t1,234.5\tZoë\n2\t2/1/2026\t\\N\ta, \"b\"\n",
+                "id, day, price, name\n1, 13-Jan-2026, 1234.5, Zoë\n2, \"Feb 1, 2026\", , \"a, \"\"b\"\"\"\n");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listOrdinaryFiles")
+    void anOrdinaryFileLoadsLikeACleanOne(String text) throws IOException {
+        cluster.addTable(table, writeFile("a.csv", text));
+
+        assertHasCleanRows();
+    }
+
+    @Test
+    void compressedAndTranscodedFilesAreDecoded() throws IOException {
+        Path compressed = writeFile("a.csv.gz", "");
+        try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(compressed))) {
+            output.write(CLEAN.getBytes(StandardCharsets.UTF_16));
+        }
+        cluster.addTable(table, compressed);
+        assertHasCleanRows();
+
+        Path latin = Files.write(writeFile("a.txt", ""), CLEAN.getBytes(StandardCharsets.ISO_8859_1));
+        assertThatThrownBy(() -> loadFile(Action.REPLACE, latin, Map.of("format", "csv"), Map.of()))
+                .hasMessageContaining("a.txt: line 2: the text is not UTF-8");
+        loadFile(Action.REPLACE, latin, Map.of("format", "csv", "encoding", "windows-1252"), Map.of());
+        assertHasCleanRows();
+    }
+
+    @Test
+    void noTypeLosesADigitOrAZero() throws IOException {
+        cluster.addTable(table, writeFile("a.csv", """
+                zip,phone,huge,ratio,flag,at,instant,country,note,gene
+                00501,+4915112345678,9223372036854775808,0.30000000000000004,TRUE,2026-01-02 03:04,2026-01-02T03:04:05Z,NA,"",1E5
+                12345,+4915112345679,1,1e-07,false,2026-01-03,2026-01-02 03:04:05.5+02:00,DE,,2E3
+                """));
+
+        assertThat(cluster.describeTable(table))
+                .containsExactly(
+                        "zip VARCHAR",
+                        "phone VARCHAR",
+                        "huge DECIMAL(38,0)",
+                        "ratio DOUBLE",
+                        "flag BOOLEAN",
+                        "at TIMESTAMP",
+                        "instant TIMESTAMPTZ",
+                        "country VARCHAR",
+                        "note VARCHAR",
+                        "gene VARCHAR");
+        assertThat(cluster.fetchRows("SELECT zip, ratio, instant::TEXT, country, note FROM " + table + " ORDER BY zip"))
+                .containsExactly(
+                        "[\"00501\",0.30000000000000004,\"2026-01-02 03:04:05+00\",\"NA\",\"\"]",
+                        "[\"12345\",1.0E-7,\"2026-01-02 01:04:05.5+00\",\"DE\",null]");
+    }
+
+    static Stream<Arguments> listRefusedFiles() {
+        return Stream.of(
+                Arguments.of(
+                        "id,day\n1,01/01/2026\n2,01/02/2026\n",
+                        "line 3: the value '01/02/2026' of column day may be 2026-02-01 or 2026-01-02"),
+                Arguments.of("id;price\n1;1.234\n", "line 2: the value '1.234' of column price may be 1.234 or 1234"),
+                Arguments.of(
+                        "id,name\n1,\"a\nb\"\n2,b,c\n3,c\n",
+                        "line 4: the record has 3 fields, but the file has 2 columns"),
+                Arguments.of("id,name\n1,a\n2\n", "line 3: the record has 1 fields"),
+                Arguments.of("id,name\n1,a\n2,\"b\n3,c\n", "line 3: a quote is not closed"),
+                Arguments.of("id,name\n1,a\n2,\"b\"c\n", "line 3: a quoted field does not end"),
+                Arguments.of("id,ID\n1,2\n", "line 1: the header has two columns named ID"),
+                Arguments.of("1,5;2\n2,5;3\n", "line 1: the delimiter may be ',' or ';'"),
+                Arguments.of("a@example.com\nb@example.com\n", "line 1: it may be a header or a row"),
+                Arguments.of("", "is empty"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listRefusedFiles")
+    void anAmbiguousFileIsRefusedWithItsLineAndCause(String text, String expectedMessage) throws IOException {
+        Path file = writeFile("a.csv", text);
+
+        assertThatThrownBy(() -> cluster.addTable(table, file)).hasMessageContainingAll("a.csv", expectedMessage);
+    }
+
+    @Test
+    void optionsAndDeclaredTypesReplaceTheInference() throws IOException {
+        Path file = writeFile("a.csv", "007|01/02/2026|1.234|-\n");
+        Map<String, String> options =
+                Map.of("header", "false", "date_order", "mdy", "decimal_separator", ",", "null", "-");
+
+        loadFile(Action.ADD, file, options, Map.of("_c0", "smallint"));
+
+        assertThat(cluster.fetchRows("SELECT * FROM " + table)).containsExactly("[7,\"2026-01-02\",1234,null]");
+        assertThatThrownBy(() -> loadFile(Action.REPLACE, file, options, Map.of("_c1", "integer")))
+                .hasMessageContaining("line 1: the value '01/02/2026' of column _c1 is not a INTEGER");
+        assertThatThrownBy(() -> loadFile(Action.REPLACE, file, options, Map.of("absent", "text")))
+                .hasMessageContaining("--column names [absent]");
+        assertThatThrownBy(() -> loadFile(Action.REPLACE, file, Map.of("sep", ";"), Map.of()))
+                .hasMessageContaining("Unknown option 'sep'");
+    }
+
+    @Test
+    void anAppendKeepsTheTypesOfTheTableUnlessTheyWouldRound() throws IOException {
+        Path directory =
+                writeFile("day=1/a.csv", "code,price\nA1,1.5\n").getParent().getParent();
+        cluster.addTable(table, directory);
+        writeFile("day=2/b.csv", "PRICE;code\n2,25;17\n");
+
+        assertThat(cluster.appendFiles(table, directory)).isEqualTo(new RowCounts(1, 0, false, 1, 0));
+        assertThat(cluster.fetchRows("SELECT code, price::TEXT, day FROM " + table + " ORDER BY day"))
+                .containsExactly("[\"A1\",\"1.50\",1]", "[\"17\",\"2.25\",2]");
+    }
+
+    @Test
+    void aListWithoutAHeaderKeepsItsFirstValue() throws IOException {
+        cluster.addTable(table, writeFile("ids.csv", "5\n\n7\n\n"));
+
+        assertThat(cluster.fetchRows("SELECT count(*), sum(_c0)::BIGINT FROM " + table))
+                .containsExactly("[3,12]");
+    }
+
+    @Test
+    void aLargeFileIsDividedBetweenRecordsAndTypedByItsLastRow() throws IOException {
+        String rows = IntStream.range(0, 100_000)
+                .mapToObj(row -> row + "," + row + ",\"first\r\n\"\"second\"\",\n\",5\" nail of a usual kind\r\n")
+                .collect(Collectors.joining());
+        Path file = writeFile("a.csv", "id,code,text,item\n" + rows + "100000,007,,\n");
+
+        cluster.changeTable(
+                Action.ADD,
+                table,
+                LoadCluster.createSource(
+                        file, Map.of("distribute_by", "range(id)", "file_rows", "30000"), SourceOptions.NONE));
+
+        assertThat(cluster.fetchRows(
+                        "SELECT count(*), count(DISTINCT id), min(code), count(DISTINCT text), count(DISTINCT item) FROM "
+                                + table))
+                .containsExactly("[100001,100001,\"0\",1,1]");
+        Files.writeString(file, "none,1,,\n", StandardOpenOption.APPEND);
+        assertThatThrownBy(() -> loadFile(Action.REPLACE, file, Map.of(), Map.of("id", "integer")))
+                .hasMessageContaining("line 300003: the value 'none' of column id");
+    }
+
+    private void assertHasCleanRows() {
+        assertThat(cluster.describeTable(table))
+                .containsExactly("id BIGINT", "day DATE", "price DECIMAL(18,1)", "name VARCHAR");
+        assertThat(cluster.fetchRows("SELECT id, day, price::TEXT, name FROM " + table + " ORDER BY id"))
+                .containsExactly("[1,\"2026-01-13\",\"1234.5\",\"Zoë\"]", "[2,\"2026-02-01\",null,\"a, \\\"b\\\"\"]");
+    }
+
+    private void loadFile(Action action, Path file, Map<String, String> options, Map<String, String> columnTypes) {
+        cluster.changeTable(
+                action,
+                table,
+                LoadCluster.createSource(file, Map.of(), new SourceOptions(options, columnTypes, null, null)));
+    }
+
+    private Path writeFile(String name, String text) throws IOException {
+        Path file = root.resolve(table).resolve(name);
+        Files.createDirectories(file.getParent());
+        return Files.writeString(file, text);
+    }
+}
