@@ -98,7 +98,7 @@ public final class Coordinator implements Node {
                 registry,
                 user -> ClusterSummary.create(options.nodeId(), isReady(), user, spool, membership.listWorkers()),
                 api);
-        postgresApi = new PostgresApi(authenticator, registry, statements, configuration);
+        postgresApi = new PostgresApi(authenticator, registry, statements, options.directory(), configuration);
         httpServer = new HttpServer(options, metrics, this::isReady, threadCount, monitor, limiter, postgresApi);
     }
 

@@ -30,7 +30,7 @@ sealed interface Command {
             when copy.url() != null ->
                 throw SqlState.FEATURE_NOT_SUPPORTED.createError("COPY TO a URL is not supported");
             case Statement.CopyTo copy ->
-                new Copy(new QueryText(copy.queryText(), statement), CopyOptions.from(copy.options()));
+                new Copy(new QueryText(copy.queryText(), statement), CopyOptions.from(copy.options(), /* isInput= */ false));
             case WriteStatement write -> Write.from(text, write);
             case SessionStatement.DeclareCursor cursor ->
                 new Declare(
@@ -78,6 +78,7 @@ sealed interface Command {
      * A statement whose result is its row count, which follows the {@code tag} if it {@code reportsRowCount}.
      *
      * @param commitsItself whether it cannot be a part of a larger transaction
+     * @param inputOptions present for COPY FROM STDIN
      */
     record Write(
             QueryText query,
@@ -85,15 +86,13 @@ sealed interface Command {
             String tag,
             boolean reportsRowCount,
             boolean createsTemporary,
-            boolean commitsItself)
+            boolean commitsItself, @Nullable CopyOptions inputOptions)
             implements Command {
         static final Write COMMIT = new Write(
                 new QueryText("COMMIT", 0, Set.of(), new SessionStatement.Commit()),
                 "COMMIT",
                 "COMMIT",
-                false,
-                false,
-                false);
+                false, false, false, null);
 
         static Write from(QueryText text, WriteStatement statement) {
             String name = statement.getCommandName();
@@ -121,7 +120,8 @@ sealed interface Command {
                     countedTag != null,
                     createsTemporary,
                     statement instanceof WriteStatement.AlterTable alter
-                            && alter.alteration() instanceof WriteStatement.SetProperties);
+                            && alter.alteration() instanceof WriteStatement.SetProperties,
+ statement instanceof WriteStatement.CopyFrom copy && copy.url() == null ? CopyOptions.from(copy.options(), /* isInput= */ true) : null);
         }
     }
 

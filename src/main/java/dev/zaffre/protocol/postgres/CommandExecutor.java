@@ -1,6 +1,11 @@
 package dev.zaffre.protocol.postgres;
 
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.columnar.Column;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Shorts;
 import dev.zaffre.protocol.postgres.Command.Copy;
 import dev.zaffre.protocol.postgres.Command.Declare;
 import dev.zaffre.protocol.postgres.Command.EmptyCommand;
@@ -36,6 +41,9 @@ final class CommandExecutor {
     private final Transaction transaction;
     private final Steps steps;
     private final MessageWriter writer;
+
+ /** Present during COPY FROM STDIN. */
+ private @Nullable CopyUpload upload;
 
     CommandExecutor(
             QueryRunner runner,
@@ -169,6 +177,50 @@ final class CommandExecutor {
             throw SqlState.INVALID_CURSOR_NAME.createError(
                     "The portal has already executed its " + write.commandName());
         }
+        CopyOptions options = write.inputOptions();
+        if (options == null) {
+            runWrite(portal, write, commits);
+            return;
+        }
+        List<Column> columns = runner.describeQuery(write.query(), List.of()).columns();
+        CopyUpload opened = runner.createUpload(options, columns);
+        upload = opened;
+        steps.addGuardedStep(() -> {
+            opened.openFile();
+            writer.writeCopyStart(/* isInput= */ true, options.isBinary(), columns.size());
+            writer.flush();
+            steps.suspendSteps();
+            steps.addStep(() -> {
+                runner.getWrites().setNextUpload(opened.finishFile());
+                runWrite(portal, write, commits);
+            });
+        }, this::closeUpload);
+        steps.addStep(this::closeUpload);
+    }
+
+    /** Handles a message during COPY FROM STDIN. */
+    void continueUpload(FrontendMessage message) {
+        if (message instanceof FrontendMessage.CopyDone) {
+            return;
+        }
+        switch (message) {
+            case FrontendMessage.CopyData data -> requireNonNull(upload).appendBytes(data.bytes().array());
+            case FrontendMessage.Flush _, FrontendMessage.Sync _ -> {}
+            case FrontendMessage.CopyFail failure -> throw SqlState.QUERY_CANCELED.createError("The client has aborted COPY: " + failure.reason());
+            default -> throw SqlState.PROTOCOL_VIOLATION.createError("Expected the data of COPY, but received " + message.getClass().getSimpleName());
+        }
+        steps.suspendSteps();
+    }
+
+    void closeUpload() {
+        if (upload != null) {
+            upload.close();
+            upload = null;
+            runner.getWrites().setNextUpload(null);
+        }
+    }
+
+    private void runWrite(Portal portal, Write write, boolean commits) {
         portal.startQuery(runner);
         steps.addStep(() -> portal.getResult()
                 .readUpdateCount(
@@ -213,12 +265,18 @@ final class CommandExecutor {
     }
 
     private void copyRows(ResultCursor result, CopyOptions options) {
-        RowEncoder encoder = new CopyRowEncoder(options, parameters.getZone());
-        writer.writeCopyStart(result.getColumns().size());
-        if (options.hasHeader()) {
+        int columnCount = result.getColumns().size();
+        RowEncoder encoder = options.isBinary()
+                ? new BinaryCopyEncoder(new DataRowEncoder(Formats.BINARY, columnCount, parameters.getZone()))
+                : new CopyRowEncoder(options, parameters.getZone());
+        writer.writeCopyStart(/* isInput= */ false, options.isBinary(), columnCount);
+        if (options.header() != CopyOptions.Header.ABSENT) {
             result.sendColumnNames(encoder, writer);
         }
         result.sendRows(Long.MAX_VALUE, encoder, writer, rowCount -> {
+            if (options.isBinary()) {
+                writer.writeCopyData(Bytes.concat(rowCount == 0 ? BinaryCopyDecoder.HEADER : new byte[0], Shorts.toByteArray(BinaryCopyDecoder.TRAILER)));
+            }
             writer.writeSignal(Signal.COPY_DONE);
             writer.writeCommandComplete("COPY " + rowCount);
         });

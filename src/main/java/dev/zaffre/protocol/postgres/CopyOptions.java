@@ -1,43 +1,105 @@
 package dev.zaffre.protocol.postgres;
 
-import dev.zaffre.sql.ast.Option;
 import java.util.HashMap;
+import com.google.common.collect.ImmutableMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Pattern;
+import dev.zaffre.sql.ast.Option;
+import java.nio.charset.StandardCharsets;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** The options of COPY TO, in the text format or else as CSV. */
-record CopyOptions(boolean isCsv, char delimiter, String nullText, boolean hasHeader) {
-    private static final Map<String, Pattern> VALUE_PATTERNS_BY_OPTION = Map.of(
-            "format", Pattern.compile("text|csv"),
-            "delimiter", Pattern.compile("[\\x01-\\x7f&&[^\\p{Alnum}\\r\\n\\\\\".]]"),
-            "null", Pattern.compile("[ -~&&[^\"]]{0,32}"),
-            "header", Pattern.compile("(?i)true|false|on|off|0|1"),
-            "encoding", Pattern.compile("(?i)utf-?8"));
+import java.nio.charset.Charset;
 
-    static CopyOptions from(List<Option> optionList) {
-        Map<String, String> options = new HashMap<>();
-        optionList.forEach(option -> options.put(option.name(), option.value()));
-        options.forEach(CopyOptions::checkOption);
-        boolean isCsv = options.getOrDefault("format", "text").equals("csv");
-        String delimiter = options.getOrDefault("delimiter", isCsv ? "," : "\t");
-        String nullText = options.getOrDefault("null", isCsv ? "" : "\\N");
-        if (nullText.contains(delimiter)) {
-            throw SqlState.INVALID_PARAMETER_VALUE.createError(
-                    "The NULL text '" + nullText + "' contains the delimiter");
-        }
-        return new CopyOptions(
-                isCsv,
-                delimiter.charAt(0),
-                nullText,
-                options.getOrDefault("header", "off").matches("(?i)true|on|1"));
+/** The options of COPY. Only its input may have another {@code quote}, {@code escape} or {@code charset}. */
+record CopyOptions(Format format, char delimiter, String nullText, Header header, char quote, char escape, Charset charset) {
+    enum Format {
+        TEXT,
+        CSV,
+        BINARY,
+        PARQUET
     }
 
-    private static void checkOption(String name, String value) {
-        Pattern pattern = VALUE_PATTERNS_BY_OPTION.get(name);
-        if (pattern == null || !pattern.matcher(value).matches()) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.createError(
-                    "COPY does not support the option %s '%s'".formatted(name, value));
+    /** MATCH requires the names of the target columns. */
+    enum Header {
+        ABSENT,
+        PRESENT,
+        MATCH
+    }
+
+    private static final Map<String, String> OUTPUT_PATTERNS_BY_OPTION = Map.of(
+            "format", "(?i)text|csv|binary",
+            "delimiter", "[\\x01-\\x7f&&[^\\p{Alnum}\\r\\n\\\\\".]]",
+            "null", "[ -~&&[^\"]]{0,32}",
+            "header", "(?i)true|false|on|off|0|1",
+            "encoding", "(?i)utf-?8");
+
+    private static final Map<String, String> INPUT_PATTERNS_BY_OPTION = ImmutableMap.<String, String>builder()
+            .putAll(OUTPUT_PATTERNS_BY_OPTION)
+            .put("format", "(?i)text|csv|binary|parquet")
+            .put("header", "(?i)true|false|on|off|0|1|match")
+            .put("encoding", "(?i)utf-?8|latin1|iso-?8859-?1|win(dows-)?125[0-8]")
+            .put("quote", "[\\x01-\\x7f&&[^\\r\\n]]")
+            .put("escape", "[\\x01-\\x7f&&[^\\r\\n]]")
+            .put("freeze", "(?i)true|false|on|off|0|1")
+            .buildKeepingLast();
+
+    static CopyOptions from(List<Option> optionList, boolean isInput) {
+        Map<String, String> options = new HashMap<>();
+        optionList.forEach(option -> options.put(option.name(), option.value()));
+        options.forEach((name, value) -> {
+            String pattern = (isInput ? INPUT_PATTERNS_BY_OPTION : OUTPUT_PATTERNS_BY_OPTION).get(name);
+            if (pattern == null || !value.matches(pattern)) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.createError("COPY does not support the option %s '%s'".formatted(name, value));
+            }
+        });
+        Format format = Format.valueOf(options.getOrDefault("format", "text").toUpperCase(Locale.ROOT));
+        for (String name : listInapplicableOptions(format)) {
+            if (options.containsKey(name)) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.createError("The option %s does not apply to the format %s".formatted(name, format));
+            }
         }
+        String delimiter = options.getOrDefault("delimiter", format == Format.CSV ? "," : "\t");
+        String nullText = options.getOrDefault("null", format == Format.CSV ? "" : "\\N");
+        String quote = options.getOrDefault("quote", "\"");
+        if (nullText.contains(delimiter) || quote.equals(delimiter)) {
+            throw SqlState.INVALID_PARAMETER_VALUE.createError("The NULL text '" + nullText + "' or the quote contains the delimiter");
+        }
+        String header = options.getOrDefault("header", "off").toLowerCase(Locale.ROOT);
+        return new CopyOptions(
+                format,
+                delimiter.charAt(0),
+                nullText,
+                switch (header) {
+                    case "match" -> Header.MATCH;
+                    case "true", "on", "1" -> Header.PRESENT;
+                    default -> Header.ABSENT;
+                },
+                quote.charAt(0),
+                options.getOrDefault("escape", quote).charAt(0),
+                parseCharset(options.getOrDefault("encoding", "utf8").toLowerCase(Locale.ROOT)));
+    }
+
+    boolean isCsv() {
+        return format == Format.CSV;
+    }
+
+    boolean isBinary() {
+        return format == Format.BINARY || format == Format.PARQUET;
+    }
+
+    private static List<String> listInapplicableOptions(Format format) {
+        return switch (format) {
+            case CSV -> List.of();
+            case TEXT -> List.of("quote", "escape");
+            case BINARY, PARQUET -> List.of("quote", "escape", "delimiter", "null", "header");
+        };
+    }
+
+    private static Charset parseCharset(String name) {
+        if (name.startsWith("win")) {
+            return Charset.forName("windows-" + name.substring(name.indexOf('1')));
+        }
+        return name.startsWith("utf") ? UTF_8 : StandardCharsets.ISO_8859_1;
     }
 }

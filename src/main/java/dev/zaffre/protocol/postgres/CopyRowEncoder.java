@@ -9,8 +9,8 @@ import java.util.Arrays;
 
 /** Writes CopyData messages in COPY's text or CSV format. */
 final class CopyRowEncoder implements RowEncoder {
-    private static final String CONTROL_CHARACTERS = "\b\f\n\r\t\013";
-    private static final String CONTROL_ESCAPES = "bfnrtv";
+    static final String CONTROL_CHARACTERS = "\b\f\n\r\t\013";
+    static final String CONTROL_ESCAPES = "bfnrtv";
     /** Alone on a line, it would end the data for COPY FROM. */
     private static final byte[] END_MARKER = {'\\', '.'};
 

@@ -34,6 +34,15 @@ sealed interface FrontendMessage {
 
     record Close(boolean isPortal, String name) implements FrontendMessage {}
 
+    /** A message of COPY FROM STDIN. Outside one, it is ignored, because the client may not have read the error that ended it. */
+    sealed interface CopyMessage extends FrontendMessage {}
+
+    record CopyData(ByteBuffer bytes) implements CopyMessage {}
+
+    record CopyDone() implements CopyMessage {}
+
+    record CopyFail(String reason) implements CopyMessage {}
+
     record Flush() implements FrontendMessage {}
 
     record Sync() implements FrontendMessage {}

@@ -137,7 +137,10 @@ final class MessageDecoder extends ByteToMessageDecoder {
             case 'D' -> new Describe(readPortalFlag(body), readString(body));
             case 'E' -> new Execute(readString(body), readMaxRowCount(body));
             case 'C' -> new Close(readPortalFlag(body), readString(body));
-            case 'H' -> new Flush();
+            case 'd' -> new FrontendMessage.CopyData(readBytes(body, body.readableBytes()));
+ case 'c' -> new FrontendMessage.CopyDone();
+ case 'f' -> new FrontendMessage.CopyFail(readString(body));
+ case 'H' -> new Flush();
             case 'S' -> new Sync();
             case 'X' -> new Terminate();
             default -> throw createError("The message type 0x%02x is not supported".formatted(type));

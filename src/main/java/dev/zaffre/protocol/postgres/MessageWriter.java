@@ -123,9 +123,18 @@ final class MessageWriter {
         });
     }
 
-    /** Announces that the whole output and each column are text. */
-    void writeCopyStart(int columnCount) {
-        writeMessage('H', () -> buffer.writeByte(0).writeShort(columnCount).writeZero(Short.BYTES * columnCount));
+    /** Announces the input or the output of COPY, whose columns all have one format. */
+    void writeCopyStart(boolean isInput, boolean isBinary, int columnCount) {
+        writeMessage(isInput ? 'G' : 'H', () -> {
+            buffer.writeBoolean(isBinary).writeShort(columnCount);
+            for (int index = 0; index < columnCount; index++) {
+                buffer.writeShort(isBinary ? 1 : 0);
+            }
+        });
+    }
+
+    void writeCopyData(byte[] bytes) {
+        writeMessage('d', () -> buffer.writeBytes(bytes));
     }
 
     /** {@code severity} is ERROR, or FATAL if the connection closes. */

@@ -1,5 +1,8 @@
 package dev.zaffre.protocol.postgres;
 
+import java.nio.file.Path;
+import dev.zaffre.common.ScratchDirectories;
+
 import dev.zaffre.common.Configuration;
 import dev.zaffre.coordinator.access.Authenticator;
 import dev.zaffre.coordinator.query.QueryRegistry;
@@ -39,12 +42,14 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
     private final Authenticator authenticator;
     private final QueryRegistry registry;
     private final WriteEngine catalog;
+ private final Path uploadDirectory;
     private final SendLimiter sendLimiter;
     private final Duration handshakeTimeout;
     private final Duration idleTimeout;
 
     public PostgresApi(
-            Authenticator authenticator, QueryRegistry registry, WriteEngine catalog, Configuration configuration) {
+            Authenticator authenticator, QueryRegistry registry, WriteEngine catalog, Path nodeDirectory, Configuration configuration) {
+ uploadDirectory = ScratchDirectories.prepareDirectory(nodeDirectory.toAbsolutePath().resolve("uploads"), "*.parquet");
         this.authenticator = authenticator;
         this.registry = registry;
         this.catalog = catalog;
@@ -76,7 +81,7 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
                                     registry,
                                     catalog,
                                     user,
-                                    catalog.createTransaction(),
+                                    catalog.createTransaction(), uploadDirectory,
                                     parameters,
                                     cancellation,
                                     steps,

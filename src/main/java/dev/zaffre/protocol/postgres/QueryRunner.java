@@ -1,5 +1,9 @@
 package dev.zaffre.protocol.postgres;
 
+import dev.zaffre.columnar.Column;
+import java.nio.file.Path;
+import dev.zaffre.coordinator.admission.ResourceGroup;
+
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.zaffre.columnar.Type;
@@ -40,6 +44,7 @@ final class QueryRunner {
     private final QueryCatalog catalog;
     private final User user;
     private final WriteTransaction writes;
+ private final Path uploadDirectory;
     private final SessionParameters parameters;
     private final Cancellation cancellation;
     private final Steps steps;
@@ -49,8 +54,7 @@ final class QueryRunner {
             QueryRegistry registry,
             QueryCatalog catalog,
             User user,
-            WriteTransaction writes,
-            SessionParameters parameters,
+            WriteTransaction writes, Path uploadDirectory, SessionParameters parameters,
             Cancellation cancellation,
             Steps steps,
             SendLimiter sendLimiter) {
@@ -60,6 +64,7 @@ final class QueryRunner {
         this.catalog = catalog;
         this.user = user;
         this.writes = writes;
+ this.uploadDirectory = uploadDirectory;
         this.parameters = parameters;
         this.cancellation = cancellation;
     }
@@ -71,6 +76,12 @@ final class QueryRunner {
 
     WriteTransaction getWrites() {
         return writes;
+    }
+
+    CopyUpload createUpload(CopyOptions options, List<Column> columns) {
+        ResourceGroup group = registry.createOwner(user, 0, "COPY").group();
+        return new CopyUpload(
+                uploadDirectory, options, columns, Math.min(group.spoolLimit(), group.storageLimit()), registry.openClientHeap(user, "COPY buffers", /* isInteractive= */ false));
     }
 
     ZoneId getZone() {

@@ -58,7 +58,14 @@ final class Session implements AutoCloseable {
 
     /** Begins the response to {@code message}, which {@link #continueResponse} writes. */
     void handleMessage(FrontendMessage message) {
-        if (cancellation.isSessionCancelled() || (isSkippingUntilSync && !(message instanceof Sync))) {
+        if (steps.isSuspended()) {
+            steps.resumeSteps(() -> {
+                cancellation.checkNotCancelled();
+                executor.continueUpload(message);
+            });
+            return;
+        }
+        if (cancellation.isSessionCancelled() || message instanceof FrontendMessage.CopyMessage || (isSkippingUntilSync && !(message instanceof Sync))) {
             return;
         }
         if (isIdle) {
@@ -77,8 +84,8 @@ final class Session implements AutoCloseable {
     CompletableFuture<?> continueResponse() {
         try {
             CompletableFuture<?> blocker = steps.runSteps();
-            if (blocker != null) {
-                return blocker;
+            if (blocker != null || steps.isSuspended()) {
+ return blocker;
             }
         } catch (RuntimeException e) {
             PostgresException error = PostgresException.from(e);
@@ -115,7 +122,7 @@ final class Session implements AutoCloseable {
 
     /** Returns whether the client has yet to end a transaction or to close a cursor. */
     boolean hasOpenWork() {
-        return transaction.getStatus() != TransactionStatus.IDLE || transaction.hasWrites() || objects.hasPortals();
+        return transaction.getStatus() != TransactionStatus.IDLE || transaction.hasWrites() || objects.hasPortals() || steps.isSuspended();
     }
 
     void reportFatalError(Throwable cause) {
@@ -125,7 +132,8 @@ final class Session implements AutoCloseable {
     @Override
     public void close() {
         objects.close();
-        runner.getWrites().close();
+        executor.closeUpload();
+ runner.getWrites().close();
     }
 
     private void beginStatement(Runnable statement) {
@@ -152,8 +160,7 @@ final class Session implements AutoCloseable {
     }
 
     private void executePortal(Portal portal, long maxRowCount) {
-        if (portal.getStatement().getCommand() instanceof Command.Write
-                && transaction.getStatus() == TransactionStatus.IDLE) {
+        if (portal.getStatement().getCommand() instanceof Command.Write write && write.inputOptions() == null && transaction.getStatus() == TransactionStatus.IDLE) {
             pendingWrite = portal;
         } else {
             executor.executePortal(portal, maxRowCount, /* isLastStatement= */ false);

@@ -15,6 +15,7 @@ final class Steps {
 
     private final ArrayDeque<Step> pendingSteps = new ArrayDeque<>();
     private final List<Step> addedSteps = new ArrayList<>();
+ private boolean isSuspended;
 
     void addStep(Runnable action) {
         addedSteps.add(new Step(null, action, () -> {}));
@@ -33,6 +34,21 @@ final class Steps {
         });
     }
 
+    /** Makes the remaining steps wait for the client's next message. */
+    void suspendSteps() {
+        isSuspended = true;
+    }
+
+    boolean isSuspended() {
+        return isSuspended;
+    }
+
+    /** Runs {@code action} ahead of the suspended steps. */
+    void resumeSteps(Runnable action) {
+        isSuspended = false;
+        addStep(action);
+    }
+
     /** Returns the future after which to call again, or null if no step remains. If a step throws, the others are dropped. */
     @Nullable
     CompletableFuture<?> runSteps() {
@@ -41,7 +57,7 @@ final class Steps {
                 addedSteps.reversed().forEach(pendingSteps::addFirst);
                 addedSteps.clear();
                 Step step = pendingSteps.peekFirst();
-                if (step == null) {
+                if (step == null || isSuspended) {
                     return null;
                 }
                 if (step.blocker() != null && !step.blocker().isDone()) {
@@ -51,7 +67,8 @@ final class Steps {
             }
         } catch (RuntimeException | Error e) {
             List<Step> droppedSteps = List.copyOf(pendingSteps);
-            pendingSteps.clear();
+            isSuspended = false;
+ pendingSteps.clear();
             addedSteps.clear();
             droppedSteps.forEach(step -> step.failureAction().run());
             throw e;

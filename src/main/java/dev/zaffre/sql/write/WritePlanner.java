@@ -66,7 +66,8 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
                 new InsertPlanner(insert, getResolver()).planInsertion(planner, statement);
             case WriteStatement.Update update -> createPlanner(update).planChange(planner, statement);
             case WriteStatement.Delete delete -> createPlanner(delete).planChange(planner, statement);
-            case WriteStatement.Truncate truncate -> planTruncation(truncate);
+            case WriteStatement.CopyFrom copy when copy.url() == null -> new Upload(copy, getResolver(), statement);
+ case WriteStatement.Truncate truncate -> planTruncation(truncate);
             case WriteStatement.AlterTable alter ->
                 switch (alter.alteration()) {
                     case WriteStatement.SetProperties change ->
@@ -92,10 +93,13 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
         };
     }
 
-    /** The values of the parameters may be absent. */
+    /** The values of the parameters may be absent. The columns of COPY FROM STDIN are those of its input. */
     public StatementDescription describeStatement() {
         Statement syntax = QueryPlanner.parseStatement(statement, /* isDescribed= */ true);
         WriteAuthorizer.authorizeStatement(syntax, getResolver());
+        if (syntax instanceof WriteStatement.CopyFrom copy && copy.url() == null) {
+            return new StatementDescription(new Upload(copy, getResolver(), statement).getColumns(), List.of(), 0);
+        }
         Query query = switch (syntax) {
             case WriteStatement.CreateTableAs create -> create.query();
             case WriteStatement.Insert insert -> new InsertPlanner(insert, getResolver()).createTypedQuery();

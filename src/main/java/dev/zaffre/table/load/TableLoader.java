@@ -64,6 +64,11 @@ public final class TableLoader {
         } while (!change.commitTable(base, name, table == null ? null : createVersion(table, name, base)));
     }
 
+    /** Stores the rows of {@code source} like those of a new table, and commits nothing. */
+    public Manifest writeSource(String name, Source source, TableSet tables) throws IOException {
+        return writeTable(name, source, tables).manifest();
+    }
+
     public static void requireValidName(String name) {
         if (!TABLE_NAME.matcher(name).matches()) {
             throw new ZaffreException(

@@ -1,5 +1,7 @@
 package dev.zaffre.table.transaction;
 
+import java.nio.file.Path;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteTransaction implements SqlStatement.TransactionHandle, AutoCloseable {
     /** A rollback invalidates it, so that a cancelled statement that is still running stages nothing. */
-    public record Ticket(long rollbackCount, boolean commitsStatement) {}
+    public record Ticket(long rollbackCount, boolean commitsStatement, @Nullable Path upload) {}
 
     private final CoordinatorCatalog catalog;
     private final TablePins pins;
@@ -54,6 +56,9 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     @GuardedBy("this")
     private boolean commitsNextStatement = true;
 
+ @GuardedBy("this")
+ private @Nullable Path nextUpload;
+
     @GuardedBy("this")
     private @Nullable String temporarySchema;
 
@@ -72,8 +77,13 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         commitsNextStatement = commits;
     }
 
-    public synchronized Ticket createTicket() {
-        return new Ticket(rollbackCount, commitsNextStatement);
+    /** Names the Parquet file with the rows of the next COPY FROM STDIN. */
+ public synchronized void setNextUpload(@Nullable Path file) {
+ nextUpload = file;
+ }
+
+ public synchronized Ticket createTicket() {
+        return new Ticket(rollbackCount, commitsNextStatement, nextUpload);
     }
 
     /** Returns a value for {@link #rollBackTo}, which is 0 if there is nothing to commit. */

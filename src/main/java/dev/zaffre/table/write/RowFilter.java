@@ -1,5 +1,7 @@
 package dev.zaffre.table.write;
 
+import dev.zaffre.plan.RelationName;
+
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
@@ -48,7 +50,7 @@ record RowFilter(List<Column> storedColumns, List<Column> readColumns, List<Expr
         List<Expression> checks = new ArrayList<>(conjuncts);
         for (TableProperties.ColumnConstraint constraint : target.properties().constraints()) {
             Expression value = findColumn(constraint.column()).orElse(new Literal(Type.VARCHAR, null));
-            String column = "Column \"%s\" of table %s".formatted(constraint.column(), target.tableName());
+            String column = "Column \"%s\" of table %s".formatted(constraint.column(), RelationName.formatKey(target.tableName()));
             if (constraint.isNotNull()) {
                 checks.add(refuseIf(
                         createCondition(ScalarFunction.IS_NULL, value),

@@ -1,5 +1,14 @@
 package dev.zaffre.table.write;
 
+import dev.zaffre.table.transaction.CatalogDraft;
+import dev.zaffre.common.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Path;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.table.load.TableAdministration;
+import dev.zaffre.sql.write.Upload;
+import dev.zaffre.common.ZaffreException;
+
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -70,6 +79,26 @@ record RowWriter(
 
         Manifest files = writeRows(table, rows);
         return new PreparedWrite(createChange(table, List.of(), files), tableName, files.schema()::rowCount);
+    }
+
+    /** The workers first load {@code file} as it is, and then convert its rows like those of an INSERT. */
+    PreparedWrite copyRows(Upload upload, Path file, TableLoader loader) {
+        String name = ScratchTable.createName();
+        int replicaCount = tables.getTables().getReadableTable(upload.getTableName()).getManifest().replicaCount();
+        Manifest loaded;
+        try {
+            loaded = loader.writeSource(name, new TableAdministration.Source(file.toString(), false, replicaCount), tables.getTables());
+        } catch (IOException e) {
+            throw CatalogDraft.createManifestError(e);
+        } catch (ZaffreException e) {
+            throw e.getCode() == ErrorCode.DATA_CORRUPT
+                    ? new ZaffreException(ErrorCode.INVALID_VALUE, String.valueOf(e.getMessage()).replace(name + "/" + file.getFileName(), "the data of COPY"), e)
+                    : e;
+        }
+        try (ScratchTable source = ScratchTable.open(tables, loaded, services.pins(), blobs)) {
+            QueryPlan query = context.planInternalQuery(source.tables(), Map.of("upload", source.getSchema()), "SELECT * FROM upload");
+            return insertRows(upload.getTableName(), upload.createRows(query));
+        }
     }
 
     /** With {@code isCommitted}, it also removes the matching rows that other transactions append before the commit. */

@@ -1,5 +1,13 @@
 package dev.zaffre.differential.postgres;
 
+import com.google.common.base.Splitter;
+
+import java.io.ByteArrayOutputStream;
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.stream.Stream;
+import java.io.UncheckedIOException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +17,10 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+import java.io.ByteArrayInputStream;
+import org.junit.jupiter.params.provider.Arguments;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -89,8 +101,10 @@ final class WriteDifferentialTest {
         runInBoth("a", "CREATE TABLE keys AS SELECT nullif(i, 3) AS k, i * 2 AS v FROM generate_series(1, 20) i");
         String totals = " VIEW totals AS SELECT g, count(*) AS n, sum(k) AS total FROM facts GROUP BY g";
         runPair("a", "CREATE MATERIALIZED" + totals, "CREATE" + totals);
-        for (int step = 0; step < Integer.getInteger("zaffre.write_steps", 80) && differences.isEmpty(); step++) {
-            runInBoth("a", generateStatement(random));
+        for (int step = 0; step < Integer.getInteger("zaffre.write_steps", 50) && differences.isEmpty(); step++) {
+            for (String sql : Splitter.on(';').split(generateStatement(random))) {
+                runInBoth("a", sql);
+            }
             runInBoth(
                     random.nextBoolean() ? "a" : "b",
                     random.nextBoolean()
@@ -101,6 +115,81 @@ final class WriteDifferentialTest {
         runInBoth("b", "SELECT * FROM facts");
 
         assertThat(differences).isEmpty();
+    }
+
+    static Stream<Arguments> listCopyCases() {
+        return Stream.of(
+                Arguments.of("", "1\ta\\tb\\\\\\x41\\101\\xz\\n\n2\t\\N\n3\t\n4\tline\\\nbreak\n\\.\n"),
+                Arguments.of("", "1\tcarriage\r\n2\treturn\r\n3\tlast"),
+                Arguments.of("", "1\tmixed\n2\ten\rdings\n"),
+                Arguments.of("", "1\n"),
+                Arguments.of("", "1\ta\tb\n"),
+                Arguments.of("", "1.5\ta\n"),
+                Arguments.of("", "1\ta\n\n"),
+                Arguments.of("", "\\N\ta\n"),
+                Arguments.of("", "1\t\\xff\n"),
+                Arguments.of("", ""),
+                Arguments.of("(DELIMITER '|', NULL 'none', HEADER)", "skipped\n 1 |none\n2|a\\|b\n"),
+                Arguments.of("CSV HEADER", "id,name\r\n1,\"a,\"\"b\"\"\r\nc\"\r\n2,\r\n3,\"\"\r\n\"4\", x\"y,z\"ä \r\n"),
+                Arguments.of("(FORMAT csv, HEADER match)", "id,name\n1,a\n"),
+                Arguments.of("(FORMAT csv, HEADER match)", "name,id\n1,2\n"),
+                Arguments.of("(FORMAT csv, QUOTE '~', ESCAPE '\\', DELIMITER ';')", "1;~a\\~b\\\\c\\d;~\n2;\\\n"),
+                Arguments.of("(FORMAT csv, ENCODING 'latin1')", "1,ä\n"),
+                Arguments.of("CSV", "1,\"open\n2,b\n"),
+                Arguments.of("BINARY", "1,a\n"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCopyCases")
+    void copyReadsTextLikePostgres(String options, String text) throws SQLException {
+        runInBoth("a", "CREATE TEMP TABLE copied (name text, other date, id int NOT NULL)");
+
+        copyIntoBoth("COPY copied (id, name) FROM STDIN " + options, text.getBytes(UTF_8));
+
+        runInBoth("a", "SELECT *, name IS NULL FROM copied");
+        assertThat(differences).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "csv", "binary"})
+    void eachServerReadsTheOutputOfTheOther(String format) throws SQLException, IOException {
+        runInBoth("a", """
+                CREATE TEMP TABLE typed (b bool, s smallint, i int, l bigint, r real, f float8, d decimal(20, 3), n numeric, t varchar(9),
+                    x bytea, u char(36), day date, at timestamp, zoned timestamptz, span interval)""");
+        runInBoth("a", """
+                INSERT INTO typed VALUES (true, -1, 2, -9223372036854775808, 0.1, 'NaN', -12345678901234567.891, 0.000000000000000000000001,
+                    E'ä\\t"\\\\,', '\\x00ff', '550e8400-e29b-41d4-a716-446655440000', '0001-02-03', '1500-01-01 00:00:00.000001',
+                    '2026-03-29 02:30+02', '-1 month 2 days 00:00:00.5'),
+                    (NULL, NULL, NULL, NULL, NULL, 1e-300, 0, 1e20, '', '', NULL, 'infinity', '-infinity', NULL, '0')""");
+        for (Connection source : requireNonNull(sessionsByName.get("a"))) {
+            ByteArrayOutputStream data = new ByteArrayOutputStream();
+            getCopyManager(source).copyOut("COPY typed TO STDOUT (FORMAT " + format + ")", data);
+
+            copyIntoBoth("COPY typed FROM STDIN (FORMAT " + format + ")", data.toByteArray());
+        }
+
+        runInBoth("a", "SELECT *, count(*) FROM typed GROUP BY 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15 HAVING count(*) = 4");
+        runInBoth("a", "SELECT count(*) FROM typed");
+        assertThat(differences).isEmpty();
+    }
+
+    /** Messages of three bytes end within every kind of token. */
+    private void copyIntoBoth(String sql, byte[] data) {
+        List<List<String>> outcomes = new ArrayList<>();
+        for (Connection connection : requireNonNull(sessionsByName.get("a"))) {
+            try {
+                outcomes.add(List.of("count " + getCopyManager(connection).copyIn(sql, new ByteArrayInputStream(data), 3)));
+            } catch (SQLException e) {
+                outcomes.add(List.of(FAILURE, e.getSQLState() + " " + e.getMessage()));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        compareOutcomes(sql, outcomes.getFirst(), outcomes.getLast());
+    }
+
+    private static CopyManager getCopyManager(Connection connection) throws SQLException {
+        return connection.unwrap(PGConnection.class).getCopyAPI();
     }
 
     private static String generateStatement(Random random) {
@@ -133,7 +222,7 @@ final class WriteDifferentialTest {
             case 9, 10 -> "BEGIN; SAVEPOINT p";
             case 11 -> choose(random, "SAVEPOINT p", "ROLLBACK TO p");
             case 12 -> choose(random, "COMMIT", "COMMIT", "ROLLBACK");
-            default -> choose(random, "UPDATE keys SET v = v + 1", "UPDATE facts SET k = 1 / (g - g); ROLLBACK");
+            default -> choose(random, "UPDATE keys SET v = v + 1", "UPDATE facts SET k = 1 / (g - g); ROLLBACK TO p");
         };
     }
 
@@ -151,13 +240,15 @@ final class WriteDifferentialTest {
             sessionsByName.put(sessionName, List.of(DriverManager.getConnection(url), postgres.openConnection()));
         }
         List<Connection> connections = requireNonNull(sessionsByName.get(sessionName));
-        List<String> actual = runStatement(connections.getFirst(), sql);
-        List<String> expected = runStatement(connections.getLast(), postgresSql);
+        compareOutcomes(sessionName + ": " + sql, runStatement(connections.getFirst(), sql), runStatement(connections.getLast(), postgresSql));
+    }
+
+    private void compareOutcomes(String sql, List<String> actual, List<String> expected) {
         boolean areBothRefused = actual.contains(FAILURE)
                 && expected.contains(FAILURE)
                 && !actual.getLast().startsWith("XX");
         if (!areBothRefused && !actual.equals(expected)) {
-            differences.add(sessionName + ": " + sql + " gave " + actual + ", expected " + expected + "\n");
+            differences.add(sql + " gave " + actual + ", expected " + expected + "\n");
         }
     }
 

@@ -212,7 +212,7 @@ class PostgresClientsTest {
             SELECT * FROM missing                | 42P01
             SELECT 1 / (quantity * 0) FROM sales | 22012
             VACUUM sales                    | 0A000
-            COPY sales FROM STDIN                | 0A000
+            COPY sales FROM PROGRAM                | 0A000
             BEGIN ISOLATION LEVEL SERIALIZABLE   | 0A000
             FETCH BACKWARD 1 FROM c              | 0A000
             DECLARE c CURSOR FOR SELECT 1        | 25P01

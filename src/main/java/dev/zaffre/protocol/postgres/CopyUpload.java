@@ -1,0 +1,152 @@
+package dev.zaffre.protocol.postgres;
+
+import java.util.ArrayList;
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.coordinator.query.ClientHeap;
+import dev.zaffre.columnar.Column;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.MemoryPool;
+import org.jspecify.annotations.Nullable;
+import dev.zaffre.storage.parquet.ParquetOutput;
+import java.nio.file.Path;
+import dev.zaffre.common.ScratchDirectories;
+import dev.zaffre.columnar.Type;
+import java.util.UUID;
+import java.io.UncheckedIOException;
+import dev.zaffre.common.Units;
+import dev.zaffre.columnar.VectorBuilder;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.CountingOutputStream;
+import java.io.BufferedOutputStream;
+
+/** Stores the data of one COPY FROM STDIN in a Parquet file on the coordinator, from which the workers load it. Its methods block. */
+final class CopyUpload implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CopyUpload.class);
+
+    /** The catalog and the spool need the disk too. */
+    private static final long MIN_FREE_BYTE_COUNT = 256 << 20;
+
+    private static final long SPACE_CHECK_INTERVAL = 16 << 20;
+    private static final int BATCH_ROW_COUNT = 4096;
+
+    /** Each upload buffers a row group, of which this many fit in an eighth of the heap. */
+    private static final int WRITER_COUNT = 32;
+
+    private final Path path;
+    private final long maxByteCount;
+    private final @Nullable CopyDecoder decoder;
+    private final ClientHeap heap;
+    private final MemoryContext memory = MemoryPool.UNLIMITED.createContext();
+    private final List<VectorBuilder> columns = new ArrayList<>();
+    private @Nullable CountingOutputStream file;
+    private @Nullable ParquetOutput parquet;
+    private long checkedByteCount = -SPACE_CHECK_INTERVAL;
+
+    /** Takes ownership of {@code heap}. */
+    CopyUpload(Path directory, CopyOptions options, List<Column> targets, long maxByteCount, ClientHeap heap) {
+        path = directory.resolve(UUID.randomUUID() + ".parquet");
+        this.maxByteCount = maxByteCount;
+        this.heap = heap;
+        decoder = switch (options.format()) {
+            case TEXT, CSV -> new TextCopyDecoder(options, targets);
+            case BINARY -> new BinaryCopyDecoder(targets);
+            case PARQUET -> null;
+        };
+    }
+
+    void openFile() {
+        runIo(() -> {
+            ScratchDirectories.requireResponsiveDisk(ScratchDirectories.restoreDirectory(requireNonNull(path.getParent())));
+            file = new CountingOutputStream(new BufferedOutputStream(Files.newOutputStream(path)));
+            if (decoder != null) {
+                heap.addBytes(Runtime.getRuntime().maxMemory() / 8 / WRITER_COUNT);
+                List<Column> fields = new ArrayList<>();
+                for (Type type : decoder.listTypes()) {
+                    fields.add(new Column("c" + fields.size(), type));
+                    columns.add(new VectorBuilder(type, memory));
+                }
+                parquet = new ParquetOutput(fields, file, WRITER_COUNT);
+            }
+        });
+    }
+
+    void appendBytes(byte[] bytes) {
+        runIo(() -> {
+            if (decoder == null) {
+                requireNonNull(file).write(bytes);
+            } else {
+                decoder.decodeBytes(bytes, columns);
+                if (columns.getFirst().getRowCount() >= BATCH_ROW_COUNT
+                        || columns.stream().mapToLong(VectorBuilder::getByteCount).sum() >= Batch.MAX_BYTE_COUNT) {
+                    writeBatch();
+                }
+            }
+            checkSpace();
+        });
+    }
+
+    /** Returns the complete file, which exists until {@link #close}. */
+    Path finishFile() {
+        runIo(() -> {
+            if (decoder != null) {
+                decoder.finishInput(columns);
+                writeBatch();
+                requireNonNull(parquet).finishFile();
+                parquet = null;
+            }
+            checkSpace();
+            requireNonNull(file).close();
+        });
+        heap.close();
+        return path;
+    }
+
+    @Override
+    public void close() {
+        try (var _ = heap; var _ = memory; var _ = file) {
+            Files.deleteIfExists(path);
+        } catch (IOException e) {
+            LOGGER.warn("Cannot delete {}: {}", path, e.toString());
+        }
+    }
+
+    private void writeBatch() throws IOException {
+        int rowCount = columns.getFirst().getRowCount();
+        if (rowCount > 0) {
+            requireNonNull(parquet).writeBatch(new Batch(rowCount, columns.stream().map(VectorBuilder::build).toList()));
+            columns.forEach(VectorBuilder::reset);
+        }
+    }
+
+    private void checkSpace() throws IOException {
+        long byteCount = requireNonNull(file).getCount();
+        if (byteCount > maxByteCount) {
+            throw SqlState.DISK_FULL.createError(
+                    "The data of COPY exceeds " + Units.formatSize(maxByteCount) + ", the spool_limit or storage_limit of the user's resource group");
+        }
+        if (byteCount - checkedByteCount >= SPACE_CHECK_INTERVAL) {
+            checkedByteCount = byteCount;
+            if (Files.getFileStore(path).getUsableSpace() < MIN_FREE_BYTE_COUNT) {
+                throw new IOException("less than " + Units.formatSize(MIN_FREE_BYTE_COUNT) + " are free");
+            }
+        }
+    }
+
+    private interface FileAction {
+        void run() throws IOException;
+    }
+
+    private static void runIo(FileAction action) {
+        try {
+            action.run();
+        } catch (IOException | UncheckedIOException e) {
+            throw new PostgresException(SqlState.DISK_FULL, "The coordinator cannot store the data of COPY: " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package dev.zaffre.sql.write;
+
+import java.util.ArrayList;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.plan.Expression;
+import java.util.List;
+import com.google.common.collect.Lists;
+import dev.zaffre.sql.binder.Names;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.sql.function.Session;
+import dev.zaffre.sql.SqlStatement;
+import dev.zaffre.sql.binder.TableResolver;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.sql.ast.WriteStatement;
+import dev.zaffre.common.ZaffreException;
+
+import dev.zaffre.sql.logical.Types;
+
+/** COPY FROM STDIN. The session has stored the client's data in a Parquet file. */
+public final class Upload implements WritePlan {
+    private final TargetColumns targets;
+    private final boolean matchesByName;
+    private final Session session;
+
+    Upload(WriteStatement.CopyFrom copy, TableResolver resolver, SqlStatement statement) {
+        TableSchema table = TargetColumns.resolveTable(resolver, copy.table());
+        if (statement.transaction() == null) {
+            throw new ZaffreException(ErrorCode.UNSUPPORTED, "COPY FROM STDIN needs a PostgreSQL session");
+        }
+        targets = TargetColumns.select(table, copy.columnNames(), Integer.MAX_VALUE, copy.table().position());
+        matchesByName = copy.options().stream().anyMatch(option -> option.name().equals("format") && option.value().equalsIgnoreCase("parquet"));
+        session = statement.session();
+    }
+
+    public String getTableName() {
+        return targets.table().name();
+    }
+
+    List<Column> getColumns() {
+        return targets.columns();
+    }
+
+    @Override
+    public boolean isRepeatable() {
+        return false;
+    }
+
+    /** {@code query} returns all columns of the file. Text converts to any type, and any other value as in INSERT. */
+    public NewRows createRows(QueryPlan query) {
+        if (!matchesByName) {
+            return targets.createRows(query, session);
+        }
+        List<Column> columns = new ArrayList<>();
+        for (Column source : query.columns()) {
+            List<Column> matches = Names.selectBestMatches(targets.columns(), Column::name, source.name());
+            if (matches.size() != 1 || columns.contains(matches.getFirst())) {
+                throw new ZaffreException(
+                        ErrorCode.INVALID_VALUE,
+                        "The Parquet file has the column %s, expected one of %s".formatted(source.name(), Lists.transform(targets.columns(), Column::name)));
+            }
+            columns.addAll(matches);
+            try {
+                Types.requireAssignable(new Expression.Literal(source.type(), null), matches.getFirst().type());
+            } catch (ZaffreException e) {
+                throw new ZaffreException(ErrorCode.INVALID_VALUE, "Column '" + source.name() + "': " + e.getMessage(), e);
+            }
+        }
+        return new TargetColumns(targets.table(), columns).createRows(query, session);
+    }
+}

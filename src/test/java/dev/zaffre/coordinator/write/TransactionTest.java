@@ -1,0 +1,233 @@
+package dev.zaffre.coordinator.write;
+
+import java.util.Arrays;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.zaffre.testing.DuckDb;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import dev.zaffre.testing.Polling;
+import dev.zaffre.plan.RelationName;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import dev.zaffre.testing.TestCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import static dev.zaffre.coordinator.write.SqlSessions.assertFailure;
+import static dev.zaffre.coordinator.write.SqlSessions.execute;
+import static dev.zaffre.coordinator.write.SqlSessions.fetchLong;
+import static dev.zaffre.coordinator.write.SqlSessions.fetchText;
+import java.sql.PreparedStatement;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.io.ByteArrayInputStream;
+import java.io.StringReader;
+import org.postgresql.PGConnection;
+
+/** What differs from PostgreSQL, which makes the second writer wait, and what a client cannot see. */
+@Tag("slow")
+final class TransactionTest {
+    private static final String CONFLICT = "40001";
+
+    @AutoClose
+    private static WriteCluster cluster;
+
+    @AutoClose
+    private final Connection first = connect();
+
+    @AutoClose
+    private final Connection second = connect();
+
+    TransactionTest() throws SQLException {}
+
+    @BeforeAll
+    static void startCluster(@TempDir Path root) throws IOException {
+        Path groups = Files.writeString(root.resolve("groups"), "limited * storage_limit=2MB\n");
+        cluster = new WriteCluster(root, Map.of("access.resource_groups_file", groups.toString()));
+    }
+
+    @BeforeEach
+    void createTables() throws SQLException {
+        execute(first, """
+                DROP TABLE IF EXISTS t, list, other CASCADE;
+                CREATE TABLE t AS SELECT 1 AS id, 10 AS amount UNION ALL SELECT 2, 20;
+                INSERT INTO t VALUES (5, 50);
+                CREATE TABLE list AS SELECT 1 AS id""");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            UPDATE t SET amount = amount + 1 WHERE id = 1       | UPDATE t SET amount = amount + 2 WHERE id = 1 | 82
+            UPDATE t SET amount = 0 WHERE id = 1                | INSERT INTO t VALUES (1, 7)                   | 87
+            DELETE FROM t WHERE id = 1                          | DELETE FROM t WHERE id = 2                    | 60
+            DELETE FROM t WHERE id IN (SELECT id FROM list)     | UPDATE list SET id = 2                        | 80
+            UPDATE t SET amount = (SELECT max(id) FROM list)    | INSERT INTO list VALUES (9)                   | 80
+            TRUNCATE t                                          | UPDATE t SET amount = 0 WHERE id = 5          | 30
+            INSERT INTO t VALUES (3, 1); INSERT INTO list VALUES (3) | DROP TABLE list; CREATE TABLE list (id int) | 80
+            DELETE FROM t; CREATE TABLE other (id int)          | CREATE VIEW other AS SELECT 1; DROP VIEW other; CREATE TABLE other (a int) | 80
+            DELETE FROM t; DROP TABLE list                      | DROP TABLE list; CREATE TABLE list (id int)   | 80
+            DELETE FROM t; DROP TABLE list                      | CREATE VIEW reader AS SELECT * FROM list      | 80
+            DELETE FROM t; CREATE VIEW reader AS TABLE list     | DROP TABLE list                               | 80
+            """)
+    void aTransactionFailsIfWhatItReliesOnHasChanged(String own, String concurrent, long expectedSum) throws SQLException {
+        execute(first, "BEGIN; " + own);
+        execute(second, concurrent);
+
+        assertFailure(CONFLICT, first, "COMMIT");
+
+        assertThat(fetchLong(first, "SELECT sum(amount) FROM t")).isEqualTo(expectedSum);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO t VALUES (3, 1)          | DELETE FROM t                        | 1
+            DELETE FROM t WHERE id < 5           | INSERT INTO t VALUES (1, 7)          | 57
+            TRUNCATE t                           | INSERT INTO t VALUES (1, 7)          | 7
+            UPDATE t SET amount = 0 WHERE id = 1 | UPDATE t SET amount = 1 WHERE id = 5 | 21
+            ALTER TABLE t RENAME TO other; ALTER TABLE other RENAME TO t | INSERT INTO t VALUES (1, 7) | 87
+            """)
+    void independentChangesBothCommit(String own, String concurrent, long expectedSum) throws SQLException {
+        execute(first, "BEGIN; " + own);
+        execute(second, concurrent);
+
+        execute(first, "COMMIT");
+
+        assertThat(fetchLong(second, "SELECT sum(amount) FROM t")).isEqualTo(expectedSum);
+    }
+
+    @Test
+    void compactionWaitsForATransactionThatRemovesRows() throws SQLException {
+        execute(first, "BEGIN; DELETE FROM t WHERE id = 5");
+        for (int id = 100; id < 130; id++) {
+            execute(second, "INSERT INTO t VALUES (" + id + ", 0); INSERT INTO list VALUES (" + id + ")");
+        }
+        Polling.waitUntil("the other table is compacted", () -> cluster.countFiles("list") < 20);
+        assertThat(cluster.countFiles("t")).isEqualTo(32);
+
+        execute(first, "COMMIT");
+
+        Polling.waitUntil("the table is compacted", () -> cluster.countFiles("t") < 20);
+        assertThat(fetchLong(second, "SELECT count(*) + sum(amount) FROM t")).isEqualTo(62);
+    }
+
+    @Test
+    void aSchemaAndANewTableInItConflict() throws SQLException {
+        execute(first, "CREATE SCHEMA staging; COMMIT; BEGIN; DROP SCHEMA staging");
+        execute(second, "CREATE TABLE staging.t (id int)");
+        assertFailure(CONFLICT, first, "COMMIT");
+
+        execute(first, "BEGIN; CREATE TABLE staging.u (id int)");
+        execute(second, "DROP SCHEMA staging CASCADE");
+        assertFailure(CONFLICT, first, "COMMIT");
+    }
+
+    @Test
+    void theEndOfASessionDeletesItsTemporaryAndUncommittedFiles() throws SQLException {
+        execute(first, "CREATE TEMP TABLE ids AS SELECT 1 AS id; CREATE TEMP VIEW joined AS SELECT * FROM ids JOIN t USING (id); COMMIT");
+        execute(first, "BEGIN; CREATE TABLE other AS SELECT 1 AS id");
+        String key = new RelationName(
+                        fetchText(first, "SELECT current_setting('temporary_schema')"), "ids")
+                .getKey();
+        assertThat(cluster.listCopies(key, WriteCluster.WORKER_IDS)).hasSize(2);
+        assertFailure("42P01", second, "SELECT * FROM " + key.replace('/', '.'));
+
+        first.close();
+
+        Polling.waitUntil("the table is dropped", () -> cluster.countFiles(key) == 0);
+        assertThat(cluster.listFiles(key)).isEmpty();
+        assertThat(cluster.listFiles("other")).isEmpty();
+        execute(second, "DROP TABLE t");
+    }
+
+    @Test
+    void aBatchIsAtomic() throws SQLException {
+        try (PreparedStatement insert = first.prepareStatement("INSERT INTO t VALUES (?, 100 / ?)")) {
+            for (int lastDivisor : List.of(0, 1)) {
+                for (int divisor : List.of(100, 50, lastDivisor)) {
+                    insert.setInt(1, 7);
+                    insert.setInt(2, divisor);
+                    insert.addBatch();
+                }
+                if (lastDivisor == 0) {
+                    assertThatThrownBy(insert::executeBatch).hasMessageContaining("by zero");
+                } else {
+                    assertThat(insert.executeBatch()).containsExactly(1, 1, 1);
+                }
+            }
+        }
+
+        assertThat(fetchLong(second, "SELECT sum(amount) FROM t")).isEqualTo(183);
+    }
+
+    @Test
+    void parametersOfUpdateAndDeleteGetTheirTypes() throws SQLException {
+        try (PreparedStatement update = first.prepareStatement("UPDATE t SET amount = ? FROM list WHERE t.id = list.id + ?");
+                PreparedStatement delete = first.prepareStatement("DELETE FROM t WHERE id = ANY(?)")) {
+            assertThat(update.getParameterMetaData().getParameterTypeName(1)).isEqualTo("int4");
+            update.setInt(1, 3);
+            update.setInt(2, 1);
+            delete.setArray(1, first.createArrayOf("int4", new Integer[] {5, 6}));
+
+            assertThat(List.of(update.executeUpdate(), delete.executeUpdate())).containsExactly(1, 1);
+        }
+        assertThat(fetchLong(second, "SELECT sum(amount) FROM t")).isEqualTo(13);
+    }
+
+    @Test
+    void aWriteBeyondTheStorageLimitIsRefused() throws SQLException {
+        String rows = "SELECT md5(i::text) AS digest FROM generate_series(1, 40000) i";
+        execute(first, "CREATE TABLE other AS " + rows);
+
+        assertFailure("53100", first, "INSERT INTO other " + rows);
+        assertFailure("53100", first, "CREATE TEMP TABLE more AS " + rows);
+
+        execute(first, "UPDATE other SET digest = upper(digest); TRUNCATE other; INSERT INTO other " + rows);
+    }
+
+    @Test
+    void copyReadsParquetByColumnName(@TempDir Path directory) throws SQLException, IOException {
+        Path file = directory.resolve("rows.parquet");
+        DuckDb.writeParquet(file, "SELECT 2.0::DECIMAL(4,1) AS \"Amount\", range::VARCHAR AS id FROM range(5000)");
+        byte[] data = Files.readAllBytes(file);
+
+        assertThat(copyParquet("t", data)).isEqualTo(5000);
+
+        assertThatThrownBy(() -> copyParquet("list", data)).hasMessageContaining("has the column Amount");
+        assertThatThrownBy(() -> copyParquet("t", Arrays.copyOf(data, 100))).hasMessageContaining("the data of COPY");
+        assertThat(fetchLong(second, "SELECT sum(amount) FROM t")).isEqualTo(10_080);
+        assertThat(cluster.nodes.getDirectory(TestCluster.COORDINATOR).resolve("uploads")).isEmptyDirectory();
+    }
+
+    @Test
+    void aMaterializedViewCommitsWithItsTableAndCanBeRenamed() throws SQLException {
+        execute(first, """
+                BEGIN; CREATE SCHEMA marts; SET search_path = marts; CREATE TABLE facts AS SELECT * FROM public.t;
+                CREATE MATERIALIZED VIEW draft AS SELECT id, sum(amount) AS total FROM facts GROUP BY 1;
+                DELETE FROM facts WHERE id = 5; ALTER MATERIALIZED VIEW draft RENAME TO totals""");
+        assertThat(fetchLong(first, "SELECT sum(total) FROM totals")).isEqualTo(30);
+
+        execute(first, "COMMIT; ALTER TABLE totals RENAME TO sums; COMMIT; UPDATE facts SET amount = 1 WHERE id = 1");
+
+        assertThat(fetchLong(second, "SELECT sum(total) FROM marts.sums")).isEqualTo(21);
+        assertThat(SqlSessions.fetchRows(first, "EXPLAIN TABLE sums").toString()).contains("Scan marts/sums[");
+        assertFailure("0A000", first, "ALTER TABLE facts RENAME TO old_facts");
+        execute(first, "DROP SCHEMA marts CASCADE");
+    }
+
+    private long copyParquet(String tableName, byte[] data) throws SQLException, IOException {
+        return first.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + tableName + " FROM STDIN (FORMAT parquet)", new ByteArrayInputStream(data));
+    }
+
+    private static Connection connect() throws SQLException {
+        return SqlSessions.connect(cluster.nodes.getUrl());
+    }
+}
