@@ -2,8 +2,10 @@ package dev.zaffre.cli;
 
 import com.google.common.collect.Streams;
 import dev.zaffre.bench.change.TableClient;
+import dev.zaffre.bench.change.TransactionClient;
 import dev.zaffre.cli.cluster.ClusterState;
 import dev.zaffre.cli.cluster.Role;
+import dev.zaffre.client.ClientSecurity;
 import dev.zaffre.common.NodeAddress;
 import java.io.IOException;
 import java.net.URI;
@@ -53,7 +55,10 @@ final class ChangeTarget {
                     "--coordinator has " + addresses.size() + " addresses, but --url has only " + urls.size());
         }
         Path caFile = target.resolveCaFile();
+        ClientSecurity security =
+                new ClientSecurity(target.clientOptions.readSecurity().token(), caFile);
         return Streams.zip(urls.stream(), addresses.stream(), (url, address) -> createClient(url, address, caFile))
+                .<TableClient>map(commands -> new TransactionClient(commands, security))
                 .toList();
     }
 

@@ -36,6 +36,7 @@ record RpcTableClient(URI coordinatorUrl, WriterOption writer) implements TableC
                 case APPEND ->
                     toResult(requestChange(
                             APPEND_ROWS, new Append(table, source, request.predicate(), request.requestId())));
+                case TRANSACTION -> throw new IllegalArgumentException("A table command runs no SQL");
                 case DELETE ->
                     toResult(requestChange(DELETE_ROWS, new Deletion(table, requireNonNull(request.predicate()))));
             };

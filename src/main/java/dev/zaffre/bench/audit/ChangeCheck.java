@@ -91,7 +91,8 @@ record ChangeCheck(History history) {
 
     private Optional<Violation> findForbiddenError(ChangeTrace change) {
         return change.attempts().stream()
-                .filter(attempt -> !change.isRedundant(attempt) && !isPermitted(attempt))
+                .filter(attempt -> !change.isRedundant(attempt)
+                        && !isPermitted(change.request().operation(), attempt))
                 .findFirst()
                 .map(attempt -> Violation.of(Guarantee.CHANGE_PROGRESS, change, "No fault permits " + attempt));
     }
@@ -105,9 +106,11 @@ record ChangeCheck(History history) {
     }
 
     /** An error must be retryable or leave the change in doubt, and occur during a fault or while changes resume after it. */
-    private boolean isPermitted(Attempt attempt) {
+    private boolean isPermitted(Operation operation, Attempt attempt) {
         Failure failure = attempt.failure();
         return failure == null
+                // An earlier attempt in doubt may commit meanwhile, and compaction yields only on a best-effort basis.
+                || (failure.code().equals(ErrorCode.WRITE_CONFLICT.name()) && operation == Operation.TRANSACTION)
                 || ((failure.isRetryable() || isInDoubtAfterRetryableError(failure))
                         && history.faults().stream()
                                 .anyMatch(fault ->

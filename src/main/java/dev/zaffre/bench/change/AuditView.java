@@ -13,9 +13,7 @@ import java.util.stream.Stream;
 record AuditView(String name, String definition) {
     /** Changes partitions under a view without a join, and under one with a hash distribution that joins {@code store}. */
     static TableWorkload createPartitionWorkload(String table, RandomGenerator random) {
-        AuditView totals = new AuditView(table + "_totals", """
-                AS SELECT partition_id, count(*) AS row_count, sum(amount * (item_id + 1)) AS total
-                FROM %s GROUP BY partition_id""".formatted(table));
+        AuditView totals = createTotals(table);
         AuditView stores = new AuditView(table + "_stores", """
                 WITH (distribute_by = 'hash(store_name)') AS
                 SELECT partition_id, store_name, count(*) AS row_count, sum(amount) AS total
@@ -37,6 +35,13 @@ record AuditView(String name, String definition) {
                 DimensionChanges.createWorkload(table, factTable, random),
                 List.of(view),
                 "SELECT 0, sum(row_count), sum(total) FROM " + view.name);
+    }
+
+    /** Returns a view with the digest of each partition of {@code table}. */
+    static AuditView createTotals(String table) {
+        return new AuditView(table + "_totals", """
+                AS SELECT partition_id, count(*) AS row_count, sum(amount * (item_id + 1)) AS total
+                FROM %s GROUP BY partition_id""".formatted(table));
     }
 
     String formatCreation() {

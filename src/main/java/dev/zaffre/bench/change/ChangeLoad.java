@@ -73,7 +73,8 @@ public final class ChangeLoad {
                         DimensionChanges.createWorkload(prefix + "dimension", prefix + "facts", clientSeeds),
                         AuditView.createPartitionWorkload(prefix + "viewed_partitions", clientSeeds),
                         AuditView.createDimensionWorkload(
-                                prefix + "viewed_dimension", prefix + "viewed_facts", clientSeeds));
+                                prefix + "viewed_dimension", prefix + "viewed_facts", clientSeeds),
+                        TransactionChanges.createWorkload(prefix + "transactions", clientSeeds));
     }
 
     public void startClients() throws IOException, InterruptedException {

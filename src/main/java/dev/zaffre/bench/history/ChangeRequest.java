@@ -13,7 +13,9 @@ public record ChangeRequest(
         REPLACE,
         DROP,
         APPEND,
-        DELETE
+        DELETE,
+        /** The {@code predicate} has the statements of a SQL transaction, separated by semicolons. */
+        TRANSACTION
     }
 
     public ChangeRequest(Operation operation, String table) {

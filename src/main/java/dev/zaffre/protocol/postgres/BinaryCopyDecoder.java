@@ -1,22 +1,22 @@
 package dev.zaffre.protocol.postgres;
 
-import java.util.Arrays;
-import java.math.BigDecimal;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.JavaValues;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.VectorBuilder;
+import dev.zaffre.common.TimeZones;
+import dev.zaffre.common.Units;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.system.PostgresType;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import dev.zaffre.columnar.Column;
-import dev.zaffre.plan.Expression;
-import dev.zaffre.columnar.JavaValues;
-import java.util.List;
-import dev.zaffre.sql.system.PostgresType;
-import dev.zaffre.sql.logical.Scalars;
-import java.nio.charset.StandardCharsets;
-import dev.zaffre.common.TimeZones;
-import dev.zaffre.columnar.Type;
-import dev.zaffre.common.Units;
 import io.netty.buffer.Unpooled;
-import dev.zaffre.columnar.VectorBuilder;
-import dev.zaffre.common.ZaffreException;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
 
 /** Decodes COPY's binary format: a header, rows of values with their lengths, and a trailer. */
 final class BinaryCopyDecoder implements CopyDecoder {
@@ -68,7 +68,8 @@ final class BinaryCopyDecoder implements CopyDecoder {
     /** Values that Parquet cannot hold exactly, or that a cast must check, are text. */
     private static Type chooseType(Type target) {
         if (target.isArray()) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.createError("COPY FROM STDIN reads an array only in the formats text and csv");
+            throw SqlState.FEATURE_NOT_SUPPORTED.createError(
+                    "COPY FROM STDIN reads an array only in the formats text and csv");
         }
         return switch (target.kind()) {
             case BOOLEAN, REAL, DOUBLE -> target;
@@ -113,7 +114,8 @@ final class BinaryCopyDecoder implements CopyDecoder {
             }
             int length = input.getInt(input.readerIndex() + size);
             if (length < -1 || length > MAX_ROW_BYTE_COUNT - size) {
-                throw createError("a field has the length %d; a row may have %s".formatted(length, Units.formatSize(MAX_ROW_BYTE_COUNT)));
+                throw createError("a field has the length %d; a row may have %s"
+                        .formatted(length, Units.formatSize(MAX_ROW_BYTE_COUNT)));
             }
             size += Integer.BYTES + Math.max(length, 0);
         }
@@ -129,21 +131,30 @@ final class BinaryCopyDecoder implements CopyDecoder {
         PostgresType type = target.type().equals(Type.UUID) ? PostgresType.UUID : PostgresType.from(target.type());
         Object value;
         try {
-            value = ParameterDecoder.decodeValue(0, type.getOid(), /* isBinary= */ true, input.readSlice(length).nioBuffer(), TimeZones.UTC);
+            value = ParameterDecoder.decodeValue(
+                    0,
+                    type.getOid(),
+                    /* isBinary= */ true,
+                    input.readSlice(length).nioBuffer(),
+                    TimeZones.UTC);
         } catch (PostgresException | ZaffreException e) {
             throw new PostgresException(
                     SqlState.INVALID_BINARY_REPRESENTATION,
-                    "COPY, row %d: the value of column %s is not a valid %s".formatted(rowNumber, target.name(), type.getStandardName()),
+                    "COPY, row %d: the value of column %s is not a valid %s"
+                            .formatted(rowNumber, target.name(), type.getStandardName()),
                     e);
         }
-        JavaValues.append(column, switch (value) {
-            case Number number when column.getType().equals(Type.BIGINT) -> number.longValue();
-            case Float number -> number.doubleValue();
-            case Object other when !column.getType().equals(Type.VARCHAR) -> other;
-            case BigDecimal number -> number.toPlainString();
-            case Expression.Literal literal -> ((Expression.Literal) Scalars.cast(literal, Type.VARCHAR)).text();
-            default -> value.toString();
-        });
+        JavaValues.append(
+                column,
+                switch (value) {
+                    case Number number when column.getType().equals(Type.BIGINT) -> number.longValue();
+                    case Float number -> number.doubleValue();
+                    case Object other when !column.getType().equals(Type.VARCHAR) -> other;
+                    case BigDecimal number -> number.toPlainString();
+                    case Expression.Literal literal ->
+                        ((Expression.Literal) Scalars.cast(literal, Type.VARCHAR)).text();
+                    default -> value.toString();
+                });
     }
 
     private PostgresException createError(String problem) {

@@ -30,7 +30,9 @@ sealed interface Command {
             when copy.url() != null ->
                 throw SqlState.FEATURE_NOT_SUPPORTED.createError("COPY TO a URL is not supported");
             case Statement.CopyTo copy ->
-                new Copy(new QueryText(copy.queryText(), statement), CopyOptions.from(copy.options(), /* isInput= */ false));
+                new Copy(
+                        new QueryText(copy.queryText(), statement),
+                        CopyOptions.from(copy.options(), /* isInput= */ false));
             case WriteStatement write -> Write.from(text, write);
             case SessionStatement.DeclareCursor cursor ->
                 new Declare(
@@ -86,13 +88,17 @@ sealed interface Command {
             String tag,
             boolean reportsRowCount,
             boolean createsTemporary,
-            boolean commitsItself, @Nullable CopyOptions inputOptions)
+            boolean commitsItself,
+            @Nullable CopyOptions inputOptions)
             implements Command {
         static final Write COMMIT = new Write(
                 new QueryText("COMMIT", 0, Set.of(), new SessionStatement.Commit()),
                 "COMMIT",
                 "COMMIT",
-                false, false, false, null);
+                false,
+                false,
+                false,
+                null);
 
         static Write from(QueryText text, WriteStatement statement) {
             String name = statement.getCommandName();
@@ -121,7 +127,9 @@ sealed interface Command {
                     createsTemporary,
                     statement instanceof WriteStatement.AlterTable alter
                             && alter.alteration() instanceof WriteStatement.SetProperties,
- statement instanceof WriteStatement.CopyFrom copy && copy.url() == null ? CopyOptions.from(copy.options(), /* isInput= */ true) : null);
+                    statement instanceof WriteStatement.CopyFrom copy && copy.url() == null
+                            ? CopyOptions.from(copy.options(), /* isInput= */ true)
+                            : null);
         }
     }
 

@@ -1,11 +1,10 @@
 package dev.zaffre.protocol.postgres;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
-import dev.zaffre.columnar.Column;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Shorts;
+import dev.zaffre.columnar.Column;
 import dev.zaffre.protocol.postgres.Command.Copy;
 import dev.zaffre.protocol.postgres.Command.Declare;
 import dev.zaffre.protocol.postgres.Command.EmptyCommand;
@@ -32,6 +31,7 @@ import dev.zaffre.sql.ast.SessionStatement.Unlisten;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Executes the portals of one session, and writes their rows and command tags. Whatever may wait is added as {@link Steps}. */
 final class CommandExecutor {
@@ -42,8 +42,8 @@ final class CommandExecutor {
     private final Steps steps;
     private final MessageWriter writer;
 
- /** Present during COPY FROM STDIN. */
- private @Nullable CopyUpload upload;
+    /** Present during COPY FROM STDIN. */
+    private @Nullable CopyUpload upload;
 
     CommandExecutor(
             QueryRunner runner,
@@ -185,16 +185,18 @@ final class CommandExecutor {
         List<Column> columns = runner.describeQuery(write.query(), List.of()).columns();
         CopyUpload opened = runner.createUpload(options, columns);
         upload = opened;
-        steps.addGuardedStep(() -> {
-            opened.openFile();
-            writer.writeCopyStart(/* isInput= */ true, options.isBinary(), columns.size());
-            writer.flush();
-            steps.suspendSteps();
-            steps.addStep(() -> {
-                runner.getWrites().setNextUpload(opened.finishFile());
-                runWrite(portal, write, commits);
-            });
-        }, this::closeUpload);
+        steps.addGuardedStep(
+                () -> {
+                    opened.openFile();
+                    writer.writeCopyStart(/* isInput= */ true, options.isBinary(), columns.size());
+                    writer.flush();
+                    steps.suspendSteps();
+                    steps.addStep(() -> {
+                        runner.getWrites().setNextUpload(opened.finishFile());
+                        runWrite(portal, write, commits);
+                    });
+                },
+                this::closeUpload);
         steps.addStep(this::closeUpload);
     }
 
@@ -204,10 +206,14 @@ final class CommandExecutor {
             return;
         }
         switch (message) {
-            case FrontendMessage.CopyData data -> requireNonNull(upload).appendBytes(data.bytes().array());
+            case FrontendMessage.CopyData data ->
+                requireNonNull(upload).appendBytes(data.bytes().array());
             case FrontendMessage.Flush _, FrontendMessage.Sync _ -> {}
-            case FrontendMessage.CopyFail failure -> throw SqlState.QUERY_CANCELED.createError("The client has aborted COPY: " + failure.reason());
-            default -> throw SqlState.PROTOCOL_VIOLATION.createError("Expected the data of COPY, but received " + message.getClass().getSimpleName());
+            case FrontendMessage.CopyFail failure ->
+                throw SqlState.QUERY_CANCELED.createError("The client has aborted COPY: " + failure.reason());
+            default ->
+                throw SqlState.PROTOCOL_VIOLATION.createError("Expected the data of COPY, but received "
+                        + message.getClass().getSimpleName());
         }
         steps.suspendSteps();
     }
@@ -275,7 +281,9 @@ final class CommandExecutor {
         }
         result.sendRows(Long.MAX_VALUE, encoder, writer, rowCount -> {
             if (options.isBinary()) {
-                writer.writeCopyData(Bytes.concat(rowCount == 0 ? BinaryCopyDecoder.HEADER : new byte[0], Shorts.toByteArray(BinaryCopyDecoder.TRAILER)));
+                writer.writeCopyData(Bytes.concat(
+                        rowCount == 0 ? BinaryCopyDecoder.HEADER : new byte[0],
+                        Shorts.toByteArray(BinaryCopyDecoder.TRAILER)));
             }
             writer.writeSignal(Signal.COPY_DONE);
             writer.writeCommandComplete("COPY " + rowCount);

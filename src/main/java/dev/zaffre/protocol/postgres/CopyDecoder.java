@@ -1,8 +1,8 @@
 package dev.zaffre.protocol.postgres;
 
-import java.util.List;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.VectorBuilder;
+import java.util.List;
 
 /** Splits the data of one COPY FROM STDIN into rows. A message may end anywhere. Its methods throw a PostgresException. */
 interface CopyDecoder {

@@ -1,18 +1,19 @@
 package dev.zaffre.protocol.postgres;
 
-import java.util.HashMap;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.ImmutableMap;
+import dev.zaffre.sql.ast.Option;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import dev.zaffre.sql.ast.Option;
-import java.nio.charset.StandardCharsets;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.nio.charset.Charset;
 
 /** The options of COPY. Only its input may have another {@code quote}, {@code escape} or {@code charset}. */
-record CopyOptions(Format format, char delimiter, String nullText, Header header, char quote, char escape, Charset charset) {
+record CopyOptions(
+        Format format, char delimiter, String nullText, Header header, char quote, char escape, Charset charset) {
     enum Format {
         TEXT,
         CSV,
@@ -50,20 +51,23 @@ record CopyOptions(Format format, char delimiter, String nullText, Header header
         options.forEach((name, value) -> {
             String pattern = (isInput ? INPUT_PATTERNS_BY_OPTION : OUTPUT_PATTERNS_BY_OPTION).get(name);
             if (pattern == null || !value.matches(pattern)) {
-                throw SqlState.FEATURE_NOT_SUPPORTED.createError("COPY does not support the option %s '%s'".formatted(name, value));
+                throw SqlState.FEATURE_NOT_SUPPORTED.createError(
+                        "COPY does not support the option %s '%s'".formatted(name, value));
             }
         });
         Format format = Format.valueOf(options.getOrDefault("format", "text").toUpperCase(Locale.ROOT));
         for (String name : listInapplicableOptions(format)) {
             if (options.containsKey(name)) {
-                throw SqlState.FEATURE_NOT_SUPPORTED.createError("The option %s does not apply to the format %s".formatted(name, format));
+                throw SqlState.FEATURE_NOT_SUPPORTED.createError(
+                        "The option %s does not apply to the format %s".formatted(name, format));
             }
         }
         String delimiter = options.getOrDefault("delimiter", format == Format.CSV ? "," : "\t");
         String nullText = options.getOrDefault("null", format == Format.CSV ? "" : "\\N");
         String quote = options.getOrDefault("quote", "\"");
         if (nullText.contains(delimiter) || quote.equals(delimiter)) {
-            throw SqlState.INVALID_PARAMETER_VALUE.createError("The NULL text '" + nullText + "' or the quote contains the delimiter");
+            throw SqlState.INVALID_PARAMETER_VALUE.createError(
+                    "The NULL text '" + nullText + "' or the quote contains the delimiter");
         }
         String header = options.getOrDefault("header", "off").toLowerCase(Locale.ROOT);
         return new CopyOptions(

@@ -1,29 +1,29 @@
 package dev.zaffre.protocol.postgres;
 
-import java.util.ArrayList;
-import dev.zaffre.columnar.Batch;
-import dev.zaffre.coordinator.query.ClientHeap;
-import dev.zaffre.columnar.Column;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import dev.zaffre.memory.MemoryContext;
-import dev.zaffre.memory.MemoryPool;
-import org.jspecify.annotations.Nullable;
-import dev.zaffre.storage.parquet.ParquetOutput;
-import java.nio.file.Path;
-import dev.zaffre.common.ScratchDirectories;
-import dev.zaffre.columnar.Type;
-import java.util.UUID;
-import java.io.UncheckedIOException;
-import dev.zaffre.common.Units;
-import dev.zaffre.columnar.VectorBuilder;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.CountingOutputStream;
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.VectorBuilder;
+import dev.zaffre.common.ScratchDirectories;
+import dev.zaffre.common.Units;
+import dev.zaffre.coordinator.query.ClientHeap;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.storage.parquet.ParquetOutput;
 import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Stores the data of one COPY FROM STDIN in a Parquet file on the coordinator, from which the workers load it. Its methods block. */
 final class CopyUpload implements AutoCloseable {
@@ -62,7 +62,8 @@ final class CopyUpload implements AutoCloseable {
 
     void openFile() {
         runIo(() -> {
-            ScratchDirectories.requireResponsiveDisk(ScratchDirectories.restoreDirectory(requireNonNull(path.getParent())));
+            ScratchDirectories.requireResponsiveDisk(
+                    ScratchDirectories.restoreDirectory(requireNonNull(path.getParent())));
             file = new CountingOutputStream(new BufferedOutputStream(Files.newOutputStream(path)));
             if (decoder != null) {
                 heap.addBytes(Runtime.getRuntime().maxMemory() / 8 / WRITER_COUNT);
@@ -83,7 +84,10 @@ final class CopyUpload implements AutoCloseable {
             } else {
                 decoder.decodeBytes(bytes, columns);
                 if (columns.getFirst().getRowCount() >= BATCH_ROW_COUNT
-                        || columns.stream().mapToLong(VectorBuilder::getByteCount).sum() >= Batch.MAX_BYTE_COUNT) {
+                        || columns.stream()
+                                        .mapToLong(VectorBuilder::getByteCount)
+                                        .sum()
+                                >= Batch.MAX_BYTE_COUNT) {
                     writeBatch();
                 }
             }
@@ -109,7 +113,9 @@ final class CopyUpload implements AutoCloseable {
 
     @Override
     public void close() {
-        try (var _ = heap; var _ = memory; var _ = file) {
+        try (var _ = heap;
+                var _ = memory;
+                var _ = file) {
             Files.deleteIfExists(path);
         } catch (IOException e) {
             LOGGER.warn("Cannot delete {}: {}", path, e.toString());
@@ -119,7 +125,9 @@ final class CopyUpload implements AutoCloseable {
     private void writeBatch() throws IOException {
         int rowCount = columns.getFirst().getRowCount();
         if (rowCount > 0) {
-            requireNonNull(parquet).writeBatch(new Batch(rowCount, columns.stream().map(VectorBuilder::build).toList()));
+            requireNonNull(parquet)
+                    .writeBatch(new Batch(
+                            rowCount, columns.stream().map(VectorBuilder::build).toList()));
             columns.forEach(VectorBuilder::reset);
         }
     }
@@ -127,8 +135,8 @@ final class CopyUpload implements AutoCloseable {
     private void checkSpace() throws IOException {
         long byteCount = requireNonNull(file).getCount();
         if (byteCount > maxByteCount) {
-            throw SqlState.DISK_FULL.createError(
-                    "The data of COPY exceeds " + Units.formatSize(maxByteCount) + ", the spool_limit or storage_limit of the user's resource group");
+            throw SqlState.DISK_FULL.createError("The data of COPY exceeds " + Units.formatSize(maxByteCount)
+                    + ", the spool_limit or storage_limit of the user's resource group");
         }
         if (byteCount - checkedByteCount >= SPACE_CHECK_INTERVAL) {
             checkedByteCount = byteCount;
@@ -146,7 +154,8 @@ final class CopyUpload implements AutoCloseable {
         try {
             action.run();
         } catch (IOException | UncheckedIOException e) {
-            throw new PostgresException(SqlState.DISK_FULL, "The coordinator cannot store the data of COPY: " + e.getMessage(), e);
+            throw new PostgresException(
+                    SqlState.DISK_FULL, "The coordinator cannot store the data of COPY: " + e.getMessage(), e);
         }
     }
 }

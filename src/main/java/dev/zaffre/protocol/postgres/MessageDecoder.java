@@ -138,9 +138,9 @@ final class MessageDecoder extends ByteToMessageDecoder {
             case 'E' -> new Execute(readString(body), readMaxRowCount(body));
             case 'C' -> new Close(readPortalFlag(body), readString(body));
             case 'd' -> new FrontendMessage.CopyData(readBytes(body, body.readableBytes()));
- case 'c' -> new FrontendMessage.CopyDone();
- case 'f' -> new FrontendMessage.CopyFail(readString(body));
- case 'H' -> new Flush();
+            case 'c' -> new FrontendMessage.CopyDone();
+            case 'f' -> new FrontendMessage.CopyFail(readString(body));
+            case 'H' -> new Flush();
             case 'S' -> new Sync();
             case 'X' -> new Terminate();
             default -> throw createError("The message type 0x%02x is not supported".formatted(type));

@@ -1,9 +1,7 @@
 package dev.zaffre.protocol.postgres;
 
-import java.nio.file.Path;
-import dev.zaffre.common.ScratchDirectories;
-
 import dev.zaffre.common.Configuration;
+import dev.zaffre.common.ScratchDirectories;
 import dev.zaffre.coordinator.access.Authenticator;
 import dev.zaffre.coordinator.query.QueryRegistry;
 import dev.zaffre.coordinator.write.WriteEngine;
@@ -16,6 +14,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.GlobalEventExecutor;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
@@ -42,14 +41,19 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
     private final Authenticator authenticator;
     private final QueryRegistry registry;
     private final WriteEngine catalog;
- private final Path uploadDirectory;
+    private final Path uploadDirectory;
     private final SendLimiter sendLimiter;
     private final Duration handshakeTimeout;
     private final Duration idleTimeout;
 
     public PostgresApi(
-            Authenticator authenticator, QueryRegistry registry, WriteEngine catalog, Path nodeDirectory, Configuration configuration) {
- uploadDirectory = ScratchDirectories.prepareDirectory(nodeDirectory.toAbsolutePath().resolve("uploads"), "*.parquet");
+            Authenticator authenticator,
+            QueryRegistry registry,
+            WriteEngine catalog,
+            Path nodeDirectory,
+            Configuration configuration) {
+        uploadDirectory = ScratchDirectories.prepareDirectory(
+                nodeDirectory.toAbsolutePath().resolve("uploads"), "*.parquet");
         this.authenticator = authenticator;
         this.registry = registry;
         this.catalog = catalog;
@@ -81,7 +85,8 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
                                     registry,
                                     catalog,
                                     user,
-                                    catalog.createTransaction(), uploadDirectory,
+                                    catalog.createTransaction(),
+                                    uploadDirectory,
                                     parameters,
                                     cancellation,
                                     steps,

@@ -1,13 +1,11 @@
 package dev.zaffre.protocol.postgres;
 
-import dev.zaffre.columnar.Column;
-import java.nio.file.Path;
-import dev.zaffre.coordinator.admission.ResourceGroup;
-
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.coordinator.access.User;
+import dev.zaffre.coordinator.admission.ResourceGroup;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.coordinator.query.QueryCatalog;
 import dev.zaffre.coordinator.query.QueryRegistry;
@@ -21,6 +19,7 @@ import dev.zaffre.sql.ast.ParsedStatement;
 import dev.zaffre.sql.parser.Parser;
 import dev.zaffre.table.transaction.WriteTransaction;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,7 +43,7 @@ final class QueryRunner {
     private final QueryCatalog catalog;
     private final User user;
     private final WriteTransaction writes;
- private final Path uploadDirectory;
+    private final Path uploadDirectory;
     private final SessionParameters parameters;
     private final Cancellation cancellation;
     private final Steps steps;
@@ -54,7 +53,9 @@ final class QueryRunner {
             QueryRegistry registry,
             QueryCatalog catalog,
             User user,
-            WriteTransaction writes, Path uploadDirectory, SessionParameters parameters,
+            WriteTransaction writes,
+            Path uploadDirectory,
+            SessionParameters parameters,
             Cancellation cancellation,
             Steps steps,
             SendLimiter sendLimiter) {
@@ -64,7 +65,7 @@ final class QueryRunner {
         this.catalog = catalog;
         this.user = user;
         this.writes = writes;
- this.uploadDirectory = uploadDirectory;
+        this.uploadDirectory = uploadDirectory;
         this.parameters = parameters;
         this.cancellation = cancellation;
     }
@@ -81,7 +82,11 @@ final class QueryRunner {
     CopyUpload createUpload(CopyOptions options, List<Column> columns) {
         ResourceGroup group = registry.createOwner(user, 0, "COPY").group();
         return new CopyUpload(
-                uploadDirectory, options, columns, Math.min(group.spoolLimit(), group.storageLimit()), registry.openClientHeap(user, "COPY buffers", /* isInteractive= */ false));
+                uploadDirectory,
+                options,
+                columns,
+                Math.min(group.spoolLimit(), group.storageLimit()),
+                registry.openClientHeap(user, "COPY buffers", /* isInteractive= */ false));
     }
 
     ZoneId getZone() {

@@ -96,7 +96,9 @@ final class ResultCursor implements AutoCloseable {
                         && PostgresException.from(e).getState() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
                     throw new PostgresException(
                             SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                            ErrorCode.COMMIT_UNKNOWN + ": " + PostgresException.from(e).getMessage() + ". Its commit had begun, so it may have taken effect",
+                            ErrorCode.COMMIT_UNKNOWN + ": "
+                                    + PostgresException.from(e).getMessage()
+                                    + ". Its commit had begun, so it may have taken effect",
                             e);
                 }
                 throw e;

@@ -22,7 +22,8 @@ interface RowEncoder {
         }
         return arrayByteCount
                 + ScalarWriter.getMaxTextSize(rows, 2)
-                + 8L * rows.rowCount() * (rows.columns().size() + 1) + BinaryCopyDecoder.HEADER.length;
+                + 8L * rows.rowCount() * (rows.columns().size() + 1)
+                + BinaryCopyDecoder.HEADER.length;
     }
 
     /** Fills in the header of the message at {@code address}, and returns {@code endAddress}. */

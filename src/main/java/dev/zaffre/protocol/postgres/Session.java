@@ -65,7 +65,9 @@ final class Session implements AutoCloseable {
             });
             return;
         }
-        if (cancellation.isSessionCancelled() || message instanceof FrontendMessage.CopyMessage || (isSkippingUntilSync && !(message instanceof Sync))) {
+        if (cancellation.isSessionCancelled()
+                || message instanceof FrontendMessage.CopyMessage
+                || (isSkippingUntilSync && !(message instanceof Sync))) {
             return;
         }
         if (isIdle) {
@@ -85,7 +87,7 @@ final class Session implements AutoCloseable {
         try {
             CompletableFuture<?> blocker = steps.runSteps();
             if (blocker != null || steps.isSuspended()) {
- return blocker;
+                return blocker;
             }
         } catch (RuntimeException e) {
             PostgresException error = PostgresException.from(e);
@@ -122,7 +124,10 @@ final class Session implements AutoCloseable {
 
     /** Returns whether the client has yet to end a transaction or to close a cursor. */
     boolean hasOpenWork() {
-        return transaction.getStatus() != TransactionStatus.IDLE || transaction.hasWrites() || objects.hasPortals() || steps.isSuspended();
+        return transaction.getStatus() != TransactionStatus.IDLE
+                || transaction.hasWrites()
+                || objects.hasPortals()
+                || steps.isSuspended();
     }
 
     void reportFatalError(Throwable cause) {
@@ -133,7 +138,7 @@ final class Session implements AutoCloseable {
     public void close() {
         objects.close();
         executor.closeUpload();
- runner.getWrites().close();
+        runner.getWrites().close();
     }
 
     private void beginStatement(Runnable statement) {
@@ -160,7 +165,9 @@ final class Session implements AutoCloseable {
     }
 
     private void executePortal(Portal portal, long maxRowCount) {
-        if (portal.getStatement().getCommand() instanceof Command.Write write && write.inputOptions() == null && transaction.getStatus() == TransactionStatus.IDLE) {
+        if (portal.getStatement().getCommand() instanceof Command.Write write
+                && write.inputOptions() == null
+                && transaction.getStatus() == TransactionStatus.IDLE) {
             pendingWrite = portal;
         } else {
             executor.executePortal(portal, maxRowCount, /* isLastStatement= */ false);

@@ -15,7 +15,7 @@ final class Steps {
 
     private final ArrayDeque<Step> pendingSteps = new ArrayDeque<>();
     private final List<Step> addedSteps = new ArrayList<>();
- private boolean isSuspended;
+    private boolean isSuspended;
 
     void addStep(Runnable action) {
         addedSteps.add(new Step(null, action, () -> {}));
@@ -68,7 +68,7 @@ final class Steps {
         } catch (RuntimeException | Error e) {
             List<Step> droppedSteps = List.copyOf(pendingSteps);
             isSuspended = false;
- pendingSteps.clear();
+            pendingSteps.clear();
             addedSteps.clear();
             droppedSteps.forEach(step -> step.failureAction().run());
             throw e;

@@ -1,24 +1,24 @@
 package dev.zaffre.protocol.postgres;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.util.Collections;
-import dev.zaffre.columnar.Column;
-import java.util.List;
-import dev.zaffre.memory.NativeMemory;
-import org.jspecify.annotations.Nullable;
-import dev.zaffre.columnar.Type;
-import dev.zaffre.common.Units;
-import dev.zaffre.columnar.VectorBuilder;
-import static java.util.Objects.requireNonNullElse;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Utf8;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.VectorBuilder;
+import dev.zaffre.common.Units;
+import dev.zaffre.memory.NativeMemory;
+import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes COPY's text and CSV formats by PostgreSQL's rules. Each value stays text. */
 final class TextCopyDecoder implements CopyDecoder {
-    
+
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
 
     private final CopyOptions options;
@@ -83,7 +83,8 @@ final class TextCopyDecoder implements CopyDecoder {
     private void appendToLine(byte next) {
         if (lineLength == line.length) {
             if (lineLength >= MAX_ROW_BYTE_COUNT) {
-                throw createError("the row exceeds " + Units.formatSize(MAX_ROW_BYTE_COUNT) + (isInQuotes ? " within a quoted field" : ""));
+                throw createError("the row exceeds " + Units.formatSize(MAX_ROW_BYTE_COUNT)
+                        + (isInQuotes ? " within a quoted field" : ""));
             }
             line = Arrays.copyOf(line, 2 * lineLength);
         }
@@ -99,7 +100,8 @@ final class TextCopyDecoder implements CopyDecoder {
 
     private void endLine(String ending, List<VectorBuilder> columns) {
         if (lineEnding != null && !lineEnding.equals(ending)) {
-            throw createError("its line ending differs from that of the first line; " + (options.isCsv() ? "quote" : "escape") + " a line break in a value");
+            throw createError("its line ending differs from that of the first line; "
+                    + (options.isCsv() ? "quote" : "escape") + " a line break in a value");
         }
         lineEnding = ending;
         if (hasEnded) {
@@ -119,11 +121,18 @@ final class TextCopyDecoder implements CopyDecoder {
     private void convertLine() {
         if (!options.charset().equals(UTF_8)) {
             try {
-                byte[] converted = options.charset().newDecoder().decode(ByteBuffer.wrap(line, 0, lineLength)).toString().getBytes(UTF_8);
+                byte[] converted = options.charset()
+                        .newDecoder()
+                        .decode(ByteBuffer.wrap(line, 0, lineLength))
+                        .toString()
+                        .getBytes(UTF_8);
                 line = Arrays.copyOf(converted, Math.max(converted.length, line.length));
                 lineLength = converted.length;
             } catch (CharacterCodingException e) {
-                throw new PostgresException(SqlState.CHARACTER_NOT_IN_REPERTOIRE, "COPY, line " + lineNumber + ": the text is not " + options.charset(), e);
+                throw new PostgresException(
+                        SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+                        "COPY, line " + lineNumber + ": the text is not " + options.charset(),
+                        e);
             }
         }
         if (field.length < lineLength) {
@@ -143,7 +152,8 @@ final class TextCopyDecoder implements CopyDecoder {
             int end = options.isCsv() ? readCsvField(start) : readTextField(start);
             if (!Utf8.isWellFormed(field, 0, fieldLength)) {
                 throw SqlState.CHARACTER_NOT_IN_REPERTOIRE.createError(
-                        "COPY, line %d: the value of column %s is not UTF-8; name the file's encoding with the option ENCODING".formatted(lineNumber, name));
+                        "COPY, line %d: the value of column %s is not UTF-8; name the file's encoding with the option ENCODING"
+                                .formatted(lineNumber, name));
             }
             if (lineNumber == 1 && options.header() == CopyOptions.Header.MATCH) {
                 String actual = new String(field, 0, fieldLength, UTF_8);
@@ -167,7 +177,10 @@ final class TextCopyDecoder implements CopyDecoder {
         boolean isQuoted = false;
         int index = start;
         for (; index < lineLength && (isQuoted || line[index] != options.delimiter()); index++) {
-            if (isQuoted && line[index] == options.escape() && index + 1 < lineLength && (line[index + 1] == options.quote() || line[index + 1] == options.escape())) {
+            if (isQuoted
+                    && line[index] == options.escape()
+                    && index + 1 < lineLength
+                    && (line[index + 1] == options.quote() || line[index + 1] == options.escape())) {
                 field[fieldLength++] = line[++index];
             } else if (line[index] == options.quote()) {
                 isQuoted = !isQuoted;

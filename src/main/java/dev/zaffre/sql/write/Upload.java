@@ -1,21 +1,20 @@
 package dev.zaffre.sql.write;
 
-import java.util.ArrayList;
+import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
-import dev.zaffre.plan.Expression;
-import java.util.List;
-import com.google.common.collect.Lists;
-import dev.zaffre.sql.binder.Names;
-import dev.zaffre.plan.QueryPlan;
-import dev.zaffre.sql.function.Session;
-import dev.zaffre.sql.SqlStatement;
-import dev.zaffre.sql.binder.TableResolver;
-import dev.zaffre.plan.TableSchema;
-import dev.zaffre.sql.ast.WriteStatement;
 import dev.zaffre.common.ZaffreException;
-
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.sql.SqlStatement;
+import dev.zaffre.sql.ast.WriteStatement;
+import dev.zaffre.sql.binder.Names;
+import dev.zaffre.sql.binder.TableResolver;
+import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.logical.Types;
+import java.util.ArrayList;
+import java.util.List;
 
 /** COPY FROM STDIN. The session has stored the client's data in a Parquet file. */
 public final class Upload implements WritePlan {
@@ -28,8 +27,11 @@ public final class Upload implements WritePlan {
         if (statement.transaction() == null) {
             throw new ZaffreException(ErrorCode.UNSUPPORTED, "COPY FROM STDIN needs a PostgreSQL session");
         }
-        targets = TargetColumns.select(table, copy.columnNames(), Integer.MAX_VALUE, copy.table().position());
-        matchesByName = copy.options().stream().anyMatch(option -> option.name().equals("format") && option.value().equalsIgnoreCase("parquet"));
+        targets = TargetColumns.select(
+                table, copy.columnNames(), Integer.MAX_VALUE, copy.table().position());
+        matchesByName = copy.options().stream()
+                .anyMatch(option ->
+                        option.name().equals("format") && option.value().equalsIgnoreCase("parquet"));
         session = statement.session();
     }
 
@@ -57,13 +59,17 @@ public final class Upload implements WritePlan {
             if (matches.size() != 1 || columns.contains(matches.getFirst())) {
                 throw new ZaffreException(
                         ErrorCode.INVALID_VALUE,
-                        "The Parquet file has the column %s, expected one of %s".formatted(source.name(), Lists.transform(targets.columns(), Column::name)));
+                        "The Parquet file has the column %s, expected one of %s"
+                                .formatted(source.name(), Lists.transform(targets.columns(), Column::name)));
             }
             columns.addAll(matches);
             try {
-                Types.requireAssignable(new Expression.Literal(source.type(), null), matches.getFirst().type());
+                Types.requireAssignable(
+                        new Expression.Literal(source.type(), null),
+                        matches.getFirst().type());
             } catch (ZaffreException e) {
-                throw new ZaffreException(ErrorCode.INVALID_VALUE, "Column '" + source.name() + "': " + e.getMessage(), e);
+                throw new ZaffreException(
+                        ErrorCode.INVALID_VALUE, "Column '" + source.name() + "': " + e.getMessage(), e);
             }
         }
         return new TargetColumns(targets.table(), columns).createRows(query, session);

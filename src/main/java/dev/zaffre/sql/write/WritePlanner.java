@@ -67,7 +67,7 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
             case WriteStatement.Update update -> createPlanner(update).planChange(planner, statement);
             case WriteStatement.Delete delete -> createPlanner(delete).planChange(planner, statement);
             case WriteStatement.CopyFrom copy when copy.url() == null -> new Upload(copy, getResolver(), statement);
- case WriteStatement.Truncate truncate -> planTruncation(truncate);
+            case WriteStatement.Truncate truncate -> planTruncation(truncate);
             case WriteStatement.AlterTable alter ->
                 switch (alter.alteration()) {
                     case WriteStatement.SetProperties change ->

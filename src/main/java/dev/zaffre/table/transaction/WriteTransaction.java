@@ -1,7 +1,5 @@
 package dev.zaffre.table.transaction;
 
-import java.nio.file.Path;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,6 +12,7 @@ import dev.zaffre.table.metadata.TablePins;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableSnapshot;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteTransaction implements SqlStatement.TransactionHandle, AutoCloseable {
     /** A rollback invalidates it, so that a cancelled statement that is still running stages nothing. */
-    public record Ticket(long rollbackCount, boolean commitsStatement, @Nullable Path upload) {}
+    public record Ticket(
+            long rollbackCount,
+            boolean commitsStatement,
+            @Nullable Path upload) {}
 
     private final CoordinatorCatalog catalog;
     private final TablePins pins;
@@ -56,8 +58,8 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     @GuardedBy("this")
     private boolean commitsNextStatement = true;
 
- @GuardedBy("this")
- private @Nullable Path nextUpload;
+    @GuardedBy("this")
+    private @Nullable Path nextUpload;
 
     @GuardedBy("this")
     private @Nullable String temporarySchema;
@@ -78,11 +80,11 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     }
 
     /** Names the Parquet file with the rows of the next COPY FROM STDIN. */
- public synchronized void setNextUpload(@Nullable Path file) {
- nextUpload = file;
- }
+    public synchronized void setNextUpload(@Nullable Path file) {
+        nextUpload = file;
+    }
 
- public synchronized Ticket createTicket() {
+    public synchronized Ticket createTicket() {
         return new Ticket(rollbackCount, commitsNextStatement, nextUpload);
     }
 

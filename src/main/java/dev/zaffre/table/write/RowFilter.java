@@ -1,7 +1,5 @@
 package dev.zaffre.table.write;
 
-import dev.zaffre.plan.RelationName;
-
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
@@ -14,6 +12,7 @@ import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.table.metadata.TableProperties;
@@ -50,7 +49,8 @@ record RowFilter(List<Column> storedColumns, List<Column> readColumns, List<Expr
         List<Expression> checks = new ArrayList<>(conjuncts);
         for (TableProperties.ColumnConstraint constraint : target.properties().constraints()) {
             Expression value = findColumn(constraint.column()).orElse(new Literal(Type.VARCHAR, null));
-            String column = "Column \"%s\" of table %s".formatted(constraint.column(), RelationName.formatKey(target.tableName()));
+            String column = "Column \"%s\" of table %s"
+                    .formatted(constraint.column(), RelationName.formatKey(target.tableName()));
             if (constraint.isNotNull()) {
                 checks.add(refuseIf(
                         createCondition(ScalarFunction.IS_NULL, value),

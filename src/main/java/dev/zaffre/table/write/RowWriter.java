@@ -1,22 +1,18 @@
 package dev.zaffre.table.write;
 
-import dev.zaffre.table.transaction.CatalogDraft;
-import dev.zaffre.common.ErrorCode;
-import java.io.IOException;
-import java.nio.file.Path;
-import dev.zaffre.plan.QueryPlan;
-import dev.zaffre.table.load.TableAdministration;
-import dev.zaffre.sql.write.Upload;
-import dev.zaffre.common.ZaffreException;
-
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.sql.write.Upload;
 import dev.zaffre.sql.write.WritePlan;
+import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.load.TableLoader;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestCodec;
@@ -24,11 +20,14 @@ import dev.zaffre.table.metadata.ManifestRevision;
 import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.metadata.TableVersion;
+import dev.zaffre.table.transaction.CatalogDraft;
 import dev.zaffre.table.transaction.CatalogUpdate;
 import dev.zaffre.table.transaction.Definitions;
 import dev.zaffre.table.transaction.EntryKind;
 import dev.zaffre.table.transaction.Operation;
 import dev.zaffre.table.transaction.RevisionCommitter;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -84,19 +83,27 @@ record RowWriter(
     /** The workers first load {@code file} as it is, and then convert its rows like those of an INSERT. */
     PreparedWrite copyRows(Upload upload, Path file, TableLoader loader) {
         String name = ScratchTable.createName();
-        int replicaCount = tables.getTables().getReadableTable(upload.getTableName()).getManifest().replicaCount();
+        int replicaCount = tables.getTables()
+                .getReadableTable(upload.getTableName())
+                .getManifest()
+                .replicaCount();
         Manifest loaded;
         try {
-            loaded = loader.writeSource(name, new TableAdministration.Source(file.toString(), false, replicaCount), tables.getTables());
+            loaded = loader.writeSource(
+                    name, new TableAdministration.Source(file.toString(), false, replicaCount), tables.getTables());
         } catch (IOException e) {
             throw CatalogDraft.createManifestError(e);
         } catch (ZaffreException e) {
             throw e.getCode() == ErrorCode.DATA_CORRUPT
-                    ? new ZaffreException(ErrorCode.INVALID_VALUE, String.valueOf(e.getMessage()).replace(name + "/" + file.getFileName(), "the data of COPY"), e)
+                    ? new ZaffreException(
+                            ErrorCode.INVALID_VALUE,
+                            String.valueOf(e.getMessage()).replace(name + "/" + file.getFileName(), "the data of COPY"),
+                            e)
                     : e;
         }
         try (ScratchTable source = ScratchTable.open(tables, loaded, services.pins(), blobs)) {
-            QueryPlan query = context.planInternalQuery(source.tables(), Map.of("upload", source.getSchema()), "SELECT * FROM upload");
+            QueryPlan query = context.planInternalQuery(
+                    source.tables(), Map.of("upload", source.getSchema()), "SELECT * FROM upload");
             return insertRows(upload.getTableName(), upload.createRows(query));
         }
     }

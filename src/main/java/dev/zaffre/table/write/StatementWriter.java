@@ -1,13 +1,13 @@
 package dev.zaffre.table.write;
 
-import dev.zaffre.table.load.TableLoader;
-import dev.zaffre.sql.write.Upload;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.RelationName;
+import dev.zaffre.sql.write.Upload;
 import dev.zaffre.sql.write.WritePlan;
+import dev.zaffre.table.load.TableLoader;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.transaction.CatalogChange;
 import dev.zaffre.table.transaction.CoordinatorCatalog;
@@ -35,15 +35,16 @@ public final class StatementWriter {
     private final RevisionCommitter committer;
     private final Function<WriteJob, UpdateExtension> createViewUpdater;
     private final Function<WriteJob, TableLoader> createLoader;
- private final Consumer<String> refuseLookupTable;
+    private final Consumer<String> refuseLookupTable;
 
     StatementWriter(
             WriteServices services,
             CoordinatorCatalog catalog,
             RevisionCommitter committer,
             Function<WriteJob, UpdateExtension> createViewUpdater,
-            Function<WriteJob, TableLoader> createLoader, Consumer<String> refuseLookupTable) {
- this.createLoader = createLoader;
+            Function<WriteJob, TableLoader> createLoader,
+            Consumer<String> refuseLookupTable) {
+        this.createLoader = createLoader;
         this.services = services;
         this.catalog = catalog;
         this.committer = committer;
@@ -173,8 +174,9 @@ public final class StatementWriter {
             return switch (plan) {
                 case WritePlan.TableCreation creation -> rows.createTable(creation);
                 case WritePlan.Insertion insertion -> rows.insertRows(insertion.tableName(), insertion.rows());
-                case Upload upload -> rows.copyRows(upload, requireNonNull(ticket.upload()), createLoader.apply(context.getJob()));
- case WritePlan.Deletion deletion -> rows.deleteRows(deletion, ticket.commitsStatement());
+                case Upload upload ->
+                    rows.copyRows(upload, requireNonNull(ticket.upload()), createLoader.apply(context.getJob()));
+                case WritePlan.Deletion deletion -> rows.deleteRows(deletion, ticket.commitsStatement());
                 case WritePlan.Truncation truncation -> rows.truncateTables(truncation, ticket.commitsStatement());
                 case WritePlan.FilteredUpdate update -> rows.updateRows(update);
                 case WritePlan.KeyedChange change -> rows.changeRows(change);

@@ -76,7 +76,12 @@ public final class TableChanges {
                 new ViewMaintenance(pins, replicaLocations, beginPlainChange, () -> createViewUpdater(this::createJob));
         placement = new PlacementWriter(pins, replicaLocations, workerCalls, committer, beginPlainChange);
         statements = new StatementWriter(
-                services, catalog, committer, job -> createViewUpdater(() -> job), this::createLoader, this::refuseLookupTable);
+                services,
+                catalog,
+                committer,
+                job -> createViewUpdater(() -> job),
+                this::createLoader,
+                this::refuseLookupTable);
     }
 
     /** Handles the changes of {@link TableAdministration}. */

@@ -1,27 +1,26 @@
 package dev.zaffre.coordinator.write;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import dev.zaffre.testing.QueryRows;
-import java.util.Queue;
-import java.sql.SQLException;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static dev.zaffre.coordinator.write.SqlSessions.execute;
 import static dev.zaffre.coordinator.write.SqlSessions.fetchLong;
 import static dev.zaffre.coordinator.write.SqlSessions.fetchRows;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.testing.QueryRows;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Concurrent sessions transfer amounts between accounts, and log each transfer. The model is the list of the confirmed
@@ -80,7 +79,8 @@ final class ConcurrentWriteTest {
 
     private void runSteps(Connection session, int firstId, Random random) throws SQLException {
         for (int id = firstId; id < firstId + STEP_COUNT; id++) {
-            Transfer transfer = new Transfer(id, random.nextInt(ACCOUNT_COUNT), random.nextInt(ACCOUNT_COUNT), 1 + random.nextInt(100));
+            Transfer transfer = new Transfer(
+                    id, random.nextInt(ACCOUNT_COUNT), random.nextInt(ACCOUNT_COUNT), 1 + random.nextInt(100));
             try {
                 runTransfer(session, transfer, random);
             } catch (SQLException e) {
@@ -107,7 +107,9 @@ final class ConcurrentWriteTest {
             assertThat(execute(session, update.formatted(amount, account))).isOne();
         }
         if (random.nextInt(4) == 0) {
-            execute(session, "SAVEPOINT s; DELETE FROM transfers WHERE account = " + transfer.source() + "; ROLLBACK TO s");
+            execute(
+                    session,
+                    "SAVEPOINT s; DELETE FROM transfers WHERE account = " + transfer.source() + "; ROLLBACK TO s");
         }
         assertThat(fetchRows(session, MISMATCHES)).isEmpty();
         execute(session, isCommitted ? "COMMIT" : "ROLLBACK");

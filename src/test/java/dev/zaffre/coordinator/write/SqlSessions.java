@@ -1,26 +1,27 @@
 package dev.zaffre.coordinator.write;
 
-import java.util.ArrayList;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.sql.DriverManager;
-import com.google.common.collect.Iterables;
-import java.util.List;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.util.StringJoiner;
-import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.net.URI;
 import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
 
 /** Runs statements over the PostgreSQL protocol. */
 final class SqlSessions {
     private SqlSessions() {}
 
     static Connection connect(String coordinatorUrl) throws SQLException {
-        return DriverManager.getConnection("jdbc:postgresql://" + URI.create(coordinatorUrl).getAuthority() + "/zaffre?user=tester");
+        return DriverManager.getConnection(
+                "jdbc:postgresql://" + URI.create(coordinatorUrl).getAuthority() + "/zaffre?user=tester");
     }
 
     /** Returns the row count of the first statement. */
@@ -35,7 +36,8 @@ final class SqlSessions {
     /** Returns the rows, with a space between their values. */
     static List<String> fetchRows(Connection connection, String sql) throws SQLException {
         List<String> rows = new ArrayList<>();
-        try (Statement statement = connection.createStatement(); ResultSet result = statement.executeQuery(sql)) {
+        try (Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery(sql)) {
             while (result.next()) {
                 StringJoiner row = new StringJoiner(" ");
                 for (int index = 1; index <= result.getMetaData().getColumnCount(); index++) {
@@ -57,6 +59,8 @@ final class SqlSessions {
 
     static void assertFailure(String sqlState, Connection connection, String sql) {
         assertThatThrownBy(() -> execute(connection, sql))
-                .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo(sqlState));
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        e -> assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo(sqlState));
     }
 }

@@ -1,36 +1,34 @@
 package dev.zaffre.coordinator.write;
 
-import java.util.Arrays;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.zaffre.testing.DuckDb;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import dev.zaffre.testing.Polling;
-import dev.zaffre.plan.RelationName;
-import java.sql.SQLException;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import dev.zaffre.testing.TestCluster;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import static dev.zaffre.coordinator.write.SqlSessions.assertFailure;
 import static dev.zaffre.coordinator.write.SqlSessions.execute;
 import static dev.zaffre.coordinator.write.SqlSessions.fetchLong;
 import static dev.zaffre.coordinator.write.SqlSessions.fetchText;
-import java.sql.PreparedStatement;
-import java.sql.Connection;
-import java.sql.Statement;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.plan.RelationName;
+import dev.zaffre.testing.DuckDb;
+import dev.zaffre.testing.Polling;
+import dev.zaffre.testing.TestCluster;
 import java.io.ByteArrayInputStream;
-import java.io.StringReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 
 /** What differs from PostgreSQL, which makes the second writer wait, and what a client cannot see. */
@@ -78,7 +76,8 @@ final class TransactionTest {
             DELETE FROM t; DROP TABLE list                      | CREATE VIEW reader AS SELECT * FROM list      | 80
             DELETE FROM t; CREATE VIEW reader AS TABLE list     | DROP TABLE list                               | 80
             """)
-    void aTransactionFailsIfWhatItReliesOnHasChanged(String own, String concurrent, long expectedSum) throws SQLException {
+    void aTransactionFailsIfWhatItReliesOnHasChanged(String own, String concurrent, long expectedSum)
+            throws SQLException {
         execute(first, "BEGIN; " + own);
         execute(second, concurrent);
 
@@ -132,11 +131,11 @@ final class TransactionTest {
 
     @Test
     void theEndOfASessionDeletesItsTemporaryAndUncommittedFiles() throws SQLException {
-        execute(first, "CREATE TEMP TABLE ids AS SELECT 1 AS id; CREATE TEMP VIEW joined AS SELECT * FROM ids JOIN t USING (id); COMMIT");
+        execute(
+                first,
+                "CREATE TEMP TABLE ids AS SELECT 1 AS id; CREATE TEMP VIEW joined AS SELECT * FROM ids JOIN t USING (id); COMMIT");
         execute(first, "BEGIN; CREATE TABLE other AS SELECT 1 AS id");
-        String key = new RelationName(
-                        fetchText(first, "SELECT current_setting('temporary_schema')"), "ids")
-                .getKey();
+        String key = new RelationName(fetchText(first, "SELECT current_setting('temporary_schema')"), "ids").getKey();
         assertThat(cluster.listCopies(key, WriteCluster.WORKER_IDS)).hasSize(2);
         assertFailure("42P01", second, "SELECT * FROM " + key.replace('/', '.'));
 
@@ -170,7 +169,8 @@ final class TransactionTest {
 
     @Test
     void parametersOfUpdateAndDeleteGetTheirTypes() throws SQLException {
-        try (PreparedStatement update = first.prepareStatement("UPDATE t SET amount = ? FROM list WHERE t.id = list.id + ?");
+        try (PreparedStatement update =
+                        first.prepareStatement("UPDATE t SET amount = ? FROM list WHERE t.id = list.id + ?");
                 PreparedStatement delete = first.prepareStatement("DELETE FROM t WHERE id = ANY(?)")) {
             assertThat(update.getParameterMetaData().getParameterTypeName(1)).isEqualTo("int4");
             update.setInt(1, 3);
@@ -204,7 +204,8 @@ final class TransactionTest {
         assertThatThrownBy(() -> copyParquet("list", data)).hasMessageContaining("has the column Amount");
         assertThatThrownBy(() -> copyParquet("t", Arrays.copyOf(data, 100))).hasMessageContaining("the data of COPY");
         assertThat(fetchLong(second, "SELECT sum(amount) FROM t")).isEqualTo(10_080);
-        assertThat(cluster.nodes.getDirectory(TestCluster.COORDINATOR).resolve("uploads")).isEmptyDirectory();
+        assertThat(cluster.nodes.getDirectory(TestCluster.COORDINATOR).resolve("uploads"))
+                .isEmptyDirectory();
     }
 
     @Test
@@ -218,13 +219,16 @@ final class TransactionTest {
         execute(first, "COMMIT; ALTER TABLE totals RENAME TO sums; COMMIT; UPDATE facts SET amount = 1 WHERE id = 1");
 
         assertThat(fetchLong(second, "SELECT sum(total) FROM marts.sums")).isEqualTo(21);
-        assertThat(SqlSessions.fetchRows(first, "EXPLAIN TABLE sums").toString()).contains("Scan marts/sums[");
+        assertThat(SqlSessions.fetchRows(first, "EXPLAIN TABLE sums").toString())
+                .contains("Scan marts/sums[");
         assertFailure("0A000", first, "ALTER TABLE facts RENAME TO old_facts");
         execute(first, "DROP SCHEMA marts CASCADE");
     }
 
     private long copyParquet(String tableName, byte[] data) throws SQLException, IOException {
-        return first.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + tableName + " FROM STDIN (FORMAT parquet)", new ByteArrayInputStream(data));
+        return first.unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY " + tableName + " FROM STDIN (FORMAT parquet)", new ByteArrayInputStream(data));
     }
 
     private static Connection connect() throws SQLException {

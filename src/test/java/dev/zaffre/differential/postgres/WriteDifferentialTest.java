@@ -1,26 +1,19 @@
 package dev.zaffre.differential.postgres;
 
-import com.google.common.base.Splitter;
-
-import java.io.ByteArrayOutputStream;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import dev.zaffre.testing.TestCluster;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyManager;
-import java.io.ByteArrayInputStream;
-import org.junit.jupiter.params.provider.Arguments;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -32,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -40,7 +34,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** Runs the same writes in several sessions of Zaffre and of PostgreSQL, and compares each row count, result and refusal. */
 @Tag("slow")
@@ -130,7 +128,8 @@ final class WriteDifferentialTest {
                 Arguments.of("", "1\t\\xff\n"),
                 Arguments.of("", ""),
                 Arguments.of("(DELIMITER '|', NULL 'none', HEADER)", "skipped\n 1 |none\n2|a\\|b\n"),
-                Arguments.of("CSV HEADER", "id,name\r\n1,\"a,\"\"b\"\"\r\nc\"\r\n2,\r\n3,\"\"\r\n\"4\", x\"y,z\"ä \r\n"),
+                Arguments.of(
+                        "CSV HEADER", "id,name\r\n1,\"a,\"\"b\"\"\r\nc\"\r\n2,\r\n3,\"\"\r\n\"4\", x\"y,z\"ä \r\n"),
                 Arguments.of("(FORMAT csv, HEADER match)", "id,name\n1,a\n"),
                 Arguments.of("(FORMAT csv, HEADER match)", "name,id\n1,2\n"),
                 Arguments.of("(FORMAT csv, QUOTE '~', ESCAPE '\\', DELIMITER ';')", "1;~a\\~b\\\\c\\d;~\n2;\\\n"),
@@ -168,7 +167,9 @@ final class WriteDifferentialTest {
             copyIntoBoth("COPY typed FROM STDIN (FORMAT " + format + ")", data.toByteArray());
         }
 
-        runInBoth("a", "SELECT *, count(*) FROM typed GROUP BY 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15 HAVING count(*) = 4");
+        runInBoth(
+                "a",
+                "SELECT *, count(*) FROM typed GROUP BY 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15 HAVING count(*) = 4");
         runInBoth("a", "SELECT count(*) FROM typed");
         assertThat(differences).isEmpty();
     }
@@ -178,7 +179,8 @@ final class WriteDifferentialTest {
         List<List<String>> outcomes = new ArrayList<>();
         for (Connection connection : requireNonNull(sessionsByName.get("a"))) {
             try {
-                outcomes.add(List.of("count " + getCopyManager(connection).copyIn(sql, new ByteArrayInputStream(data), 3)));
+                outcomes.add(
+                        List.of("count " + getCopyManager(connection).copyIn(sql, new ByteArrayInputStream(data), 3)));
             } catch (SQLException e) {
                 outcomes.add(List.of(FAILURE, e.getSQLState() + " " + e.getMessage()));
             } catch (IOException e) {
@@ -240,7 +242,10 @@ final class WriteDifferentialTest {
             sessionsByName.put(sessionName, List.of(DriverManager.getConnection(url), postgres.openConnection()));
         }
         List<Connection> connections = requireNonNull(sessionsByName.get(sessionName));
-        compareOutcomes(sessionName + ": " + sql, runStatement(connections.getFirst(), sql), runStatement(connections.getLast(), postgresSql));
+        compareOutcomes(
+                sessionName + ": " + sql,
+                runStatement(connections.getFirst(), sql),
+                runStatement(connections.getLast(), postgresSql));
     }
 
     private void compareOutcomes(String sql, List<String> actual, List<String> expected) {
