@@ -158,7 +158,7 @@ public final class ViewCoverage {
         return stored;
     }
 
-    TableVersion getFact() {
+    public TableVersion getFact() {
         return fact;
     }
 

@@ -316,7 +316,11 @@ final class ViewReviser {
         long unitFileCount = 1
                 + selected.stream().mapToLong(PartSubset::countRows).max().orElse(0)
                         / view.getFact().getManifest().properties().fileRowCount();
-        writer.runUnits(selected, unitFileCount, group -> buildUnit(attempt, tables, view, group, units, requiresAll))
+        writer.runUnits(
+                        selected,
+                        selected.stream().mapToLong(PartSubset::countRows).sum(),
+                        unitFileCount,
+                        group -> buildUnit(attempt, tables, view, group, units, requiresAll))
                 .forEach(built -> built.ifPresent(builtUnits::add));
         if (cause == Cause.BACKGROUND && builtUnits.isEmpty() && !groups.isEmpty() && request.merges.isEmpty()) {
             throw new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "No uncovered partition could be aggregated");

@@ -61,6 +61,7 @@ record SourceLoader(WriteJob job, WriteServices services) implements SourceWrite
             }
             long rowCount = files.stream().mapToLong(SourceLocation::rowCount).sum();
             job.addPendingRows(rowCount);
+            StateWriter.reserveProgress(job, services.pins().getCurrent(), request.tableName(), rowCount);
             return writeSources(request, sources, rowCount, workerCount, predicate);
         } finally {
             sources.forEach(OpenSource::close);

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the states of materialized views, as a part of one write. Its methods block. Thread-safe. */
@@ -23,12 +24,25 @@ public final class StateWriter {
 
     private static final int MAX_RUNNING_PLAN_COUNT = 8;
 
+    /** Aggregating this many rows counts as the progress of writing one. */
+    private static final int ROWS_PER_WRITTEN_ROW = 4;
+
     private final WriteJob job;
     private final WriteServices services;
 
     StateWriter(WriteJob job, WriteServices services) {
         this.job = job;
         this.services = services;
+    }
+
+    /** Counts the views that a write of {@code rowCount} rows to a table will update toward the progress of {@code job}. */
+    static void reserveProgress(WriteJob job, TableSet tables, String tableName, long rowCount) {
+        tables.getState().listDependentViewNames(tableName).stream()
+                .flatMap(name -> Stream.ofNullable(tables.findView(name)))
+                .map(view -> view.getFact().getManifest().schema())
+                .forEach(fact -> job.getMeter()
+                        .reserveRows(
+                                (fact.name().equals(tableName) ? rowCount : fact.rowCount()) / ROWS_PER_WRITTEN_ROW));
     }
 
     public TableProperties parseProperties(
@@ -64,20 +78,18 @@ public final class StateWriter {
                 existingSplitCount,
                 view.replicaCount(),
                 drainedWorkerIds);
-        job.addPendingRows(inputRowCount);
-        Manifest states =
-                new QueryWriter(job, services).writeRows(target, columns, new WritePlan.NewRows(query, values));
-        // A shuffle has counted its rows already.
-        job.addCompletedRows(inputRowCount
-                - (view.properties().requiresShuffle() ? states.schema().rowCount() : 0));
+        Manifest states = new QueryWriter(job.createSubtask(), services)
+                .writeRows(target, columns, new WritePlan.NewRows(query, values));
+        job.addCompletedRows(inputRowCount / ROWS_PER_WRITTEN_ROW);
         return states;
     }
 
     /**
-     * Returns the results of {@code runUnit} in the order of {@code units}, which each read about {@code unitFileCount} files. Several
+     * Returns the results of {@code runUnit} in the order of {@code units}, which read {@code rowCount} rows, and each about {@code unitFileCount} files. Several
      * run at once if one would leave the workers idle. After a failure no further unit starts.
      */
-    public <T, R> List<R> runUnits(List<T> units, long unitFileCount, Function<T, R> runUnit) {
+    public <T, R> List<R> runUnits(List<T> units, long rowCount, long unitFileCount, Function<T, R> runUnit) {
+        job.getMeter().addReservedRows(rowCount / ROWS_PER_WRITTEN_ROW);
         long taskCount = services.workerCalls().listEligibleWorkers(Set.of()).stream()
                 .mapToLong(worker -> job.getTaskLimit(worker.id()))
                 .sum();

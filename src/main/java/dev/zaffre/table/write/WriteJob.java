@@ -14,7 +14,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -25,14 +24,27 @@ public final class WriteJob {
     private static final int MAX_RUNNING_UNIT_COUNT = 1_024;
 
     private final WriteExecutor executor;
-    private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
-    private final AtomicLong rowCount = new AtomicLong();
-    private final AtomicLong completedRowCount = new AtomicLong();
+    private final CompletableFuture<Void> cancellation;
+    private final ProgressMeter meter = new ProgressMeter();
 
     private volatile boolean mayCommit;
 
     public WriteJob(WriteExecutor executor) {
+        this(executor, new CompletableFuture<>());
+    }
+
+    private WriteJob(WriteExecutor executor, CompletableFuture<Void> cancellation) {
         this.executor = executor;
+        this.cancellation = cancellation;
+    }
+
+    /** Returns a job that is cancelled with this one, and whose rows do not count as progress. It does not commit. */
+    WriteJob createSubtask() {
+        return new WriteJob(executor, cancellation);
+    }
+
+    ProgressMeter getMeter() {
+        return meter;
     }
 
     /** Stops the running plans, and fails every later step. */
@@ -60,15 +72,15 @@ public final class WriteJob {
     }
 
     public WriteProgress getProgress() {
-        return new WriteProgress(completedRowCount.get(), rowCount.get());
+        return meter.getProgress();
     }
 
     void addPendingRows(long count) {
-        rowCount.addAndGet(count);
+        meter.addPendingRows(count);
     }
 
     void addCompletedRows(long count) {
-        completedRowCount.addAndGet(count);
+        meter.addCompletedRows(count);
     }
 
     int getTaskLimit(String workerId) {
