@@ -80,7 +80,7 @@ public final class TableChanges {
                 catalog,
                 committer,
                 job -> createViewUpdater(() -> job),
-                this::createLoader,
+                loads::createLoader,
                 this::refuseLookupTable);
     }
 
