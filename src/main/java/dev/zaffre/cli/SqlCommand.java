@@ -65,8 +65,8 @@ final class SqlCommand implements Callable<Integer> {
 
     @Option(
             names = "--format",
-            paramLabel = "table|csv|json",
-            description = "Default: table; with --output, csv, or json if the name ends in .json.")
+            paramLabel = "table|csv|json|parquet",
+            description = "Default: table; with --output, csv, or the format of the extension .json or .parquet.")
     @Nullable
     OutputFormat format;
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.external.ExportSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -340,6 +341,14 @@ public sealed interface PlanNode {
 
     /** Stores its input as durable segment files on its worker. Each task emits one row that describes its files. */
     record TableWrite(PlanNode input, WriteSpec spec) implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            return List.of(Type.VARBINARY);
+        }
+    }
+
+    /** Uploads its input to new files of an object store, and emits one row that describes them. */
+    record Export(PlanNode input, ExportSpec spec) implements PlanNode {
         @Override
         public List<Type> getOutputTypes() {
             return List.of(Type.VARBINARY);

@@ -121,6 +121,7 @@ public final class PlanPrinter {
             case PlanNode.AssignRange range ->
                 "AssignRange " + formatOrder(range.order()) + " bounds="
                         + range.bounds().count();
+            case PlanNode.Export export -> "Export " + format(export.spec().columns(), Column::name);
             case PlanNode.TableWrite write ->
                 "TableWrite " + format(write.spec().columns(), Column::name);
         };

@@ -54,6 +54,7 @@ record WorkerBindings(
             case PlanNode.CompressStrings compression -> ImageStore.createCompressionFactory(compression);
             case PlanNode.BuildImage build -> services.images().createBuildFactory(build);
             case PlanNode.LookupJoin join -> services.lookups().createJoinFactory(join, fragment);
+            case PlanNode.Export export -> services.storage().getExternalFiles().createExportFactory(export);
             case PlanNode.ExternalScan _, PlanNode.FileScan _, PlanNode.TableWrite _ ->
                 services.storage().getWriteOperators().createFactory(step);
             default -> throw new IllegalArgumentException(step.getClass().getSimpleName() + " reads no data");

@@ -10,19 +10,21 @@ import java.util.regex.Pattern;
 public enum OutputFormat {
     TABLE,
     CSV,
-    JSON;
+    JSON,
+    PARQUET;
 
     private static final Pattern UNSUPPORTED_FILE_NAME =
-            Pattern.compile(".*\\.(parquet|arrow|feather|xlsx?|tsv|jsonl|ndjson|gz|zst|zip)");
+            Pattern.compile(".*\\.(arrow|feather|xlsx?|tsv|jsonl|ndjson|gz|zst|zip)");
 
     /** Returns the format of an export to {@code file}. Throws UNSUPPORTED if its extension is that of another format. */
     public static OutputFormat forFile(Path file) {
         String name = file.toString().toLowerCase(Locale.ROOT);
         if (UNSUPPORTED_FILE_NAME.matcher(name).matches()) {
             throw new ZaffreException(
-                    ErrorCode.UNSUPPORTED, "Cannot write the format of " + file + "; expected a .csv or .json file");
+                    ErrorCode.UNSUPPORTED,
+                    "Cannot write the format of " + file + "; expected a .csv, .json or .parquet file");
         }
-        return name.endsWith(".json") ? JSON : CSV;
+        return name.endsWith(".json") ? JSON : name.endsWith(".parquet") ? PARQUET : CSV;
     }
 
     /** A file is likely to be opened in a spreadsheet, whereas programs read the standard output. */
@@ -31,6 +33,7 @@ public enum OutputFormat {
             case TABLE -> new TablePrinter();
             case CSV -> new CsvPrinter(/* escapesFormulas= */ isFile);
             case JSON -> new JsonPrinter();
+            case PARQUET -> new ParquetPrinter();
         };
     }
 }

@@ -13,6 +13,9 @@ interface ResultPrinter<T> {
     /** {@code offset} is the number of rows before the page. Every result has a first page. */
     void printPage(List<ResultColumn> columns, T page, long offset, OutputStream output) throws IOException;
 
+    /** Writes what the printer has buffered of a complete result. */
+    default void finishResult() throws IOException {}
+
     /** Returns the text that ends a complete result. */
     String formatFooter(long rowCount);
 }

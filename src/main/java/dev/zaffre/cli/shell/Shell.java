@@ -23,7 +23,7 @@ public final class Shell {
             A SQL statement ends with a semicolon. Commands:
               \\d            List the tables.
               \\d TABLE      List the columns of a table.
-              \\export FILE  Write the next result to a .csv or .json file.
+              \\export FILE  Write the next result to a .csv, .json or .parquet file.
               \\q            Exit.""";
 
     private final StatementRunner runner;

@@ -6,6 +6,7 @@ import dev.zaffre.client.QueryRequest;
 import dev.zaffre.client.ResultColumn;
 import dev.zaffre.client.ResultReader;
 import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -25,6 +26,7 @@ public final class StatementRunner {
     private final boolean showsProgress;
     private volatile @Nullable ResultReader<?> runningReader;
     private volatile boolean isCancelled;
+    private @Nullable Destination lastWrittenDestination;
     private boolean isDurable;
 
     /** Without a {@code pageSize}, the client chooses it. Progress goes to {@code errorOutput}. */
@@ -43,6 +45,12 @@ public final class StatementRunner {
     /** Returns the number of rows. */
     public long runStatement(String sql, Destination destination) throws IOException {
         isCancelled = false;
+        if (destination.format() == OutputFormat.PARQUET
+                && (!destination.isFile() || destination.equals(lastWrittenDestination))) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "Parquet needs a file of its own for each result; use --output with one query, or \\export before each");
+        }
         return printResult(sql, destination.format().createPrinter(destination.isFile()), destination);
     }
 
@@ -90,8 +98,12 @@ public final class StatementRunner {
                     progress.close();
                 }
                 List<ResultColumn> columns = reader.getQuery().getColumns();
+                if (offset == 0 && destination.format() == OutputFormat.PARQUET) {
+                    lastWrittenDestination = destination;
+                }
                 writeOutput(() -> printer.printPage(columns, page, offset, destination.stream()));
             }
+            writeOutput(printer::finishResult);
             writeOutput(() -> destination.stream()
                     .write(printer.formatFooter(reader.getReadRowCount()).getBytes(UTF_8)));
             return reader.getReadRowCount();

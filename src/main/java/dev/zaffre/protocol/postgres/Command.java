@@ -26,9 +26,7 @@ sealed interface Command {
                 throw SqlState.FEATURE_NOT_SUPPORTED.createError(
                         "EXPLAIN of " + explain.statement().getCommandName() + " is not supported");
             case Statement.Explain _, Statement.ShowTables _, Statement.Describe _ -> new Select(text, List.of());
-            case Statement.CopyTo copy
-            when copy.url() != null ->
-                throw SqlState.FEATURE_NOT_SUPPORTED.createError("COPY TO a URL is not supported");
+
             case Statement.CopyTo copy ->
                 new Copy(
                         new QueryText(copy.queryText(), statement),
@@ -106,7 +104,7 @@ sealed interface Command {
                 case WriteStatement.Insert _ -> "INSERT 0";
                 case WriteStatement.Update _, WriteStatement.Delete _ -> name;
                 case WriteStatement.CreateTableAs _, WriteStatement.CreateMaterializedView _ -> "SELECT";
-                case WriteStatement.CopyFrom _ -> "COPY";
+                case WriteStatement.CopyFrom _, WriteStatement.CopyToUrl _ -> "COPY";
                 default -> null;
             };
             boolean createsTemporary = switch (statement) {

@@ -2,7 +2,6 @@ package dev.zaffre.sql.ast;
 
 import com.google.common.base.CaseFormat;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The root of a syntax tree. */
 public sealed interface Statement
@@ -27,6 +26,6 @@ public sealed interface Statement
 
     record Describe(QualifiedName table) implements Statement {}
 
-    /** Without a {@code url}, the target is STDOUT. {@code COPY table (columns)} has the equivalent {@code query}. */
-    record CopyTo(Query query, String queryText, @Nullable String url, List<Option> options) implements Statement {}
+    /** The target is STDOUT. {@code COPY table (columns)} has the equivalent {@code query}. */
+    record CopyTo(Query query, String queryText, List<Option> options) implements Statement {}
 }

@@ -48,6 +48,14 @@ public sealed interface WriteStatement extends Statement {
             @Nullable String url,
             List<Option> options) implements WriteStatement {}
 
+    /** {@code COPY table (columns)} has the equivalent {@code query}. */
+    record CopyToUrl(Query query, String url, List<Option> options) implements WriteStatement {
+        @Override
+        public String getCommandName() {
+            return "COPY";
+        }
+    }
+
     record AlterTable(QualifiedName name, boolean ifExists, Alteration alteration) implements WriteStatement {}
 
     record CreateSchema(Identifier name, boolean ifNotExists) implements WriteStatement {}

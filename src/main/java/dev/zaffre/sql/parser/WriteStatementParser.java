@@ -14,6 +14,7 @@ import dev.zaffre.sql.ast.Query;
 import dev.zaffre.sql.ast.Statement;
 import dev.zaffre.sql.ast.Statement.CopyTo;
 import dev.zaffre.sql.ast.TypeReference;
+import dev.zaffre.sql.ast.WriteStatement;
 import dev.zaffre.sql.ast.WriteStatement.AlterTable;
 import dev.zaffre.sql.ast.WriteStatement.Assignment;
 import dev.zaffre.sql.ast.WriteStatement.ColumnDefinition;
@@ -271,7 +272,10 @@ final class WriteStatementParser {
 
     private Statement parseCopyTo(Query query, String queryText) {
         tokens.expect("to");
-        return new CopyTo(query, queryText, parseUrlUnless("stdout"), parseCopyOptions());
+        String url = parseUrlUnless("stdout");
+        return url == null
+                ? new CopyTo(query, queryText, parseCopyOptions())
+                : new WriteStatement.CopyToUrl(query, url, parseCopyOptions());
     }
 
     private @Nullable String parseUrlUnless(String keyword) {

@@ -15,23 +15,28 @@ import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.logical.Types;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** COPY FROM STDIN. The session has stored the client's data in a Parquet file. */
+/** COPY FROM a URL, or from STDIN, for which the session has stored the client's data in a Parquet file. */
 public final class Upload implements WritePlan {
     private final TargetColumns targets;
+    private final @Nullable UrlOptions url;
     private final boolean matchesByName;
     private final Session session;
 
     Upload(WriteStatement.CopyFrom copy, TableResolver resolver, SqlStatement statement) {
         TableSchema table = TargetColumns.resolveTable(resolver, copy.table());
-        if (statement.transaction() == null) {
+        url = copy.url() == null ? null : UrlOptions.parseOptions(copy.url(), copy.options());
+        if (url == null && statement.transaction() == null) {
             throw new ZaffreException(ErrorCode.UNSUPPORTED, "COPY FROM STDIN needs a PostgreSQL session");
         }
         targets = TargetColumns.select(
                 table, copy.columnNames(), Integer.MAX_VALUE, copy.table().position());
-        matchesByName = copy.options().stream()
-                .anyMatch(option ->
-                        option.name().equals("format") && option.value().equalsIgnoreCase("parquet"));
+        matchesByName = url != null
+                ? !url.isCsv()
+                : copy.options().stream()
+                        .anyMatch(option ->
+                                option.name().equals("format") && option.value().equalsIgnoreCase("parquet"));
         session = statement.session();
     }
 
@@ -39,7 +44,12 @@ public final class Upload implements WritePlan {
         return targets.table().name();
     }
 
-    List<Column> getColumns() {
+    /** Returns null for STDIN. */
+    public @Nullable UrlOptions getUrl() {
+        return url;
+    }
+
+    public List<Column> getColumns() {
         return targets.columns();
     }
 

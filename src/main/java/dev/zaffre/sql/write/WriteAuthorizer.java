@@ -41,6 +41,9 @@ record WriteAuthorizer(TableResolver resolver, Authorizer authorizer) {
             }
             case WriteStatement.CreateSchema _ -> authorizer.requirePrivilege(Privilege.CREATE, Securable.DATABASE);
             case WriteStatement.Insert insert -> requireColumns(Privilege.INSERT, insert.table(), insert.columnNames());
+            case WriteStatement.CopyToUrl _ -> authorizer.requireAdministrator("name a URL in COPY");
+            case WriteStatement.CopyFrom copy
+            when copy.url() != null -> authorizer.requireAdministrator("name a URL in COPY");
             case WriteStatement.CopyFrom copy -> requireColumns(Privilege.INSERT, copy.table(), copy.columnNames());
             case WriteStatement.Update update ->
                 requireColumns(

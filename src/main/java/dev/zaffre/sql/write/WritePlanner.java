@@ -66,7 +66,8 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
                 new InsertPlanner(insert, getResolver()).planInsertion(planner, statement);
             case WriteStatement.Update update -> createPlanner(update).planChange(planner, statement);
             case WriteStatement.Delete delete -> createPlanner(delete).planChange(planner, statement);
-            case WriteStatement.CopyFrom copy when copy.url() == null -> new Upload(copy, getResolver(), statement);
+            case WriteStatement.CopyFrom copy -> new Upload(copy, getResolver(), statement);
+            case WriteStatement.CopyToUrl copy -> UrlExport.planExport(copy, planner, statement);
             case WriteStatement.Truncate truncate -> planTruncation(truncate);
             case WriteStatement.AlterTable alter ->
                 switch (alter.alteration()) {
@@ -102,6 +103,7 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
         }
         Query query = switch (syntax) {
             case WriteStatement.CreateTableAs create -> create.query();
+            case WriteStatement.CopyToUrl copy -> copy.query();
             case WriteStatement.Insert insert -> new InsertPlanner(insert, getResolver()).createTypedQuery();
             case WriteStatement.Update update -> createPlanner(update).createSourceQuery();
             case WriteStatement.Delete delete -> createPlanner(delete).createSourceQuery();

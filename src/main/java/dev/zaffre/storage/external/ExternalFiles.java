@@ -9,8 +9,10 @@ import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.NodeSettings;
 import dev.zaffre.common.StoredObject;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.ExternalSlice;
+import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.external.ExternalFile;
 import dev.zaffre.plan.external.FileFormat;
 import dev.zaffre.storage.conversion.SourceSplit;
@@ -26,12 +28,16 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Describes and reads the {@link ExternalFile}s of loads on one node, whatever their format and store. Its methods block. Thread-safe. */
 public final class ExternalFiles implements AutoCloseable {
     public static final RequestType<DescribeRequest, Summaries> DESCRIBE_FILES =
             new RequestType<>("external.describe_files", DescribeRequest.class, Summaries.class);
+
+    /** The exports for which the heap of a worker has space, with one task on each core. */
+    public static final int CONCURRENT_EXPORT_COUNT = 3;
 
     /** Describing a Parquet file mostly waits for the store. */
     private static final int CONCURRENT_FOOTER_COUNT = 16;
@@ -42,7 +48,11 @@ public final class ExternalFiles implements AutoCloseable {
     /** One summary for each file of the request. */
     public record Summaries(List<FileSummary> files) {}
 
+    /** The row that one task of an export emits. */
+    public record ExportedFiles(List<ExportFile.Result> files) {}
+
     private final ObjectStores store;
+    private final Semaphore exportPermits;
     private final Transport transport;
     private final Path scratchDirectory;
     private final DeleteFiles deleteFiles;
@@ -55,6 +65,7 @@ public final class ExternalFiles implements AutoCloseable {
         scratchDirectory = nodeDirectory.resolve("spill");
         deleteFiles = new DeleteFiles(scratchDirectory);
         cpuCount = configuration.get(NodeSettings.CPU_COUNT);
+        exportPermits = new Semaphore(CONCURRENT_EXPORT_COUNT * (cpuCount + 1));
         handlers.register(DESCRIBE_FILES, (_, request) -> describeFiles(request));
         NodeRanges.registerHandler(transport, handlers.executor(), store);
     }
@@ -101,6 +112,12 @@ public final class ExternalFiles implements AutoCloseable {
                 splits.close();
             }
         };
+    }
+
+    /** A row group takes at most 1/16 of the heap for each core, and a task has up to two. */
+    public OperatorFactory createExportFactory(PlanNode.Export export) {
+        return context -> new ExportOperator(
+                name -> new ExportFile(store, export.spec(), name, 2 * (cpuCount + 1)), exportPermits, context);
     }
 
     @Override

@@ -69,10 +69,11 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
         }
     }
 
-    private synchronized ObjectStore selectStore(String location) {
-        if (!Locations.isS3(location)) {
-            return directories;
-        }
+    private ObjectStore selectStore(String location) {
+        return Locations.isS3(location) ? getS3() : directories;
+    }
+
+    public synchronized S3Store getS3() {
         if (s3 == null) {
             s3 = new S3Store(new S3Requests(configuration));
         }

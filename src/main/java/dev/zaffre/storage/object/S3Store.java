@@ -20,7 +20,7 @@ import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** The objects of an S3 server. The version of one is its ETag. */
-final class S3Store implements ObjectStore, AutoCloseable {
+public final class S3Store implements ObjectStore, AutoCloseable {
     private static final int PAGE_KEY_COUNT = 1_000;
 
     private final S3Requests requests;
@@ -79,8 +79,29 @@ final class S3Store implements ObjectStore, AutoCloseable {
     }
 
     @Override
-    public ObjectUpload createUpload(String location) {
+    public S3Upload createUpload(String location) {
         return new S3Upload(requests, location);
+    }
+
+    /** Makes the object of {@code upload} visible. */
+    public StoredObject completeUpload(PendingUpload upload) {
+        return S3Upload.completeUpload(requests, upload);
+    }
+
+    /** Discards the parts of all incomplete objects whose location starts with {@code prefix}, and returns their number. */
+    public int abortUploads(String prefix) {
+        String bucket = Locations.getBucket(prefix);
+        return requests.repeatRequest("abort the uploads of", prefix, client -> {
+            var uploads = client
+                    .listMultipartUploadsPaginator(
+                            request -> request.bucket(bucket).prefix(Locations.getKey(prefix)))
+                    .uploads()
+                    .stream()
+                    .toList();
+            uploads.forEach(upload -> client.abortMultipartUpload(
+                    request -> request.bucket(bucket).key(upload.key()).uploadId(upload.uploadId())));
+            return uploads.size();
+        });
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.zaffre.storage.object;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hashing;
 import dev.zaffre.common.StoredObject;
 import dev.zaffre.common.ZaffreException;
@@ -8,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,7 +19,7 @@ import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
 
 /** Uploads a small object in one request, and a larger one in parts, of which it keeps one on the heap. */
-final class S3Upload extends ObjectUpload {
+public final class S3Upload extends ObjectUpload {
     private static final Logger LOGGER = LoggerFactory.getLogger(S3Upload.class);
     private static final int FIRST_PART_SIZE = 8 << 20;
 
@@ -27,7 +30,7 @@ final class S3Upload extends ObjectUpload {
     private final String location;
     private final String bucket;
     private final String key;
-    private final List<CompletedPart> parts = new ArrayList<>();
+    private final List<String> partTags = new ArrayList<>();
     private byte[] buffer = new byte[0];
     private int bufferedSize;
     private long size;
@@ -59,21 +62,30 @@ final class S3Upload extends ObjectUpload {
 
     @Override
     public StoredObject commit() {
-        String entityTag;
-        if (uploadId == null) {
-            String digest = computeDigest();
-            entityTag = requests.repeatRequest(
-                    "write",
-                    location,
-                    client -> client.putObject(
-                                    request -> request.bucket(bucket).key(key).contentMD5(digest), createBody())
-                            .eTag());
-        } else {
-            uploadPart();
-            entityTag = completeUpload();
+        if (uploadId != null) {
+            PendingUpload pending = prepare();
+            // A failure leaves the parts to close().
+            uploadId = pending.uploadId();
+            StoredObject object = completeUpload(requests, pending);
             uploadId = null;
+            return object;
         }
+        String digest = computeDigest();
+        String entityTag = requests.repeatRequest(
+                "write",
+                location,
+                client -> client.putObject(
+                                request -> request.bucket(bucket).key(key).contentMD5(digest), createBody())
+                        .eTag());
         return new StoredObject(location, size, S3Store.parseVersion(entityTag));
+    }
+
+    /** Ends the upload instead of {@link #commit}, and leaves the decision to {@link S3Store#completeUpload}. */
+    public PendingUpload prepare() {
+        uploadPart();
+        PendingUpload pending = new PendingUpload(location, requireNonNull(uploadId), List.copyOf(partTags), size);
+        uploadId = null;
+        return pending;
     }
 
     @Override
@@ -92,23 +104,32 @@ final class S3Upload extends ObjectUpload {
         }
     }
 
-    private String completeUpload() {
-        return requests.repeatRequest("write", location, client -> {
+    static StoredObject completeUpload(S3Requests requests, PendingUpload pending) {
+        String bucket = Locations.getBucket(pending.location());
+        String key = Locations.getKey(pending.location());
+        List<CompletedPart> parts = IntStream.range(0, pending.partTags().size())
+                .mapToObj(index -> CompletedPart.builder()
+                        .partNumber(index + 1)
+                        .eTag(pending.partTags().get(index))
+                        .build())
+                .toList();
+        String entityTag = requests.repeatRequest("write", pending.location(), client -> {
             try {
                 return client.completeMultipartUpload(request -> request.bucket(bucket)
                                 .key(key)
-                                .uploadId(uploadId)
+                                .uploadId(pending.uploadId())
                                 .multipartUpload(upload -> upload.parts(parts)))
                         .eTag();
             } catch (NoSuchUploadException e) {
                 // An earlier attempt may have lost only its response.
                 var object = client.headObject(request -> request.bucket(bucket).key(key));
-                if (object.contentLength() != size) {
+                if (object.contentLength() != pending.size()) {
                     throw e;
                 }
                 return object.eTag();
             }
         });
+        return new StoredObject(pending.location(), pending.size(), S3Store.parseVersion(entityTag));
     }
 
     private void uploadPart() {
@@ -120,7 +141,7 @@ final class S3Upload extends ObjectUpload {
                                     request -> request.bucket(bucket).key(key))
                             .uploadId());
         }
-        int partNumber = parts.size() + 1;
+        int partNumber = partTags.size() + 1;
         String digest = computeDigest();
         String entityTag = requests.repeatRequest(
                 "write",
@@ -133,12 +154,12 @@ final class S3Upload extends ObjectUpload {
                                         .contentMD5(digest),
                                 createBody())
                         .eTag());
-        parts.add(CompletedPart.builder().partNumber(partNumber).eTag(entityTag).build());
+        partTags.add(entityTag);
         bufferedSize = 0;
     }
 
     private int getPartSize() {
-        return FIRST_PART_SIZE * (1 + parts.size() / EQUAL_PART_COUNT);
+        return FIRST_PART_SIZE * (1 + partTags.size() / EQUAL_PART_COUNT);
     }
 
     private RequestBody createBody() {

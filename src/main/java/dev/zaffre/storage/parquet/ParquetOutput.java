@@ -112,7 +112,7 @@ public final class ParquetOutput {
     }
 
     /** Returns a copy of {@code batch} on the heap, for {@link #writeRows}. It does not block. */
-    public Rows copyRows(Batch batch) {
+    public static Rows copyRows(Batch batch, List<Column> columns) {
         Block[] blocks = new Block[columns.size()];
         Arrays.setAll(blocks, index -> createBlock(batch.getColumn(index), batch.rowCount(), columns.get(index)));
         return new Rows(new Page(batch.rowCount(), blocks));
@@ -126,17 +126,12 @@ public final class ParquetOutput {
     }
 
     public void writeBatch(Batch batch) throws IOException {
-        writeRows(copyRows(batch));
+        writeRows(copyRows(batch, columns));
     }
 
     /** Writes the last row group and the footer. */
     public void finishFile() throws IOException {
         writer.close();
-    }
-
-    /** Returns the bytes that are written or buffered. */
-    public long estimateSize() {
-        return writer.getEstimatedWrittenBytes();
     }
 
     private static Types.PrimitiveBuilder<PrimitiveType> describeField(Type type) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param values {@code format}, and the keys of {@link CsvOptions}
  * @param columnTypes by column name, the SQL types that are declared for CSV files
  * @param icebergTable the table of the REST catalog that is the source
- * @param copyColumns for {@code COPY}, the columns that the files fill; their types then never change
+ * @param copyColumns for a {@code COPY} of CSV files, their columns, so that nothing is inferred
  */
 public record SourceOptions(
         Map<String, String> values,
@@ -65,10 +65,16 @@ public record SourceOptions(
                 if (!(Parser.parseExpression("NULL::" + text) instanceof SqlExpression.TypeCast cast)) {
                     throw new ZaffreException(ErrorCode.INVALID_SQL, "expected the name of a type");
                 }
-                types.put(name, Binder.resolveType(cast.type()));
+                Type type = Binder.resolveType(cast.type());
+                if (type.kind() == Type.Kind.VARCHAR && !type.equals(Type.VARCHAR)) {
+                    throw new ZaffreException(ErrorCode.UNSUPPORTED, "load it as text, and cast it in SQL");
+                }
+                types.put(name, type);
             } catch (ZaffreException e) {
                 throw new ZaffreException(
-                        ErrorCode.INVALID_REQUEST, "Invalid type '" + text + "' for column " + name, e);
+                        ErrorCode.INVALID_REQUEST,
+                        "Invalid type '" + text + "' for column " + name + ": " + e.getMessage(),
+                        e);
             }
         });
         return types;

@@ -1,7 +1,11 @@
 package dev.zaffre.table.load;
 
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.sql.write.UrlOptions;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.RequestType;
 import java.util.HashMap;
@@ -86,6 +90,23 @@ public final class TableAdministration {
 
         public Source(String directory, boolean onWorkers, int replicaCount, @Nullable List<String> clusteringKey) {
             this(directory, onWorkers, replicaCount, clusteringKey, Map.of());
+        }
+
+        /** Returns the source of a COPY into {@code columns}. A field whose cast depends on the session is loaded as text. */
+        public static Source ofCopy(UrlOptions url, List<Column> columns, int replicaCount) {
+            List<Column> fields = columns.stream()
+                    .map(column -> column.type().getLayout() == Layout.STRING
+                                    || column.type().equals(Type.TIMESTAMPTZ)
+                            ? new Column(column.name(), Type.VARCHAR)
+                            : column)
+                    .toList();
+            return new Source(
+                    url.location(),
+                    false,
+                    replicaCount,
+                    null,
+                    Map.of(),
+                    new SourceOptions(url.values(), Map.of(), null, url.isCsv() ? fields : null));
         }
 
         /** Returns {@code properties}, with {@code clusteringKey} as the value of {@code cluster_by}. */

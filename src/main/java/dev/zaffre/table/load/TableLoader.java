@@ -1,7 +1,9 @@
 package dev.zaffre.table.load;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -96,7 +98,13 @@ public final class TableLoader {
                 workerCalls.listEligibleWorkers(state.drainedWorkerIds()).size();
         int replicaCount =
                 request.replicaCount() > 0 ? request.replicaCount() : chooseReplicaCount(workerCount, tables);
-        LoadSource source = new LoadSource(services, state, name, request, List.of(), List.of());
+        LoadSource source = new LoadSource(
+                services,
+                state,
+                name,
+                request,
+                List.of(),
+                Lists.transform(requireNonNullElse(request.options().copyColumns(), List.<Column>of()), Column::name));
         SyncState sync = null;
         if (source.findSnapshot().isPresent()) {
             Manifest previous =

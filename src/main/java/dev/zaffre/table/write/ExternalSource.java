@@ -75,7 +75,7 @@ final class ExternalSource implements OpenSource {
                 .map(file -> getSummary(file).csv())
                 .filter(Objects::nonNull)
                 .toList();
-        if (!csvFiles.isEmpty()) {
+        if (!csvFiles.isEmpty() && target.fields() == null) {
             chooseCsvTypes(new CsvTypes(csvFiles, target.options().getCsvOptions()));
         }
     }
@@ -86,7 +86,7 @@ final class ExternalSource implements OpenSource {
         if (fields != null) {
             Map<String, @Nullable Type> typesByName = new LinkedHashMap<>();
             fields.forEach(field -> typesByName.put(field.name(), field.type()));
-            files.forEach(this::requireCopiedColumns);
+
             return List.of(
                     new SchemaMerger.FileSchema(typesByName, _ -> "the source" + role, _ -> ChunkStatistics.UNKNOWN));
         }
@@ -153,7 +153,10 @@ final class ExternalSource implements OpenSource {
     private void chooseCsvTypes(CsvTypes inference) {
         Map<String, Type> declaredTypes = target.options().resolveColumnTypes();
         Map<String, Type> storedTypes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-        target.listKnownColumns().forEach(column -> storedTypes.put(column.name(), column.type()));
+        // The plain cast does not validate the variants of VARCHAR, so a merge with one reports a conflict.
+        target.listKnownColumns()
+                .forEach(column -> storedTypes.put(
+                        column.name(), column.type().kind() == Type.Kind.VARCHAR ? Type.VARCHAR : column.type()));
         for (SourceLocation file : files) {
             for (String name : getSummary(file).schema().names()) {
                 csvTypesByName.computeIfAbsent(name, _ -> {
@@ -198,23 +201,6 @@ final class ExternalSource implements OpenSource {
         return !TIMESTAMP_TYPES.contains(column.type())
                 ? column.type()
                 : timestampTypesByName.computeIfAbsent(column.name(), _ -> column.type());
-    }
-
-    /** COPY never adds a column. */
-    private void requireCopiedColumns(SourceLocation file) {
-        List<Column> columns = target.options().copyColumns();
-        if (columns == null) {
-            return;
-        }
-        List<String> names = Lists.transform(columns, Column::name);
-        for (String name : getSummary(file).schema().names()) {
-            if (ColumnNames.findName(names, name).isEmpty()) {
-                throw new ZaffreException(
-                        ErrorCode.INVALID_REQUEST,
-                        "%s has the column %s, which is not among the columns %s of the COPY"
-                                .formatted(file.path(), name, names));
-            }
-        }
     }
 
     /** Reads the column, because a file's own statistics may be incorrect. */

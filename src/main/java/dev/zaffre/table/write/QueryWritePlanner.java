@@ -10,6 +10,7 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.WriteSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Turns the plan of a query into one that stores its rows. */
 final class QueryWritePlanner {
@@ -22,8 +23,17 @@ final class QueryWritePlanner {
      * @param values computes the stored columns from the query's result
      */
     static QueryPlan planWrite(QueryPlan query, List<Expression> values, WriteSteps steps) {
-        boolean fillsSeveralFiles =
-                query.estimatedRowCount() > steps.target().properties().fileRowCount() / 4;
+        return addWriters(
+                query,
+                values,
+                steps.target().properties().fileRowCount() / 4,
+                rows -> steps.writeRows(steps.rows().createStep(rows, List.of()), WriteSpec.FileKeys.NONE));
+    }
+
+    /** Like {@link #planWrite}, with any writer that emits one VARBINARY. Up to {@code minParallelRowCount} rows are few. */
+    static QueryPlan addWriters(
+            QueryPlan query, List<Expression> values, long minParallelRowCount, UnaryOperator<PlanNode> addWriter) {
+        boolean fillsSeveralFiles = query.estimatedRowCount() > minParallelRowCount;
         QueryPlan plan = fillsSeveralFiles && onlyCollectsRows(query) ? query : query.moveRootToWorker();
         Fragment root = plan.getRoot();
         List<Integer> producerIds = ((PlanNode.RemoteSource) root.getSource()).fragmentIds();
@@ -31,7 +41,7 @@ final class QueryWritePlanner {
         for (int id : producerIds) {
             Fragment producer = fragments.get(id);
             PlanNode rows = new PlanNode.Project(PlanChains.replaceSource(root.root(), producer.root()), null, values);
-            PlanNode chain = steps.writeRows(steps.rows().createStep(rows, List.of()), WriteSpec.FileKeys.NONE);
+            PlanNode chain = addWriter.apply(rows);
             fragments.set(
                     id,
                     new Fragment(

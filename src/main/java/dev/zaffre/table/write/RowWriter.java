@@ -1,6 +1,7 @@
 package dev.zaffre.table.write;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -80,8 +81,8 @@ record RowWriter(
         return new PreparedWrite(createChange(table, List.of(), files), tableName, files.schema()::rowCount);
     }
 
-    /** The workers first load {@code file} as it is, and then convert its rows like those of an INSERT. */
-    PreparedWrite copyRows(Upload upload, Path file, TableLoader loader) {
+    /** The workers first load {@code file}, or else the files at the URL, as they are, and then convert its rows like those of an INSERT. */
+    PreparedWrite copyRows(Upload upload, @Nullable Path file, TableLoader loader) {
         String name = ScratchTable.createName();
         int replicaCount = tables.getTables()
                 .getReadableTable(upload.getTableName())
@@ -90,11 +91,16 @@ record RowWriter(
         Manifest loaded;
         try {
             loaded = loader.writeSource(
-                    name, new TableAdministration.Source(file.toString(), false, replicaCount), tables.getTables());
+                    name,
+                    file == null
+                            ? TableAdministration.Source.ofCopy(
+                                    requireNonNull(upload.getUrl()), upload.getColumns(), replicaCount)
+                            : new TableAdministration.Source(file.toString(), false, replicaCount),
+                    tables.getTables());
         } catch (IOException e) {
             throw CatalogDraft.createManifestError(e);
         } catch (ZaffreException e) {
-            throw e.getCode() == ErrorCode.DATA_CORRUPT
+            throw file != null && e.getCode() == ErrorCode.DATA_CORRUPT
                     ? new ZaffreException(
                             ErrorCode.INVALID_VALUE,
                             String.valueOf(e.getMessage()).replace(name + "/" + file.getFileName(), "the data of COPY"),

@@ -1,11 +1,10 @@
 package dev.zaffre.table.write;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.RelationName;
 import dev.zaffre.sql.write.Upload;
+import dev.zaffre.sql.write.UrlExport;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.load.TableLoader;
 import dev.zaffre.table.metadata.TableSnapshot;
@@ -35,6 +34,7 @@ public final class StatementWriter {
     private final RevisionCommitter committer;
     private final Function<WriteJob, UpdateExtension> createViewUpdater;
     private final Function<WriteJob, TableLoader> createLoader;
+    private final QueryExporter exporter;
     private final Consumer<String> refuseLookupTable;
 
     StatementWriter(
@@ -45,6 +45,7 @@ public final class StatementWriter {
             Function<WriteJob, TableLoader> createLoader,
             Consumer<String> refuseLookupTable) {
         this.createLoader = createLoader;
+        exporter = new QueryExporter(services.externalFiles().getStore());
         this.services = services;
         this.catalog = catalog;
         this.committer = committer;
@@ -174,8 +175,11 @@ public final class StatementWriter {
             return switch (plan) {
                 case WritePlan.TableCreation creation -> rows.createTable(creation);
                 case WritePlan.Insertion insertion -> rows.insertRows(insertion.tableName(), insertion.rows());
-                case Upload upload ->
-                    rows.copyRows(upload, requireNonNull(ticket.upload()), createLoader.apply(context.getJob()));
+                case Upload upload -> rows.copyRows(upload, ticket.upload(), createLoader.apply(context.getJob()));
+                case UrlExport export -> {
+                    long rowCount = exporter.exportRows(export, context.getJob());
+                    yield new PreparedWrite((_, _) -> {}, "", () -> rowCount);
+                }
                 case WritePlan.Deletion deletion -> rows.deleteRows(deletion, ticket.commitsStatement());
                 case WritePlan.Truncation truncation -> rows.truncateTables(truncation, ticket.commitsStatement());
                 case WritePlan.FilteredUpdate update -> rows.updateRows(update);

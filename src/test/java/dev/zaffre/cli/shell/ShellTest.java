@@ -130,12 +130,12 @@ class ShellTest {
     @Test
     void anExportHasTheFormatOfItsExtensionOrIsRefused(@TempDir Path directory) throws IOException {
         Path jsonFile = directory.resolve("a b.JSON");
-        Path parquetFile = directory.resolve("a.parquet");
+        Path parquetFile = directory.resolve("a.arrow");
 
         runScript(OutputFormat.TABLE, "\\export '%s'\nrows;\n\\export %s\nrows".formatted(jsonFile, parquetFile));
 
         assertThat(Json.TEXT.readValue(jsonFile.toFile(), Result.class)).isEqualTo(new Result(COLUMNS, ROWS));
-        assertThat(errorOutput.toString()).contains("a.parquet; expected a .csv or .json file");
+        assertThat(errorOutput.toString()).contains("a.arrow; expected a .csv, .json or .parquet file");
         assertThat(parquetFile).doesNotExist();
     }
 

@@ -80,7 +80,7 @@ class ParserTest {
             REFRESH MATERIALIZED VIEW v => REFRESH MATERIALIZED VIEW
             DROP MATERIALIZED VIEW IF EXISTS a, b CASCADE => DROP MATERIALIZED VIEW
             COPY t (a) FROM STDIN CSV HEADER DELIMITER AS ';' => COPY FROM
-            COPY (SELECT 1) TO 's3://bucket/key' (FORMAT parquet) => COPY TO
+            COPY (SELECT 1) TO 's3://bucket/key' (FORMAT parquet) => COPY
             CREATE ROLE r => CREATE ROLE
             GRANT r TO u => GRANT ROLE
             GRANT SELECT (a), INSERT ON t TO PUBLIC => GRANT

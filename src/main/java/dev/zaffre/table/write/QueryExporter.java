@@ -1,0 +1,156 @@
+package dev.zaffre.table.write;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.zaffre.common.BlockingTasks;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Json;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.external.ExportSpec;
+import dev.zaffre.sql.write.UrlExport;
+import dev.zaffre.storage.external.ExportFile;
+import dev.zaffre.storage.external.ExportMarker;
+import dev.zaffre.storage.external.ExternalFiles;
+import dev.zaffre.storage.object.Locations;
+import dev.zaffre.storage.object.ObjectStores;
+import dev.zaffre.transport.codec.RecordCodec;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs {@code COPY TO} a URL. The workers upload the files, which stay invisible until this completes those of the one successful
+ * attempt. So neither a failed attempt nor a worker that was paused can add a file. The manifest comes last. Thread-safe.
+ */
+final class QueryExporter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(QueryExporter.class);
+
+    /** A smaller result is written by one task, as one file. */
+    private static final long MIN_PARALLEL_ROW_COUNT = 1 << 20;
+
+    private static final int CONCURRENT_REQUEST_COUNT = 16;
+    private static final Duration CANCELLATION_INTERVAL = Duration.ofMillis(100);
+
+    /** The content of {@link ExportMarker#MANIFEST_NAME}. The files are in the order of a sorted result. */
+    record ExportManifest(long rowCount, List<ManifestFile> files) {}
+
+    /** {@code path} is relative to the manifest's directory. */
+    record ManifestFile(String path, long size, long rowCount) {}
+
+    private final Semaphore permits = new Semaphore(ExternalFiles.CONCURRENT_EXPORT_COUNT - 1, true);
+    private final ObjectStores store;
+
+    QueryExporter(ObjectStores store) {
+        this.store = store;
+    }
+
+    /** Blocks until the manifest is durable, and returns the number of rows. */
+    long exportRows(UrlExport export, WriteJob job) {
+        while (!Uninterruptibles.tryAcquireUninterruptibly(permits, CANCELLATION_INTERVAL)) {
+            job.checkCancellation();
+        }
+        try {
+            return writeExport(export, job);
+        } finally {
+            permits.release();
+        }
+    }
+
+    private long writeExport(UrlExport export, WriteJob job) {
+        String directory = export.spec().prefix();
+        String id = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
+        String marker = directory + ExportMarker.NAME_PREFIX + id;
+        ExportSpec spec = export.spec().withPrefix(directory + "part-" + id + "-");
+        requireEmpty(directory, !store.hasObjects(directory));
+        List<ExportFile.Result> files = List.of();
+        try {
+            store.writeObject(marker, new byte[0]);
+            // Of two concurrent exports, at least one sees the marker of the other.
+            requireEmpty(directory, store.listObjects(directory).size() == 1);
+            files = uploadFiles(export, spec, job);
+            job.beginCommit();
+            var _ = BlockingTasks.mapConcurrently(
+                    files, CONCURRENT_REQUEST_COUNT, file -> store.getS3().completeUpload(file.upload()));
+        } catch (RuntimeException e) {
+            List<ExportFile.Result> failedFiles = files;
+            cleanUp(
+                    spec,
+                    marker,
+                    () -> failedFiles.forEach(
+                            file -> store.deleteObject(file.upload().location())));
+            throw e;
+        }
+        long rowCount = files.stream().mapToLong(ExportFile.Result::rowCount).sum();
+        List<ManifestFile> entries = files.stream()
+                .map(file -> new ManifestFile(
+                        Locations.getFileName(file.upload().location()),
+                        file.upload().size(),
+                        file.rowCount()))
+                .toList();
+        try {
+            store.writeObject(
+                    directory + ExportMarker.MANIFEST_NAME,
+                    Json.formatText(new ExportManifest(rowCount, entries)).getBytes(UTF_8));
+        } catch (ZaffreException e) {
+            throw new ZaffreException(
+                    ErrorCode.COMMIT_UNKNOWN, "The export is complete only if it has a manifest. " + e.getMessage(), e);
+        }
+        cleanUp(spec, marker, () -> {});
+        return rowCount;
+    }
+
+    private List<ExportFile.Result> uploadFiles(UrlExport export, ExportSpec spec, WriteJob job) {
+        QueryPlan plan = QueryWritePlanner.addWriters(
+                export.rows().query(),
+                export.rows().values(),
+                MIN_PARALLEL_ROW_COUNT,
+                rows -> new PlanNode.Export(rows, spec));
+        List<ExportFile.Result> files = job.runPlan(plan).stream()
+                .flatMap(row -> RecordCodec.decodeValue(
+                        (byte[]) requireNonNull(row.getFirst()), ExternalFiles.ExportedFiles.class)
+                        .files()
+                        .stream())
+                .sorted(Comparator.comparing(file -> file.upload().location()))
+                .toList();
+        if (!files.isEmpty()) {
+            return files;
+        }
+        // A reader needs one file for the columns.
+        try (ExportFile empty = new ExportFile(store, spec, "empty", 1)) {
+            return List.of(empty.finishFile());
+        }
+    }
+
+    /** The marker stays while any file of a failed export does. */
+    private void cleanUp(ExportSpec spec, String marker, Runnable deleteFiles) {
+        for (Runnable step : List.<Runnable>of(
+                () -> {
+                    deleteFiles.run();
+                    store.deleteObject(marker);
+                },
+                () -> store.getS3().abortUploads(spec.prefix()))) {
+            try {
+                step.run();
+            } catch (ZaffreException e) {
+                LOGGER.warn("Cannot clean up after an export: {}", e.getMessage());
+            }
+        }
+    }
+
+    private static void requireEmpty(String directory, boolean isEmpty) {
+        if (!isEmpty) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    directory + " already has objects, which an export never overwrites; name an empty prefix");
+        }
+    }
+}
