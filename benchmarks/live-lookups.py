@@ -27,7 +27,7 @@ PROFILE_COLUMNS = {
     "birth_year": "INTEGER",
     "lifetime_value": "DECIMAL(12,2)",
 }
-WORKER_COUNTERS = ("cache_hits", "cache_misses", "sent_keys", "fallback_keys", "barriers", "changed_keys", "gaps")
+WORKER_COUNTERS = ("cache_hits", "cache_misses", "sent_keys", "copied_keys", "fallback_keys", "barriers", "changed_keys", "gaps")
 
 
 def run_zaffre(*arguments, cpus, check=True):

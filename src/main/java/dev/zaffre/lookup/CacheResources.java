@@ -1,12 +1,15 @@
 package dev.zaffre.lookup;
 
 import dev.zaffre.memory.MemoryPool;
+import java.util.concurrent.ScheduledExecutorService;
 
-/** What all caches of a worker share. */
+/** What all caches of a worker share. {@code copyExecutor} has one thread, to which {@code copyProber} is confined. */
 record CacheResources(
         StoreClient client,
         OwnerLinks owners,
         CacheBudget budget,
         CachePartitions partitions,
         MemoryPool tablePool,
-        MemoryPool dictionaryPool) {}
+        MemoryPool dictionaryPool,
+        ScheduledExecutorService copyExecutor,
+        PackedProber copyProber) {}

@@ -66,7 +66,8 @@ final class CacheUpdater implements ChangeListener {
         registry.visitTrackedCaches(id, cache -> cache.getFreshness().confirmBarrier(barrierNanos));
     }
 
-    private static void encodeRows(Projection projection, List<Column> columns, Batch rows, RowBlock block) {
+    /** Stores {@code rows}, which have {@code columns} and then a status, in {@code block}. */
+    static void encodeRows(Projection projection, List<Column> columns, Batch rows, RowBlock block) {
         int[] rowIndexes = IntStream.range(0, rows.rowCount()).toArray();
         var _ = KeyGroup.storeStates(rowIndexes, rows.columns().getLast(), block);
         for (int index = 0; index < projection.columns().size(); index++) {

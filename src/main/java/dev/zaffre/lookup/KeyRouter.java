@@ -46,6 +46,9 @@ final class KeyRouter {
 
     /** Requests the keys of {@code group}. */
     void addGroup(KeyGroup group) {
+        if (group.isPacked() && group.getRoute() == ProbeOptions.Route.OWNERS) {
+            cache.getCopier().recordMisses(group.getRows().getRowCount());
+        }
         if (backlog.isDone()) {
             routeKeys(group);
             return;

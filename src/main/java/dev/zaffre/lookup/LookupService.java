@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Function;
 
 /** The lookup joins of one worker, which share a cache and the requests in flight. */
@@ -43,6 +44,12 @@ public final class LookupService implements AutoCloseable {
     private final ScheduledThreadPoolExecutor feedExecutor = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("zaffre-lookup-changes").daemon().factory());
 
+    /** It discards tasks once it is shut down. */
+    private final ScheduledThreadPoolExecutor copyExecutor = new ScheduledThreadPoolExecutor(
+            1,
+            Thread.ofPlatform().name("zaffre-lookup-copy").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+
     private final MemoryPool cachePool;
     /** Dictionaries have a fixed size, so they do not compete with the rows for {@link #cachePool}. */
     private final MemoryPool dictionaryPool;
@@ -51,6 +58,7 @@ public final class LookupService implements AutoCloseable {
     private final OwnerLinks owners;
     private final CacheRegistry registry;
     private final OwnerServer server;
+    private final CopyServer copyServer;
     private final KeyDemand.History demandHistory = new KeyDemand.History();
     private final int maxOwnerCount;
     private final Map<String, Duration> maxStalenessByTable;
@@ -97,14 +105,17 @@ public final class LookupService implements AutoCloseable {
         owners = new OwnerLinks(connections, timer, metrics);
         CacheBudget budget = new CacheBudget(Math.max(MIN_CACHE_BYTES, cacheBytes));
         boolean hasShare = cacheBytes >= MIN_CACHE_BYTES;
+        CacheResources resources = new CacheResources(
+                client,
+                owners,
+                budget,
+                new CachePartitions(budget),
+                hasShare ? cachePool : bufferPool,
+                hasShare ? dictionaryPool : bufferPool,
+                copyExecutor,
+                new PackedProber(new KeyClaims()));
         registry = new CacheRegistry(
-                new CacheResources(
-                        client,
-                        owners,
-                        budget,
-                        new CachePartitions(budget),
-                        hasShare ? cachePool : bufferPool,
-                        hasShare ? dictionaryPool : bufferPool),
+                resources,
                 new FeedServices(
                         source,
                         connections,
@@ -114,6 +125,7 @@ public final class LookupService implements AutoCloseable {
                         configuration.get(LookupSettings.TIMEOUT),
                         FeedServices.Counters.register(metrics)));
         server = new OwnerServer(registry, owners, client, configuration, metrics);
+        copyServer = new CopyServer(registry, resources, server);
         maxOwnerCount = configuration.get(LookupSettings.OWNER_COUNT);
         maxStalenessByTable = configuration.get(LookupSettings.MAX_STALENESS);
         taskWindowBytes = configuration.get(LookupSettings.TASK_WINDOW);
@@ -181,6 +193,7 @@ public final class LookupService implements AutoCloseable {
     public void close() {
         timer.shutdownNow();
         feedExecutor.shutdownNow();
+        copyExecutor.shutdownNow();
         server.close();
         client.source().close();
         registry.close();
@@ -190,6 +203,9 @@ public final class LookupService implements AutoCloseable {
         transport.registerHandler(
                 OwnerProtocol.GET_ROWS,
                 (_, request, _) -> server.serveRows(request).thenApply(Response::of));
+        transport.registerHandler(
+                CopyProtocol.COPY_ROWS,
+                (_, request, _) -> copyServer.serveCopy(request).thenApply(Response::of));
         transport.registerSyncHandler(OwnerProtocol.PING, (_, ping) -> {
             server.checkProgress(ping.maxSilenceNanos());
             return Empty.INSTANCE;

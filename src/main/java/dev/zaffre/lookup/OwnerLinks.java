@@ -15,6 +15,7 @@ final class OwnerLinks {
     private final Function<NodeAddress, Connection> connections;
     private final ScheduledExecutorService scheduler;
     private final LongAdder fallbackKeyCount;
+    private final LongAdder copiedKeyCount;
     private final Map<NodeAddress, OwnerLink> linksByAddress = new ConcurrentHashMap<>();
     private final AtomicInteger pingCount = new AtomicInteger();
     private volatile PeerTopology topology = PeerTopology.ALONE;
@@ -22,6 +23,8 @@ final class OwnerLinks {
     OwnerLinks(Function<NodeAddress, Connection> connections, ScheduledExecutorService scheduler, Metrics metrics) {
         this.connections = connections;
         this.scheduler = scheduler;
+        copiedKeyCount =
+                metrics.registerCounter("zaffre_lookup_copied_keys_total", "Keys received in bulk from other workers.");
         fallbackKeyCount = metrics.registerCounter(
                 "zaffre_lookup_fallback_keys_total", "Keys requested from the store after their owner had failed.");
     }
@@ -37,6 +40,14 @@ final class OwnerLinks {
     OwnerLink getLink(NodeAddress address) {
         return linksByAddress.computeIfAbsent(
                 address, _ -> new OwnerLink(() -> connections.apply(address), scheduler, pingCount));
+    }
+
+    Connection connect(NodeAddress address) {
+        return connections.apply(address);
+    }
+
+    void countCopiedKeys(int keyCount) {
+        copiedKeyCount.add(keyCount);
     }
 
     void countFallbackKeys(int keyCount) {

@@ -4,6 +4,7 @@ import dev.zaffre.columnar.Layout;
 import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.lookup.table.PackedLayout;
 import dev.zaffre.lookup.table.PackedRowTable;
+import dev.zaffre.lookup.table.ScanPosition;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -11,6 +12,8 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +22,14 @@ import org.jspecify.annotations.Nullable;
  * does not fit one word. The writer's lock is taken before the structure's, and readers never wait for the former.
  */
 final class PackedCache implements CacheBudget.Member, AutoCloseable {
+    /** Keys that arrive in the order of a scan may stay in one half through this many splits. */
+    private static final int MAX_ADDED_PAGE_COUNT = 8;
+
     private final CacheBudget budget;
     private final MemoryContext memory;
     private final Lock writerLock = new ReentrantLock();
     private final ReadWriteLock structureLock = new ReentrantReadWriteLock();
+    private final KeyLog keyLog = new KeyLog();
     private volatile @Nullable PackedRowTable table;
     private final AtomicInteger pageCount = new AtomicInteger();
     private volatile long lastProbeNanos = System.nanoTime();
@@ -52,6 +59,24 @@ final class PackedCache implements CacheBudget.Member, AutoCloseable {
         return table != null;
     }
 
+    KeyLog getKeyLog() {
+        return keyLog;
+    }
+
+    /** Returns whether further rows would evict none. */
+    boolean hasRoom() {
+        return writeTable(PackedRowTable::hasRoom);
+    }
+
+    long countEntries() {
+        return readLocked(PackedRowTable::countEntries, 0L);
+    }
+
+    /** See {@link PackedRowTable#listKeys}. */
+    ScanPosition listKeys(ScanPosition position, LongConsumer keys) {
+        return readLocked(open -> open.listKeys(position, keys), ScanPosition.END);
+    }
+
     /** Returns the result of {@code reader}, which runs beside other readers and a writer, or false if this is closed. */
     boolean readTable(Predicate<PackedRowTable> reader) {
         lastProbeNanos = System.nanoTime();
@@ -61,7 +86,8 @@ final class PackedCache implements CacheBudget.Member, AutoCloseable {
     /** As {@link #readTable}, for the only writer. */
     boolean writeTable(Predicate<PackedRowTable> writer) {
         return runLocked(writerLock, open -> {
-            if (open.needsPage() && budget.tryAcquirePage(this)) {
+            int addedCount = 0;
+            while (open.needsPage() && addedCount++ < MAX_ADDED_PAGE_COUNT && budget.tryAcquirePage(this)) {
                 pageCount.incrementAndGet();
                 open.addPage();
             }
@@ -115,6 +141,16 @@ final class PackedCache implements CacheBudget.Member, AutoCloseable {
                 }));
         memory.close();
         budget.removeMember(this, pageCount.getAndSet(0));
+    }
+
+    private <T> T readLocked(Function<PackedRowTable, T> reader, T closedResult) {
+        writerLock.lock();
+        try {
+            PackedRowTable open = table;
+            return open == null ? closedResult : reader.apply(open);
+        } finally {
+            writerLock.unlock();
+        }
     }
 
     private boolean runLocked(Lock lock, Predicate<PackedRowTable> action) {

@@ -1,6 +1,7 @@
 package dev.zaffre.lookup;
 
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.lookup.change.RecentChanges;
 import dev.zaffre.lookup.table.PackedKeys;
 import dev.zaffre.lookup.table.PackedLayout;
 import dev.zaffre.lookup.table.PackedRowTable;
@@ -71,6 +72,35 @@ final class PackedProber {
                 omitUncacheableEntries(group);
             }
             table.putEntries(packedKeys, rows.getRowCount(), entries);
+            cache.getKeyLog().appendKeys(packedKeys, entries, rows.getRowCount());
+            return true;
+        });
+    }
+
+    /** Caches those of {@code rows} that are missing, and that no change after {@code changeSequence} may have superseded. */
+    void addRows(RowCache rowCache, Vector keys, RowBlock rows, long changeSequence) {
+        PackedCache cache = rowCache.getPackedCache();
+        int rowCount = rows.getRowCount();
+        loadKeys(keys, rowCount);
+        var _ = cache.writeTable(table -> {
+            if (!cache.trySetLayout(table, table.getLayout().widenForKeys(packedKeys))
+                    || !cache.trySetLayout(table, table.getLayout().widenForRows(rows, codes))) {
+                return false;
+            }
+            table.getLayout().packRows(rows, codes, entries);
+            table.findEntries(packedKeys, rowCount, codes);
+            RecentChanges changes = rowCache.findChangesSince(changeSequence);
+            for (int row = 0; row < rowCount; row++) {
+                if (RowHeader.isResolved(codes[row])
+                        || !RowHeader.isResolved(entries[row])
+                        || (changes != null
+                                && changes.hasChangedSince(
+                                        PartitionedKeys.hashKey(packedKeys.getKey(row)), changeSequence))) {
+                    entries[row] = 0;
+                }
+            }
+            table.putEntries(packedKeys, rowCount, entries);
+            cache.getKeyLog().appendKeys(packedKeys, entries, rowCount);
             return true;
         });
     }

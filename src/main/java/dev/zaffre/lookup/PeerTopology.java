@@ -24,8 +24,13 @@ public final class PeerTopology {
 
     private static final int ROOT_COUNT = 2;
 
+    /** Each level of the tree of copies has this many times the workers of the previous one. */
+    private static final int COPY_FAN_OUT = 4;
+
     private final List<Optional<NodeAddress>> parents = new ArrayList<>();
     private final List<NodeAddress> owners;
+    private final boolean isCopyCollector;
+    private final List<NodeAddress> copySources;
     private final int ownIndex;
     private final long fingerprint;
 
@@ -53,6 +58,15 @@ public final class PeerTopology {
         List<Integer> ownerWorkers = ranking.subList(0, Math.min(maxOwnerCount, hashes.length));
         owners = ownerWorkers.stream().map(addresses::get).toList();
         ownIndex = rank;
+        // The tree of copies starts at the other end of the ranking, so that its busiest workers have no other role.
+        isCopyCollector = rank == hashes.length - 1;
+        List<Integer> sourceWorkers = isCopyCollector || owners.isEmpty()
+                ? ownerWorkers
+                : List.of(chooseCopyParent(ranking.reversed(), hashes, workerIndex));
+        copySources = sourceWorkers.stream()
+                .filter(index -> index != workerIndex)
+                .map(addresses::get)
+                .toList();
         fingerprint = ownerWorkers.stream().mapToLong(index -> hashes[index]).reduce(0, Hashing::combine);
         for (int slot = 0; slot < SLOT_COUNT && !owners.isEmpty(); slot++) {
             List<Integer> workers = rankByAffinity(ownerWorkers, hashes, slot);
@@ -69,6 +83,16 @@ public final class PeerTopology {
     /** Returns whom this worker asks for changes, in order of preference. An empty address stands for the store. */
     List<Optional<NodeAddress>> listParents() {
         return parents;
+    }
+
+    /** Returns whether this worker is the root of the tree along which caches are copied. */
+    boolean isCopyCollector() {
+        return isCopyCollector;
+    }
+
+    /** Returns this worker's parent in that tree, or for the root, the owners. */
+    List<NodeAddress> listCopySources() {
+        return copySources;
     }
 
     List<NodeAddress> listOwners() {
@@ -91,6 +115,18 @@ public final class PeerTopology {
 
     int getSuccessorIndex(long keyHash) {
         return successorIndexes[getSlot(keyHash)];
+    }
+
+    /** Returns a worker of the level before that of {@code workerIndex}, which is not the first of {@code workers}. */
+    private static int chooseCopyParent(List<Integer> workers, long[] hashes, int workerIndex) {
+        int levelStart = 0;
+        int levelEnd = 1;
+        while (workers.indexOf(workerIndex) > COPY_FAN_OUT * levelEnd) {
+            levelStart = levelEnd;
+            levelEnd = COPY_FAN_OUT * levelEnd + 1;
+        }
+        return rankByAffinity(workers.subList(levelStart, levelEnd), hashes, hashes[workerIndex])
+                .getFirst();
     }
 
     private static int getSlot(long keyHash) {

@@ -46,6 +46,7 @@ final class RowCache {
     private final Freshness freshness;
     private final @Nullable ChangeFeed feed;
     private final KeyRouter router;
+    private final CacheCopier copier;
     /** Each is guarded by its partition, and is created on first use. */
     private final @Nullable RowTable[] tables = new RowTable[PartitionedKeys.PARTITION_COUNT];
 
@@ -83,6 +84,7 @@ final class RowCache {
         }
         freshness = new Freshness(feed != null);
         router = new KeyRouter(client, resources.owners(), this);
+        copier = new CacheCopier(resources, this);
     }
 
     Projection getProjection() {
@@ -121,6 +123,10 @@ final class RowCache {
 
     KeyRouter getRouter() {
         return router;
+    }
+
+    CacheCopier getCopier() {
+        return copier;
     }
 
     void recordUse() {
@@ -258,6 +264,11 @@ final class RowCache {
 
     void retain() {
         referenceCount.incrementAndGet();
+    }
+
+    /** Adds a reference, unless the cache is already freed. */
+    boolean tryRetain() {
+        return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
     }
 
     void release() {

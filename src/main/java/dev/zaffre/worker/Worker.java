@@ -27,9 +27,9 @@ import java.util.function.Supplier;
 
 /** A node that holds data files and runs tasks for any coordinator. */
 public final class Worker implements Node {
-    private static final double COLUMN_CACHE_SHARE = 0.53;
+    private static final double COLUMN_CACHE_SHARE = 0.48;
     private static final double IMAGE_CACHE_SHARE = 0.35;
-    private static final double LOOKUP_CACHE_SHARE = 0.12;
+    private static final double LOOKUP_CACHE_SHARE = 0.17;
 
     private final Transport transport;
     private final TaskHost host;

@@ -41,6 +41,10 @@ final class PackedPages {
         return pages;
     }
 
+    Page getPageAt(int directoryIndex) {
+        return directory[directoryIndex];
+    }
+
     Page getPage(long key) {
         return directory[PackedKeys.getDirectoryIndex(key)];
     }

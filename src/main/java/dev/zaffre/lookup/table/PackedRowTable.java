@@ -25,6 +25,9 @@ public final class PackedRowTable {
     /** In a fuller page, searching for an entry that can move costs more than an eviction. */
     private static final int MAX_RELOCATING_ENTRY_COUNT = (int) (0.9 * PAGE_BYTE_COUNT / Long.BYTES);
 
+    private static final int MAX_COPIED_ENTRY_COUNT = (int) (0.85 * PAGE_BYTE_COUNT / Long.BYTES);
+    private static final int MIN_LISTED_KEY_COUNT = 8192;
+
     /** The buckets of this many keys stay in the L1 cache and the TLB between their prefetch and their search. */
     public static final int CHUNK_KEY_COUNT = 128;
 
@@ -50,6 +53,37 @@ public final class PackedRowTable {
 
     public boolean isEmpty() {
         return pages.findFullestPage().entryCount == 0;
+    }
+
+    public boolean hasRoom() {
+        return pages.findFullestPage().entryCount < MAX_COPIED_ENTRY_COUNT;
+    }
+
+    public long countEntries() {
+        return pages.listPages().stream().mapToLong(page -> page.entryCount).sum();
+    }
+
+    /**
+     * Passes on the keys of some cached rows, fewer than 65,536, and returns the position of the next. A scan may miss a row that
+     * moves between two calls. No writer may run beside it.
+     */
+    public ScanPosition listKeys(ScanPosition start, LongConsumer keys) {
+        Page page = pages.getPageAt(start.firstIndex());
+        int tagShift = layout.getTagShift();
+        // A split has moved the entries to other slots.
+        int slotIndex = page.indexCount == start.indexCount() ? start.slotIndex() : 0;
+        for (int keyCount = 0; keyCount < MIN_LISTED_KEY_COUNT && slotIndex < PackedBuckets.SLOT_COUNT; slotIndex++) {
+            for (int bucketIndex = 0; bucketIndex < 1 << PackedKeys.BUCKET_BIT_COUNT; bucketIndex++) {
+                long entry = page.slots.getLong((long) bucketIndex * PackedBuckets.SLOT_COUNT + slotIndex);
+                if (RowHeader.isResolved(entry)) {
+                    keys.accept(PackedKeys.restoreKey(entry >>> tagShift, bucketIndex));
+                    keyCount++;
+                }
+            }
+        }
+        return slotIndex < PackedBuckets.SLOT_COUNT
+                ? new ScanPosition(page.firstIndex, page.indexCount, slotIndex)
+                : new ScanPosition(page.firstIndex + page.indexCount, 0, 0);
     }
 
     /** Stores the entry of each key in {@code entries}, or 0, and sets REFERENCED on it in the table. */

@@ -1,0 +1,36 @@
+package dev.zaffre.lookup;
+
+import dev.zaffre.lookup.source.Projection;
+import dev.zaffre.lookup.table.ScanPosition;
+import dev.zaffre.transport.RequestType;
+import org.jspecify.annotations.Nullable;
+
+/** The request with which a worker copies the packed cache of another. */
+final class CopyProtocol {
+    static final RequestType<CopyRows, Copy> COPY_ROWS =
+            new RequestType<>("lookup.copy_rows", CopyRows.class, Copy.class);
+
+    /** The caller has the keys before {@code logCount} in one {@link KeyLog}, and of the earlier ones those before {@code scan}. */
+    record Position(long logId, long logCount, ScanPosition scan) {}
+
+    /**
+     * A request for the next rows.
+     *
+     * @param serverSetId see {@link OwnerProtocol.GetRows}
+     * @param isOwnedOnly whether the caller collects the keys that the receiver owns
+     * @param position absent in the first request
+     * @param entryCount the size of the caller's cache
+     */
+    record CopyRows(
+            Projection projection,
+            String serverSetId,
+            boolean isOwnedOnly,
+            @Nullable Position position,
+            long entryCount) {}
+
+    /** {@code rows} is absent if there is no key. With {@code hasMore}, the next request follows at once. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record Copy(Position position, boolean hasMore, byte[] keyFrame, OwnerProtocol.@Nullable Rows rows) {}
+
+    private CopyProtocol() {}
+}
