@@ -32,11 +32,6 @@ public final class AllocationMeter {
         }
     }
 
-    /** Returns the bytes that all threads of the process have allocated. */
-    public static long getTotalBytes() {
-        return THREADS.getTotalThreadAllocatedBytes();
-    }
-
     /** Returns the meter of the calling thread. */
     ThreadMeter addThread() {
         ThreadMeter thread = new ThreadMeter();

@@ -28,10 +28,9 @@ final class HeapMonitor {
 
     /**
      * @param retainedBytes the old generation, which includes large arrays
-     * @param totalAllocatedBytes what the process has allocated since its start
      * @param byteCountsByAttemptId the allocations since the previous sample
      */
-    record Sample(long retainedBytes, long totalAllocatedBytes, Map<String, Long> byteCountsByAttemptId) {}
+    record Sample(long retainedBytes, Map<String, Long> byteCountsByAttemptId) {}
 
     private final long heapLimit;
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
@@ -42,21 +41,22 @@ final class HeapMonitor {
 
     /** Samples this process on {@code scheduler}, and passes the id of each suspected attempt to {@code listener}. */
     static void start(ScheduledExecutorService scheduler, AllocationMeter allocations, Consumer<String> listener) {
-        // Only the pools of long-lived objects support thresholds.
+        // Under G1, only the old generation supports thresholds.
         List<MemoryPoolMXBean> pools = ManagementFactory.getMemoryPoolMXBeans().stream()
-                .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+                .filter(pool -> pool.getType() == MemoryType.HEAP
+                        && pool.isUsageThresholdSupported()
+                        && !pool.getName().contains("Young"))
                 .toList();
         HeapMonitor monitor = new HeapMonitor(Runtime.getRuntime().maxMemory());
         Timers.scheduleRepeatedly(scheduler, SAMPLE_INTERVAL, () -> {
             long retainedBytes =
                     pools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
-            monitor.addSample(
-                            new Sample(retainedBytes, AllocationMeter.getTotalBytes(), allocations.drainAllocations()))
+            monitor.addSample(new Sample(retainedBytes, allocations.drainAllocations()))
                     .ifPresent(listener);
         });
     }
 
-    /** Returns the attempt that has allocated both the heap's dangerous growth, and most of what the process has allocated. */
+    /** Returns the attempt that has allocated about as much as the heap's dangerous growth, and more than all other attempts. */
     Optional<String> addSample(Sample sample) {
         samples.addLast(sample);
         if (samples.size() > WINDOW_SAMPLE_COUNT) {
@@ -66,10 +66,12 @@ final class HeapMonitor {
         if (growthBytes <= 0 || GROWTH_FACTOR * growthBytes < heapLimit - sample.retainedBytes()) {
             return Optional.empty();
         }
-        long allocatedBytes = sample.totalAllocatedBytes() - samples.getFirst().totalAllocatedBytes();
         Map<String, Long> byteCountsByAttemptId = new HashMap<>();
         samples.forEach(each ->
                 each.byteCountsByAttemptId().forEach((id, count) -> byteCountsByAttemptId.merge(id, count, Long::sum)));
+        long allocatedBytes = byteCountsByAttemptId.values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
         // The regions of a large array have more bytes than the array.
         return byteCountsByAttemptId.entrySet().stream()
                 .filter(entry -> 2 * entry.getValue() > Math.max(growthBytes, allocatedBytes))

@@ -32,7 +32,7 @@ public enum FailureRule {
         AVOID_WORKER
     }
 
-    /** For how long a query keeps trying: from its first failure, or for lookups from the start of that attempt. */
+    /** For how long a query keeps trying: from its first failure, or for lookups from its submission. */
     enum Window {
         NONE,
         OUTAGE,

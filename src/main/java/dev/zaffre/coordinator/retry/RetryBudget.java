@@ -30,25 +30,18 @@ public final class RetryBudget {
     /** A worker's report of an exhausted heap explains a loss that begins within this time. */
     private static final Duration HEAP_REPORT_VALIDITY = Duration.ofSeconds(5);
 
+    private static final Duration PLACEMENT_INTERVAL = Duration.ofMillis(200);
     private static final Duration RESCHEDULING_BACKOFF = Duration.ofMillis(500);
 
-    /**
-     * @param number counts the series of one rule
-     * @param startNanos the start of the first failed attempt
-     */
+    /** {@code number} counts the series of one rule. */
     private record Series(
-            int number,
-            int count,
-            long startNanos,
-            long firstFailureNanos,
-            long lastFailureNanos,
-            ZaffreException failure) {}
+            int number, int count, long firstFailureNanos, long lastFailureNanos, ZaffreException failure) {}
 
     private record Blockage(long startNanos, long lastNanos) {}
 
     private final WorkerHealth health;
     private final EventClock clock;
-    private final Duration lookupTimeout;
+    private final long lookupDeadlineNanos;
 
     @GuardedBy("this")
     private final Map<FailureRule, Series> seriesByRule = new EnumMap<>(FailureRule.class);
@@ -64,8 +57,8 @@ public final class RetryBudget {
 
     public RetryBudget(WorkerHealth health, Duration lookupTimeout) {
         this.health = health;
-        this.lookupTimeout = lookupTimeout;
         clock = health.getClock();
+        lookupDeadlineNanos = clock.getNanos() + lookupTimeout.toNanos();
     }
 
     /**
@@ -99,14 +92,7 @@ public final class RetryBudget {
             Series series = countFailure(rule, failure, workerId, startNanos);
             // The backup's own failure is reported with the same startNanos, and must count too.
             seriesByRule.put(
-                    rule,
-                    new Series(
-                            series.number(),
-                            series.count(),
-                            series.startNanos(),
-                            series.firstFailureNanos(),
-                            startNanos,
-                            failure));
+                    rule, new Series(series.number(), series.count(), series.firstFailureNanos(), startNanos, failure));
         }
     }
 
@@ -133,8 +119,7 @@ public final class RetryBudget {
     public synchronized void recordProgress() {
         // The rules stay, so that the next attempts avoid the same workers.
         long nowNanos = clock.getNanos();
-        seriesByRule.replaceAll(
-                (_, last) -> new Series(0, 0, nowNanos, nowNanos, last.lastFailureNanos(), last.failure()));
+        seriesByRule.replaceAll((_, last) -> new Series(0, 0, nowNanos, last.lastFailureNanos(), last.failure()));
         reschedulingCount = 0;
     }
 
@@ -193,7 +178,7 @@ public final class RetryBudget {
         }
         recordBlockage(failure);
         long failureNanos = clock.getNanos();
-        return () -> clock.getNanos() - failureNanos > Duration.ofMillis(200).toNanos();
+        return () -> clock.getNanos() - failureNanos > PLACEMENT_INTERVAL.toNanos();
     }
 
     /** Stages that run concurrently, and a stage and its image, see the same fault, which counts once. */
@@ -206,10 +191,9 @@ public final class RetryBudget {
         Series last = seriesByRule.get(rule);
         Series series;
         if (last == null || findOpenSeries(rule) == null) {
-            series = new Series(last == null ? 1 : last.number() + 1, 1, startNanos, nowNanos, nowNanos, failure);
+            series = new Series(last == null ? 1 : last.number() + 1, 1, nowNanos, nowNanos, failure);
         } else if (startNanos - last.lastFailureNanos() >= 0) {
-            series = new Series(
-                    last.number(), last.count() + 1, last.startNanos(), last.firstFailureNanos(), nowNanos, failure);
+            series = new Series(last.number(), last.count() + 1, last.firstFailureNanos(), nowNanos, failure);
         } else {
             series = last;
         }
@@ -236,7 +220,7 @@ public final class RetryBudget {
         return switch (rule.window) {
             case NONE -> series.firstFailureNanos();
             case OUTAGE -> series.firstFailureNanos() + OUTAGE_TIMEOUT.toNanos();
-            case LOOKUP_TIMEOUT -> series.startNanos() + lookupTimeout.toNanos();
+            case LOOKUP_TIMEOUT -> lookupDeadlineNanos;
         };
     }
 

@@ -87,6 +87,16 @@ class RetryBudgetTest {
     }
 
     @Test
+    void theTimeInAQueueCountsTowardTheLookupTimeout() {
+        clock.advanceTime(Duration.ofSeconds(20));
+
+        assertThatThrownBy(() -> repeatFailure(ErrorCode.LOOKUP_FAILED, "worker-0", 1))
+                .hasMessage("LOOKUP_FAILED");
+
+        assertThat(clock.getTimeSince(0)).hasSeconds(22);
+    }
+
+    @Test
     void aBackupCountsAsTheOneRetryOfALookup() {
         ZaffreException failure = createFailure(ErrorCode.LOOKUP_FAILED);
         clock.advanceTime(LOOKUP_TIMEOUT);
