@@ -75,7 +75,7 @@ record FileReplicator(ReplicaLocations locations, WorkerCalls workerCalls) {
     }
 
     /** A probe finds a partition sooner than a copy, which takes 10 s to fail and does not tell which end is cut off. */
-    private static List<Worker> avoidBrokenLinks(
+    private List<Worker> avoidBrokenLinks(
             NodeAddress writer, Set<String> assignedIds, List<Worker> receivers, int replicaCount) {
         List<Worker> assigned = receivers.stream()
                 .filter(worker -> assignedIds.contains(worker.id()))
@@ -94,14 +94,24 @@ record FileReplicator(ReplicaLocations locations, WorkerCalls workerCalls) {
     }
 
     /** Returns {@code workers} without those that report that they cannot reach {@code writer}. */
-    private static List<Worker> listConnectedWorkers(NodeAddress writer, List<Worker> workers) {
+    private List<Worker> listConnectedWorkers(NodeAddress writer, List<Worker> workers) {
         List<CompletableFuture<Boolean>> probes = workers.stream()
                 .map(worker -> LinkProbe.probeLink(worker.connection(), writer).exceptionally(_ -> true))
                 .toList();
         return IntStream.range(0, workers.size())
-                .filter(index -> probes.get(index).join())
+                .filter(index -> awaitProbe(probes.get(index), workers.get(index)))
                 .mapToObj(workers::get)
                 .toList();
+    }
+
+    /** A worker that is suspected itself says nothing about the link. */
+    private boolean awaitProbe(CompletableFuture<Boolean> probe, Worker worker) {
+        while (!WorkerCalls.awaitCall(probe)) {
+            if (locations.listUnresponsiveWorkerIds().contains(worker.id())) {
+                return true;
+            }
+        }
+        return probe.join();
     }
 
     /** Throws if {@code writer} has become unresponsive, because other receivers would then fail too. */

@@ -13,7 +13,6 @@ import dev.zaffre.table.placement.ReplicaLocations.Worker;
 import dev.zaffre.table.placement.StorageMessages;
 import dev.zaffre.table.placement.StorageMessages.FileCopies;
 import dev.zaffre.table.placement.StorageMessages.FileCopy;
-import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.RequestType;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
@@ -37,6 +37,8 @@ public final class WorkerCalls {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerCalls.class);
     private static final int MAX_REPETITION_COUNT = 8;
     private static final long MIN_LOGGED_MILLIS = 1_000;
+
+    private static final Duration SUSPICION_POLL_INTERVAL = Duration.ofMillis(100);
 
     private final ReplicaLocations replicaLocations;
 
@@ -121,7 +123,9 @@ public final class WorkerCalls {
             requireWorkers(entry.workerIds().size(), workers.size());
             assigned.add(entry.withWorkerIds(rebalancer.replaceWorkers(entry.workerIds())));
         }
-        copyFiles(Lists.transform(assigned, Manifest.Entry::toAssignedFile), workers, listSources);
+        boolean hasSpareWorker =
+                entries.stream().allMatch(entry -> entry.workerIds().size() < workers.size());
+        copyFiles(Lists.transform(assigned, Manifest.Entry::toAssignedFile), workers, listSources, hasSpareWorker);
         return assigned;
     }
 
@@ -171,6 +175,15 @@ public final class WorkerCalls {
     /** Blocks until each of {@code workers} has stored the files that {@code entries} assign to it. */
     public void copyFiles(
             List<AssignedFile> entries, List<Worker> workers, LongFunction<List<NodeAddress>> listSources) {
+        copyFiles(entries, workers, listSources, /* hasSpareWorker= */ false);
+    }
+
+    /** With {@code hasSpareWorker}, it throws as soon as a receiver is suspected, or {@code listSources} refuses a suspected source. */
+    private void copyFiles(
+            List<AssignedFile> entries,
+            List<Worker> workers,
+            LongFunction<List<NodeAddress>> listSources,
+            boolean hasSpareWorker) {
         Set<String> workerIds = Set.copyOf(getIds(workers));
         Map<String, List<FileCopy>> copiesByWorkerId = new HashMap<>();
         for (AssignedFile entry : entries) {
@@ -188,12 +201,33 @@ public final class WorkerCalls {
                         .filter(worker -> copiesByWorkerId.containsKey(worker.id()))
                         .toList(),
                 StorageMessages.COPY_FILES,
-                worker -> new FileCopies(copiesByWorkerId.getOrDefault(worker.id(), List.of())));
+                worker -> new FileCopies(copiesByWorkerId.getOrDefault(worker.id(), List.of())),
+                worker -> {
+                    Set<String> suspectedIds = hasSpareWorker ? replicaLocations.listUnresponsiveWorkerIds() : Set.of();
+                    if (suspectedIds.contains(worker.id())) {
+                        throw new WorkerCallException(
+                                worker.id(), new ZaffreException(ErrorCode.WORKER_LOST, "it does not respond"));
+                    }
+                    if (!suspectedIds.isEmpty()) {
+                        entries.forEach(entry -> {
+                            var _ = listSources.apply(entry.fileId());
+                        });
+                    }
+                });
     }
 
     /** Calls every worker at once. Throws the first failure, with the worker's id, after every call has ended. */
     public <H, R> List<R> callWorkers(List<Worker> workers, RequestType<H, R> type, Function<Worker, H> createRequest) {
-        List<CompletableFuture<R>> calls = callAndWait(workers, type, createRequest, COPY_TIMEOUT);
+        return callWorkers(workers, type, createRequest, _ -> {});
+    }
+
+    /** {@code checkWait} runs repeatedly for a worker that has not answered, and may throw to leave all calls running. */
+    private <H, R> List<R> callWorkers(
+            List<Worker> workers,
+            RequestType<H, R> type,
+            Function<Worker, H> createRequest,
+            Consumer<Worker> checkWait) {
+        List<CompletableFuture<R>> calls = callAndWait(workers, type, createRequest, checkWait);
         List<R> responses = new ArrayList<>();
         for (CompletableFuture<R> call : calls) {
             if (call.isCompletedExceptionally()) {
@@ -209,17 +243,31 @@ public final class WorkerCalls {
         return workers.stream().map(Worker::id).toList();
     }
 
+    /** Returns whether {@code call} has ended within the interval at which a caller looks for suspected workers. */
+    static boolean awaitCall(CompletableFuture<?> call) {
+        return call.handle((_, _) -> true)
+                .completeOnTimeout(false, SUSPICION_POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
+    }
+
     /** Returns the completed call of each worker. */
     private static <H, R> List<CompletableFuture<R>> callAndWait(
-            List<Worker> workers, RequestType<H, R> type, Function<Worker, H> createRequest, Duration timeout) {
+            List<Worker> workers,
+            RequestType<H, R> type,
+            Function<Worker, H> createRequest,
+            Consumer<Worker> checkWait) {
         long startNanos = System.nanoTime();
         List<CompletableFuture<R>> calls = workers.stream()
                 .map(worker -> worker.report().hasDiskFailed()
                         ? CompletableFuture.<R>failedFuture(
                                 new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "its disk has failed"))
-                        : worker.connection().call(type, createRequest.apply(worker), timeout))
+                        : worker.connection().call(type, createRequest.apply(worker), COPY_TIMEOUT))
                 .toList();
-        calls.forEach(call -> call.handle((_, _) -> Empty.INSTANCE).join());
+        for (int index = 0; index < calls.size(); index++) {
+            while (!awaitCall(calls.get(index))) {
+                checkWait.accept(workers.get(index));
+            }
+        }
         long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
         LOGGER.atLevel(millis < MIN_LOGGED_MILLIS ? Level.DEBUG : Level.INFO)
                 .log("{} took {} ms on {} workers", type.name(), millis, workers.size());
