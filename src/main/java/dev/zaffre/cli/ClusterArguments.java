@@ -38,6 +38,9 @@ final class ClusterArguments {
     @Nullable
     Integer replicaCount;
 
+    @Option(names = "--racks", paramLabel = "N", description = "Racks that the workers take in turn; 0 for none.")
+    int rackCount;
+
     @Option(names = "--port", paramLabel = "P", description = "The first port; 0 picks free ports.")
     int firstPort = 8470;
 
@@ -76,6 +79,7 @@ final class ClusterArguments {
         Arguments.requireRange("--workers", workerCount, 1, MAXIMUM_NODE_COUNT);
         Arguments.requireRange("--coordinators", coordinatorCount, 1, MAXIMUM_NODE_COUNT);
         Arguments.requireRange("--lookup-shards", lookupShardCount, 1, MAXIMUM_NODE_COUNT);
+        Arguments.requireRange("--racks", rackCount, 0, workerCount);
         Arguments.requireRange("--port", firstPort, 0, Arguments.LAST_PORT);
         int replicas = requireNonNullElse(replicaCount, Math.min(2, workerCount));
         Arguments.requireRange("--replicas", replicas, 1, workerCount);
@@ -100,7 +104,8 @@ final class ClusterArguments {
                 serverCpus,
                 simulatorCpus,
                 requireNonNullElse(System.getenv("ZAFFRE_JAVA_OPTIONS"), ""),
-                isPrivate);
+                isPrivate,
+ rackCount);
     }
 
     private Map<String, List<String>> parseClusteringKeys() {

@@ -51,6 +51,13 @@ final class SteadyCommand extends BenchCommand.SteadyMixCommand {
     List<Duration> restartTimes = new ArrayList<>();
 
     @Option(
+            names = "--upgrade",
+            split = ",",
+            paramLabel = "DURATION",
+            description = "Like --restart-workers, followed by the coordinators. The nodes get this command's release.")
+    List<Duration> upgradeTimes = new ArrayList<>();
+
+    @Option(
             names = "--prepare-only",
             description = "Write the events' files to --change-dir, and exit. A run with --url does not write them:"
                     + " run this first, on the machine of the --coordinator.")
@@ -72,6 +79,7 @@ final class SteadyCommand extends BenchCommand.SteadyMixCommand {
         Map<EventKind, EventRunner.Action> actions = new EnumMap<>(EventKind.class);
         if (stateDirectory != null) {
             actions.put(EventKind.ROLLING_RESTART, _ -> RollingRestart.restartWorkers(stateDirectory));
+            actions.put(EventKind.ROLLING_UPGRADE, _ -> RollingRestart.restartAllNodes(stateDirectory));
         }
         try (TableEvents tables = schedule.changesTables() ? new TableEvents(createTableClient(), files) : null) {
             if (tables != null) {
@@ -88,11 +96,15 @@ final class SteadyCommand extends BenchCommand.SteadyMixCommand {
         if (!restartTimes.isEmpty() && target.stateDirectory == null) {
             throw Arguments.createError("--restart-workers requires --state-dir");
         }
+        if (!upgradeTimes.isEmpty() && (target.stateDirectory == null || !restartTimes.isEmpty())) {
+            throw Arguments.createError("--upgrade requires --state-dir, and excludes --restart-workers");
+        }
         return new EventSchedule(
                 Map.of(
                         EventKind.REPLACEMENT, parseTimes("--replace-product", replacementTimes),
                         EventKind.APPEND, listAppendTimes(),
-                        EventKind.ROLLING_RESTART, parseTimes("--restart-workers", restartTimes)),
+                        EventKind.ROLLING_RESTART, parseTimes("--restart-workers", restartTimes),
+EventKind.ROLLING_UPGRADE, parseTimes("--upgrade", upgradeTimes)),
                 changedShare,
                 appendRowCount);
     }

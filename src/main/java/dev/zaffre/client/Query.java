@@ -69,19 +69,24 @@ public final class Query implements AutoCloseable {
         return columns;
     }
 
-    /**
-     * Returns the page, asking again for as long as the server reports that it is not complete. It waits for an unreachable
-     * coordinator to restart, unless the caller can simply submit again: at offset 0 of a result that is not durable.
-     */
+    /** Like {@link #tryFetchPage}, but asks again for as long as the server reports that the page is not complete. */
     public <T> Page<T> fetchPage(FetchRequest request, PageDecoder<T> decoder) throws IOException {
+        Optional<Page<T>> page;
+        do {
+            page = tryFetchPage(request, decoder);
+        } while (page.isEmpty());
+        return page.get();
+    }
+
+    /**
+     * Returns the page, or nothing if it is not complete within the request's wait. It also waits for an unreachable coordinator
+     * to restart, unless the caller can simply submit again: at offset 0 of a result that is not durable.
+     */
+    public <T> Optional<Page<T>> tryFetchPage(FetchRequest request, PageDecoder<T> decoder) throws IOException {
         Stopwatch outage = Stopwatch.createUnstarted();
         while (true) {
             try {
-                Optional<Page<T>> page = tryFetchPage(request, decoder);
-                if (page.isPresent()) {
-                    return page.get();
-                }
-                outage.reset();
+                return requestPage(request, decoder);
             } catch (IOException e) {
                 if (!HttpConnections.isUnreachable(e) || (request.offset() == 0 && !isDurable)) {
                     throw e;
@@ -91,8 +96,7 @@ public final class Query implements AutoCloseable {
         }
     }
 
-    /** Returns the page, or nothing if it is not complete within the request's wait. */
-    public <T> Optional<Page<T>> tryFetchPage(FetchRequest request, PageDecoder<T> decoder) throws IOException {
+    private <T> Optional<Page<T>> requestPage(FetchRequest request, PageDecoder<T> decoder) throws IOException {
         JsonNode page = firstPage.getAndSet(null);
         if (page != null && isFirstPage(request) && decoder.getFormat() == PageFormat.JSON) {
             T content = decoder.decode(new ByteArrayInputStream(Json.TEXT.writeValueAsBytes(page)));

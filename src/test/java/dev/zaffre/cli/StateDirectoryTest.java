@@ -163,7 +163,7 @@ class StateDirectoryTest {
                 stateDirectory.resolve("logs", NODE_ID + ".log").toString(),
                 null);
         ClusterOptions options =
-                new ClusterOptions("", 1, 0, 1, 0, List.of(), 1, Map.of(), Map.of(), null, null, "", false);
+                new ClusterOptions("", 1, 0, 1, 0, List.of(), 1, Map.of(), Map.of(), null, null, "", false, 0);
         Files.writeString(
                 stateDirectory.resolve("cluster.json"), Json.formatText(new ClusterState(List.of(node), options)));
     }

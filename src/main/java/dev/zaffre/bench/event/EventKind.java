@@ -6,6 +6,8 @@ public enum EventKind {
     REPLACEMENT,
     /** New rows of {@code sales}. */
     APPEND,
-    /** A restart of every worker, one at a time. */
-    ROLLING_RESTART
+    /** A restart of every worker, one or one rack at a time. */
+    ROLLING_RESTART,
+    /** A {@link #ROLLING_RESTART} that goes on with the coordinators. */
+    ROLLING_UPGRADE
 }

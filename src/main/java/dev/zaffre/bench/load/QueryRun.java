@@ -1,5 +1,6 @@
 package dev.zaffre.bench.load;
 
+import java.net.ConnectException;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.zaffre.bench.check.Answer;
 import dev.zaffre.bench.check.Digest;
@@ -76,6 +77,8 @@ final class QueryRun implements ClientRun<QueryRecord> {
             if (closedQuery != null && plan.ending() != Ending.SUBMISSION && !hasFailed()) {
                 readFinalStatus(closedQuery);
             }
+        } catch (ConnectException _) {
+            // The client has its rows. Its coordinator is restarting, and the query expires there.
         } catch (IOException | RuntimeException e) {
             recordFailure(e);
         }

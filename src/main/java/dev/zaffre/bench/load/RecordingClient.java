@@ -63,7 +63,7 @@ public record RecordingClient(
                 .filter(coordinator -> coordinator.httpUrl().equals(coordinatorUrl))
                 .toList();
         return new RecordingClient(
-                new ZaffreClient(List.of(coordinatorUrl), security),
+                new ZaffreClient(List.of(coordinatorUrl), security, /* reconnectTimeout= */ Duration.ZERO),
                 protocols,
                 new FlightTargets(coordinators, security),
                 timeout,

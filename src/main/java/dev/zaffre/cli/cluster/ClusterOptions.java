@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param serverCpus the CPUs that coordinators and workers are pinned to, if any
  * @param javaOptions extra JVM options of every node, separated by spaces
  * @param isPrivate whether the imported and the lookup tables have no default grant to PUBLIC
+ * @param rackCount the racks that the workers take in turn, or 0
  */
 public record ClusterOptions(
         String dataDirectory,
@@ -32,7 +33,8 @@ public record ClusterOptions(
         @Nullable CpuList serverCpus,
         @Nullable CpuList simulatorCpus,
         String javaOptions,
-        boolean isPrivate) {
+        boolean isPrivate,
+        int rackCount) {
 
     /** Returns null unless the cluster uses TLS. */
     public @Nullable Path getCaFile() {
@@ -53,7 +55,15 @@ public record ClusterOptions(
                 serverCpus,
                 simulatorCpus,
                 javaOptions,
-                isPrivate);
+                isPrivate,
+                rackCount);
+    }
+
+    /** Returns the rack that {@code rackCount} gives a worker, or an empty string. */
+    String getRack(String workerId) {
+        return rackCount == 0
+                ? ""
+                : "rack-" + Integer.parseInt(workerId.substring(workerId.lastIndexOf('-') + 1)) % rackCount;
     }
 
     int countNodes(Role role) {

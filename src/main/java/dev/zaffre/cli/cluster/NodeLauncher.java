@@ -85,6 +85,9 @@ record NodeLauncher(ClusterState cluster, int minimumWorkerCount) {
         if (node.role() == Role.COORDINATOR) {
             settings.put(CoordinatorSettings.MINIMUM_WORKERS.key(), Integer.toString(minimumWorkerCount));
         }
+        if (node.role() == Role.WORKER && cluster.options().rackCount() > 0) {
+            settings.put(NodeSettings.RACK.key(), cluster.options().getRack(node.id()));
+        }
         if (node.role() != Role.LOOKUP_SIMULATOR
                 && !cluster.options().lookupTables().isEmpty()) {
             settings.put(LookupSettings.ENDPOINTS.key(), joinRpcAddresses(Role.LOOKUP_SIMULATOR));

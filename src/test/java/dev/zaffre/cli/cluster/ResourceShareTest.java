@@ -44,6 +44,6 @@ class ResourceShareTest {
 
     private static ClusterOptions createOptions(int workerCount, CpuList serverCpus) {
         return new ClusterOptions(
-                "data", 1, workerCount, 2, 0, List.of("t:k"), 2, Map.of(), Map.of(), serverCpus, null, "", false);
+                "data", 1, workerCount, 2, 0, List.of("t:k"), 2, Map.of(), Map.of(), serverCpus, null, "", false, 0);
     }
 }
