@@ -1,5 +1,10 @@
 package dev.zaffre.client;
 
+import org.apache.hc.core5.util.TimeValue;
+import javax.net.ssl.SSLException;
+import java.net.SocketException;
+import org.apache.hc.core5.http.NoHttpResponseException;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManager;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
@@ -41,6 +46,7 @@ final class HttpConnections implements AutoCloseable {
     private static final Timeout HANDSHAKE_TIMEOUT = Timeout.ofSeconds(10);
     private static final Timeout READ_TIMEOUT = Timeout.of(FetchRequest.MAXIMUM_WAIT.plusSeconds(15));
 
+    private final PoolingHttpClientConnectionManager pool;
     private final CloseableHttpClient client;
     private final @Nullable String token;
 
@@ -49,7 +55,7 @@ final class HttpConnections implements AutoCloseable {
         // Loading the JDK's certificates takes longer than a short query, so it waits for the first https request.
         Supplier<TlsSocketStrategy> tls = Suppliers.memoize(
                 () -> new DefaultClientTlsStrategy(Certificates.createClientContext(security.caFile())));
-        client = HttpClients.createMinimal(PoolingHttpClientConnectionManagerBuilder.create()
+        pool = PoolingHttpClientConnectionManagerBuilder.create()
                 .setTlsSocketStrategy((socket, host, port, attachment, context) ->
                         tls.get().upgrade(socket, host, port, attachment, context))
                 .setDefaultTlsConfig(TlsConfig.custom()
@@ -61,19 +67,28 @@ final class HttpConnections implements AutoCloseable {
                         .setConnectTimeout(CONNECT_TIMEOUT)
                         .setSocketTimeout(READ_TIMEOUT)
                         .build())
-                .build());
+                .build();
+        client = HttpClients.createMinimal(pool);
     }
 
     <T> T send(ClassicHttpRequest request, HttpClientResponseHandler<T> handler) throws IOException {
         if (token != null) {
             request.setHeader(HttpHeaders.AUTHORIZATION, "Bearer " + token);
         }
-        return client.execute(request, response -> {
-            if (response.getCode() >= HttpStatus.SC_REDIRECTION) {
-                throw parseError(request, response);
+        try {
+            return client.execute(request, response -> {
+                if (response.getCode() >= HttpStatus.SC_REDIRECTION) {
+                    throw parseError(request, response);
+                }
+                return handler.handleResponse(response);
+            });
+        } catch (NoHttpResponseException | SocketException | SSLException e) {
+            // A coordinator that has stopped has closed the other pooled connections too, and each would cost an attempt.
+            if (!isUnreachable(e)) {
+                pool.closeIdle(TimeValue.ZERO_MILLISECONDS);
             }
-            return handler.handleResponse(response);
-        });
+            throw e;
+        }
     }
 
     /** Sends an idempotent request, and repeats it after a connection failure. */

@@ -36,6 +36,10 @@ final class ResponseDroppingProxy implements AutoCloseable {
     @Override
     public void close() throws IOException {
         listener.close();
+        closeConnections();
+    }
+
+    void closeConnections() throws IOException {
         for (Socket socket : sockets) {
             socket.close();
         }

@@ -1,5 +1,10 @@
 package dev.zaffre.client;
 
+import dev.zaffre.testing.QueryRows;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.CountDownLatch;
+import java.io.InputStream;
+import java.util.Collections;
 import static dev.zaffre.testing.QueryRows.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -147,6 +152,32 @@ class ResultReaderTest {
             proxy.close();
 
             assertThat(reader.readPage().content()).hasToString("[[7]]");
+        }
+    }
+
+    @Test
+    void aRequestDoesNotSpendItsAttemptsOnTheClosedConnectionsOfThePool() throws Exception {
+        try (ResponseDroppingProxy proxy = new ResponseDroppingProxy(url);
+                ZaffreClient proxyClient = new ZaffreClient(List.of(proxy.getUrl()));
+                Query query = proxyClient.submit(ALL_SALES)) {
+            CountDownLatch openResponses = new CountDownLatch(8);
+            PageDecoder<Integer> waitingDecoder = new PageDecoder<>() {
+                @Override
+                public PageFormat getFormat() {
+                    return PageFormat.JSON;
+                }
+
+                @Override
+                public Integer decode(InputStream body) throws IOException {
+                    openResponses.countDown();
+                    Uninterruptibles.awaitUninterruptibly(openResponses);
+                    return body.readAllBytes().length;
+                }
+            };
+            QueryRows.runConcurrently(Collections.nCopies(8, () -> query.fetchPage(FetchRequest.of(0, 1), waitingDecoder)));
+            proxy.closeConnections();
+
+            assertThat(query.fetchPage(FetchRequest.of(0, 1), DECODER).rowCount()).isEqualTo(1);
         }
     }
 
