@@ -105,7 +105,7 @@ final class ClusterArguments {
                 simulatorCpus,
                 requireNonNullElse(System.getenv("ZAFFRE_JAVA_OPTIONS"), ""),
                 isPrivate,
- rackCount);
+                rackCount);
     }
 
     private Map<String, List<String>> parseClusteringKeys() {

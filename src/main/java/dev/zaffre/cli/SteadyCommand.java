@@ -101,10 +101,14 @@ final class SteadyCommand extends BenchCommand.SteadyMixCommand {
         }
         return new EventSchedule(
                 Map.of(
-                        EventKind.REPLACEMENT, parseTimes("--replace-product", replacementTimes),
-                        EventKind.APPEND, listAppendTimes(),
-                        EventKind.ROLLING_RESTART, parseTimes("--restart-workers", restartTimes),
-EventKind.ROLLING_UPGRADE, parseTimes("--upgrade", upgradeTimes)),
+                        EventKind.REPLACEMENT,
+                        parseTimes("--replace-product", replacementTimes),
+                        EventKind.APPEND,
+                        listAppendTimes(),
+                        EventKind.ROLLING_RESTART,
+                        parseTimes("--restart-workers", restartTimes),
+                        EventKind.ROLLING_UPGRADE,
+                        parseTimes("--upgrade", upgradeTimes)),
                 changedShare,
                 appendRowCount);
     }

@@ -1,10 +1,5 @@
 package dev.zaffre.client;
 
-import org.apache.hc.core5.util.TimeValue;
-import javax.net.ssl.SSLException;
-import java.net.SocketException;
-import org.apache.hc.core5.http.NoHttpResponseException;
-import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManager;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
@@ -16,15 +11,18 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.net.NoRouteToHostException;
+import java.net.SocketException;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
 import org.apache.hc.client5.http.ConnectTimeoutException;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.TlsConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManager;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
@@ -32,9 +30,11 @@ import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.HttpHeaders;
 import org.apache.hc.core5.http.HttpStatus;
+import org.apache.hc.core5.http.NoHttpResponseException;
 import org.apache.hc.core5.http.io.HttpClientResponseHandler;
 import org.apache.hc.core5.http.io.entity.EntityUtils;
 import org.apache.hc.core5.io.CloseMode;
+import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +83,8 @@ final class HttpConnections implements AutoCloseable {
                 return handler.handleResponse(response);
             });
         } catch (NoHttpResponseException | SocketException | SSLException e) {
-            // A coordinator that has stopped has closed the other pooled connections too, and each would cost an attempt.
+            // A coordinator that has stopped has closed the other pooled connections too, and each would cost an
+            // attempt.
             if (!isUnreachable(e)) {
                 pool.closeIdle(TimeValue.ZERO_MILLISECONDS);
             }

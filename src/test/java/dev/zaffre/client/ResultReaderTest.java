@@ -1,21 +1,19 @@
 package dev.zaffre.client;
 
-import dev.zaffre.testing.QueryRows;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.concurrent.CountDownLatch;
-import java.io.InputStream;
-import java.util.Collections;
 import static dev.zaffre.testing.QueryRows.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.zaffre.bench.data.DatasetGenerator;
 import dev.zaffre.bench.data.DatasetSpec;
 import dev.zaffre.bench.data.Shard;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.testing.QueryRows;
 import dev.zaffre.testing.TestCluster;
 import java.io.IOException;
+import java.io.InputStream;
 import java.math.BigDecimal;
 import java.net.URI;
 import java.nio.file.Path;
@@ -23,9 +21,11 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -174,10 +174,12 @@ class ResultReaderTest {
                     return body.readAllBytes().length;
                 }
             };
-            QueryRows.runConcurrently(Collections.nCopies(8, () -> query.fetchPage(FetchRequest.of(0, 1), waitingDecoder)));
+            QueryRows.runConcurrently(
+                    Collections.nCopies(8, () -> query.fetchPage(FetchRequest.of(0, 1), waitingDecoder)));
             proxy.closeConnections();
 
-            assertThat(query.fetchPage(FetchRequest.of(0, 1), DECODER).rowCount()).isEqualTo(1);
+            assertThat(query.fetchPage(FetchRequest.of(0, 1), DECODER).rowCount())
+                    .isEqualTo(1);
         }
     }
 

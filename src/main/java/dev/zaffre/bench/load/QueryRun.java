@@ -1,6 +1,5 @@
 package dev.zaffre.bench.load;
 
-import java.net.ConnectException;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.zaffre.bench.check.Answer;
 import dev.zaffre.bench.check.Digest;
@@ -13,6 +12,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.SpanEvent;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;

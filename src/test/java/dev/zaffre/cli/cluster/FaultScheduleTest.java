@@ -47,8 +47,8 @@ class FaultScheduleTest {
                 .mapToObj(index ->
                         new NodeEntry("worker-" + index, Role.WORKER, 0, URI.create(""), null, "", "", "", null))
                 .toList();
-        ClusterOptions cluster =
-                new ClusterOptions("", 1, 3, replicaCount, 0, List.of(), 1, Map.of(), Map.of(), null, null, "", false, 0);
+        ClusterOptions cluster = new ClusterOptions(
+                "", 1, 3, replicaCount, 0, List.of(), 1, Map.of(), Map.of(), null, null, "", false, 0);
         Duration duration = Duration.ofSeconds(5);
         FaultSchedule schedule = new FaultSchedule(
                 new ClusterState(workers, cluster),

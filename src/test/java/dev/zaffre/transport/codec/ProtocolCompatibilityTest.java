@@ -1,65 +1,44 @@
 package dev.zaffre.transport.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.common.reflect.ClassPath;
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.Json;
 import dev.zaffre.dispatch.ControlMessages.AttemptSpec;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.testing.ReleaseRecords;
 import dev.zaffre.transport.MessageType;
+import dev.zaffre.transport.Priority;
 import dev.zaffre.transport.RequestType;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
-/**
- * Compares the messages with those of the last release of this protocol version. A release records its messages by running
- * this test with {@code -Dzaffre.test.recordProtocol=true}.
- */
+/** Compares the declarations of the messages with the {@link ReleaseRecords}. */
 class ProtocolCompatibilityTest {
-    private static final Path RELEASED_SCHEMA =
-            Path.of("src/test/resources/protocol-" + ClusterVersions.SUPPORTED.oldest() + ".txt");
-
     @Test
     void messagesOnlyExtendThoseOfTheLastRelease() throws Exception {
         List<String> schema = describeMessages();
         assertThat(schema).anyMatch(line -> line.startsWith(PlanNode.class.getName() + ":"));
-        if (Files.exists(RELEASED_SCHEMA)) {
-            assertThat(findBrokenDeclarations(Files.readAllLines(RELEASED_SCHEMA), schema))
-                    .as("Declarations may only get members appended. After a mere renaming, edit %s", RELEASED_SCHEMA)
-                    .isEmpty();
-        }
-        if (Boolean.getBoolean("zaffre.test.recordProtocol")) {
-            Files.write(RELEASED_SCHEMA, schema);
-        }
-        assumeThat(RELEASED_SCHEMA).as("no release has this protocol version").exists();
+        ReleaseRecords.assertExtendsRecords("messages.txt", schema);
     }
 
     @Test
     void onlyAppendedMembersAndNewDeclarationsAreCompatible() {
         List<String> released = List.of("Point: int x; int y;");
 
-        assertThat(findBrokenDeclarations(released, List.of("Other:", "Point: int x; int y; int z;")))
+        assertThat(ReleaseRecords.findBrokenLines(released, List.of("Other:", "Point: int x; int y; int z;")))
                 .isEmpty();
         for (String changed :
                 List.of("Point: int x;", "Point: int y; int x;", "Point: int x; long y;", "Point: int x; int y2;")) {
-            assertThat(findBrokenDeclarations(released, List.of(changed))).isEqualTo(released);
+            assertThat(ReleaseRecords.findBrokenLines(released, List.of(changed)))
+                    .isEqualTo(released);
         }
-    }
-
-    private static List<String> findBrokenDeclarations(List<String> released, List<String> current) {
-        return released.stream()
-                .filter(line -> current.stream().noneMatch(other -> other.startsWith(line)))
-                .toList();
     }
 
     /** Returns a line for each message type, and for each declaration that a header or an encoded payload contains. */
@@ -85,7 +64,10 @@ class ProtocolCompatibilityTest {
     private static Map<String, List<Class<?>>> findMessageTypes() throws IOException, ReflectiveOperationException {
         Map<String, List<Class<?>>> classesByMessage = new HashMap<>();
         classesByMessage.put("error response", List.of(Class.forName("dev.zaffre.transport.Connection$RemoteError")));
-        classesByMessage.put("payloads", List.of(AttemptSpec.class));
+        classesByMessage.put("handshake", List.of(Class.forName("dev.zaffre.transport.Handshake$Hello")));
+        classesByMessage.put("framing", List.of(Class.forName("dev.zaffre.transport.Envelope$Kind"), Priority.class));
+        classesByMessage.put(
+                "payloads", List.of(AttemptSpec.class, Class.forName("dev.zaffre.table.write.WriteResult")));
         for (ClassPath.ClassInfo info :
                 ClassPath.from(RecordCodec.class.getClassLoader()).getTopLevelClassesRecursive("dev.zaffre")) {
             if (info.url().getPath().contains("/test-classes/")) {
