@@ -2,6 +2,7 @@ package dev.zaffre.columnar;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import java.util.Map;
 
 /** A SQL type. Every type is nullable. {@code precision} and {@code scale} are 0 except for DECIMAL and the variants below. */
 public record Type(Kind kind, int precision, int scale) {
@@ -35,6 +36,19 @@ public record Type(Kind kind, int precision, int scale) {
 
     /** JSON with sorted, unique keys and uniform spacing. */
     public static final Type JSONB = new Type(Kind.VARCHAR, 3, 0);
+
+    /** The variants of INTEGER that are OIDs with a name as their text. They exist only inside a statement. */
+    public static final Map<String, Type> OID_ALIASES = Map.of(
+            "regclass",
+            new Type(Kind.INTEGER, 1, 0),
+            "regnamespace",
+            new Type(Kind.INTEGER, 2, 0),
+            "regproc",
+            new Type(Kind.INTEGER, 3, 0),
+            "regrole",
+            new Type(Kind.INTEGER, 4, 0),
+            "regtype",
+            new Type(Kind.INTEGER, 5, 0));
 
     /** The bytes of an array's {@code precision} are this flag and the kind, precision and scale of its elements. */
     private static final int ARRAY_FLAG = 1 << 24;
@@ -93,6 +107,10 @@ public record Type(Kind kind, int precision, int scale) {
     @SuppressWarnings("EnumOrdinal")
     public Type getElementType() {
         return new Type(Kind.values()[precision >> 16 & 0xff], precision >> 8 & 0xff, precision & 0xff);
+    }
+
+    public boolean isOidAlias() {
+        return kind == Kind.INTEGER && precision > 0;
     }
 
     public boolean isJson() {

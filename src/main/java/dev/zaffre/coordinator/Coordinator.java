@@ -8,6 +8,8 @@ import dev.zaffre.common.NodeOptions;
 import dev.zaffre.coordinator.access.Authenticator;
 import dev.zaffre.coordinator.admission.QueryOwners;
 import dev.zaffre.coordinator.cluster.Membership;
+import dev.zaffre.coordinator.history.HistoryStore;
+import dev.zaffre.coordinator.history.SystemTables;
 import dev.zaffre.coordinator.query.QueryRegistry;
 import dev.zaffre.coordinator.stage.DistributedEngine;
 import dev.zaffre.coordinator.write.ClusterViewPlanner;
@@ -42,6 +44,7 @@ public final class Coordinator implements Node {
     private final PeerCoordinators peers;
     private final Spool spool;
     private final QueryRegistry registry;
+    private final HistoryStore history;
     private final QueryApi api;
     private final FlightApi flightApi;
     private final PostgresApi postgresApi;
@@ -75,8 +78,12 @@ public final class Coordinator implements Node {
         membership = new Membership(transport, configuration, metrics, storage::isDrained, storage::hasDiskFailed);
         storage.setFailureDetector(membership::listUnresponsiveWorkerIds);
         lookups = new LookupCatalog(transport, configuration);
+        history = new HistoryStore(options.nodeId(), options.directory().resolve("history"), metrics);
+        storage.setChangeListener(history::recordChange);
+        SystemTables systemTables =
+                new SystemTables(options, transport, history, membership, storage, lookups, authenticator);
         DistributedEngine engine = new DistributedEngine(
-                transport, host, membership, storage, lookups, authenticator, configuration, metrics);
+                transport, host, membership, storage, lookups, authenticator, systemTables, configuration, metrics);
         storage.setWriteExecutor(
                 new ClusterWriteExecutor(engine, storage, membership, ClusterWriteExecutor.COMMAND_OWNER));
         storage.setViewPlanner(new ClusterViewPlanner(engine));
@@ -89,6 +96,7 @@ public final class Coordinator implements Node {
                 spool,
                 configuration,
                 metrics);
+        registry.setListener(history);
         api = new QueryApi(authenticator, registry, configuration);
         transport.start();
         ConnectionLimiter limiter = new ConnectionLimiter(configuration, metrics);
@@ -96,9 +104,12 @@ public final class Coordinator implements Node {
         MonitorApi monitor = new MonitorApi(
                 authenticator,
                 registry,
-                user -> ClusterSummary.create(options.nodeId(), isReady(), user, spool, membership.listWorkers()),
+                user -> ClusterSummary.create(
+                        options.nodeId(), isReady(), user, spool, membership.listWorkers(), systemTables),
+                systemTables::listLocalRows,
                 api);
-        postgresApi = new PostgresApi(authenticator, registry, statements, options.directory(), configuration);
+        postgresApi =
+                new PostgresApi(systemTables, authenticator, registry, statements, options.directory(), configuration);
         httpServer = new HttpServer(options, metrics, this::isReady, threadCount, monitor, limiter, postgresApi);
     }
 
@@ -129,6 +140,7 @@ public final class Coordinator implements Node {
         httpServer.close();
         api.close();
         registry.close();
+        history.close();
         flightApi.close();
         postgresApi.close();
         lookups.close();

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.Work;
 import dev.zaffre.common.Workload;
 import dev.zaffre.dispatch.layout.BackupSpec;
 import dev.zaffre.dispatch.layout.FileGroup;
@@ -264,17 +265,13 @@ public final class ControlMessages {
      * @param missingWorkerCount the workers that did not report theirs
      */
     public record Usage(
-            long cpuNanos,
-            long completedSplitCount,
-            long splitCount,
-            PlanStatistics statistics,
-            int missingWorkerCount) {
-        public static final Usage NONE = new Usage(0, 0, 0, PlanStatistics.EMPTY, 0);
-        public static final Usage MISSING = new Usage(0, 0, 0, PlanStatistics.EMPTY, 1);
+            Work work, long completedSplitCount, long splitCount, PlanStatistics statistics, int missingWorkerCount) {
+        public static final Usage NONE = new Usage(Work.NONE, 0, 0, PlanStatistics.EMPTY, 0);
+        public static final Usage MISSING = new Usage(Work.NONE, 0, 0, PlanStatistics.EMPTY, 1);
 
         public Usage add(Usage other) {
             return new Usage(
-                    cpuNanos + other.cpuNanos,
+                    work.add(other.work),
                     completedSplitCount + other.completedSplitCount,
                     splitCount + other.splitCount,
                     statistics.merge(other.statistics),
@@ -282,7 +279,7 @@ public final class ControlMessages {
         }
 
         public Usage addStatistics(PlanStatistics other) {
-            return add(new Usage(0, 0, 0, other, 0));
+            return add(new Usage(Work.NONE, 0, 0, other, 0));
         }
     }
 

@@ -2,6 +2,7 @@ package dev.zaffre.dispatch;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
+import dev.zaffre.common.Work;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.dispatch.ControlMessages.Usage;
 import dev.zaffre.dispatch.layout.TaskGroup;
@@ -105,7 +106,7 @@ public final class LocalAttempt {
 
     public Usage getUsage() {
         return new Usage(
-                fragment.cpuAccount().getUsedNanos(),
+                fragment.cpuAccount().computeWork(),
                 assemblers.stream()
                         .mapToLong(PipelineAssembler::countCompletedSplits)
                         .sum(),
@@ -119,8 +120,8 @@ public final class LocalAttempt {
     }
 
     /** Returns the CPU time that the end markers which have arrived report for the tasks before them. */
-    public long getProducerCpuNanos() {
-        return exchanges.getReceivedCpuNanos();
+    public Work getProducerWork() {
+        return exchanges.getReceivedWork();
     }
 
     /** Returns the workers of the scans and replays from which a group has received nothing. */

@@ -1,6 +1,7 @@
 package dev.zaffre.exchange;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.Work;
 import dev.zaffre.exchange.StreamMessages.StreamId;
 import dev.zaffre.execution.CpuAccount;
 import dev.zaffre.execution.OperatorContext;
@@ -40,10 +41,10 @@ public final class AttemptExchanges {
     private long unusedSinceNanos = System.nanoTime();
 
     @GuardedBy("this")
-    private long receivedCpuNanos;
+    private Work receivedWork = Work.NONE;
 
     @GuardedBy("this")
-    private long reportedCpuNanos;
+    private Work reportedWork = Work.NONE;
 
     AttemptExchanges(String attemptId, int maxTaskWindow) {
         this.attemptId = attemptId;
@@ -69,9 +70,9 @@ public final class AttemptExchanges {
         return getInbox(taskId).awaitsFirstMessage(inputIndex);
     }
 
-    /** Returns the sum of {@link StreamMessages.End#cpuNanos} over the end markers that have arrived. */
-    public synchronized long getReceivedCpuNanos() {
-        return receivedCpuNanos;
+    /** Returns the sum of {@link StreamMessages.End#work} over the end markers that have arrived. */
+    public synchronized Work getReceivedWork() {
+        return receivedWork;
     }
 
     /** Drops what has arrived and what still arrives. */
@@ -95,17 +96,17 @@ public final class AttemptExchanges {
     void receiveData(Connection connection, StreamMessages.Data data, ByteBuf payload) {
         if (data.end() != null) {
             synchronized (this) {
-                receivedCpuNanos += data.end().cpuNanos();
+                receivedWork = receivedWork.add(data.end().work());
             }
         }
         getInbox(data.stream().taskId()).offer(connection, data, payload);
     }
 
-    /** Returns the {@link StreamMessages.End#cpuNanos} of this node's next end marker. */
-    synchronized long takeUnreportedCpuNanos(CpuAccount account) {
-        long previousNanos = reportedCpuNanos;
-        reportedCpuNanos = receivedCpuNanos + account.computeCurrentNanos();
-        return reportedCpuNanos - previousNanos;
+    /** Returns the {@link StreamMessages.End#work} of this node's next end marker. */
+    synchronized Work takeUnreportedWork(CpuAccount account) {
+        Work previous = reportedWork;
+        reportedWork = receivedWork.add(account.computeWork());
+        return reportedWork.subtract(previous);
     }
 
     synchronized void markInUse() {

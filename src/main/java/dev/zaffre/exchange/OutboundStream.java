@@ -74,7 +74,7 @@ final class OutboundStream implements FrameSink {
         unsentEnd = new End(
                 rowCount,
                 coverage,
-                exchanges.takeUnreportedCpuNanos(context.getFragment().cpuAccount()));
+                exchanges.takeUnreportedWork(context.getFragment().cpuAccount()));
     }
 
     @Override

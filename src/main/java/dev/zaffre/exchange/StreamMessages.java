@@ -1,5 +1,6 @@
 package dev.zaffre.exchange;
 
+import dev.zaffre.common.Work;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.MessageType;
 import dev.zaffre.transport.RequestType;
@@ -34,9 +35,9 @@ final class StreamMessages {
     /**
      * The end marker. Only this ends a stream; a closed connection never does.
      *
-     * @param cpuNanos the CPU time that the sending node has used or received for the attempt, and that no earlier marker has
+     * @param work what the sending node has used or received for the attempt, and that no earlier marker has
      */
-    record End(long rowCount, SplitCoverage coverage, long cpuNanos) {}
+    record End(long rowCount, SplitCoverage coverage, Work work) {}
 
     /** Lets the sender continue while it has sent fewer than {@code consumedBytes + window} bytes. */
     record Credit(StreamId stream, long consumedBytes, int window) {}

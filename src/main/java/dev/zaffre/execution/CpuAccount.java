@@ -2,6 +2,7 @@ package dev.zaffre.execution;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.Ages;
+import dev.zaffre.common.Work;
 import dev.zaffre.common.Workload;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -12,6 +13,8 @@ public final class CpuAccount {
     private static final long TURN_NANOS = 5_000_000_000L;
 
     private final AtomicLong usedNanos = new AtomicLong();
+    private final AtomicLong scannedBytes = new AtomicLong();
+    private final AtomicLong diskNanos = new AtomicLong();
     private final long submissionNanos;
     private volatile long turnStartNanos = System.nanoTime();
     private final Workload workload;
@@ -50,6 +53,19 @@ public final class CpuAccount {
 
     public LookupWaits getLookupWaits() {
         return lookupWaits;
+    }
+
+    public void addScannedBytes(long byteCount) {
+        scannedBytes.addAndGet(byteCount);
+    }
+
+    void addDiskNanos(long nanos) {
+        diskNanos.addAndGet(nanos);
+    }
+
+    /** Its CPU time is {@link #computeCurrentNanos}. */
+    public Work computeWork() {
+        return new Work(computeCurrentNanos(), scannedBytes.get(), diskNanos.get(), lookupWaits.getTotalNanos());
     }
 
     public long getUsedNanos() {

@@ -22,6 +22,9 @@ public final class LookupWaits {
     @GuardedBy("this")
     private long recoveryEndNanos;
 
+    @GuardedBy("this")
+    private long totalNanos;
+
     LookupWaits(LongSupplier clock) {
         this.clock = clock;
         recoveryEndNanos = clock.getAsLong();
@@ -44,10 +47,16 @@ public final class LookupWaits {
                 || startNanosByBlocker.values().stream().anyMatch(startNanos -> nowNanos - startNanos >= minWaitNanos);
     }
 
+    /** Returns the sum of the ended waits. */
+    synchronized long getTotalNanos() {
+        return totalNanos;
+    }
+
     private synchronized void endWait(CompletableFuture<?> blocker) {
         long nowNanos = clock.getAsLong();
         Long startNanos = startNanosByBlocker.remove(blocker);
         long waitNanos = startNanos == null ? 0 : nowNanos - startNanos;
+        totalNanos += waitNanos;
         if (nowNanos + waitNanos / RECOVERY_DIVISOR - recoveryEndNanos > 0) {
             endedWaitNanos = waitNanos;
             recoveryEndNanos = nowNanos + waitNanos / RECOVERY_DIVISOR;

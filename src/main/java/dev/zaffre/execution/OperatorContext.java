@@ -64,9 +64,12 @@ public final class OperatorContext {
     /** Like {@link #runIo(Callable)}, for an operation that waits too long to occupy one of the node's few I/O threads. */
     public <T> CompletableFuture<T> runIo(Executor executor, Callable<T> operation) {
         CompletableFuture<T> result = new CompletableFuture<>();
+        long startNanos = System.nanoTime();
         executor.execute(() -> {
             try {
-                result.complete(operation.call());
+                T value = operation.call();
+                fragment.cpuAccount().addDiskNanos(System.nanoTime() - startNanos);
+                result.complete(value);
             } catch (Throwable e) {
                 // Reading a mapped file on a failing disk throws InternalError.
                 result.completeExceptionally(e);

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -31,6 +32,7 @@ public final class LookupCatalog implements AutoCloseable {
     private final Map<Integer, List<TableSchema>> tablesByShard = new TreeMap<>();
 
     private volatile List<TableSchema> tables = List.of();
+    private final Map<Integer, String> failuresByShard = new ConcurrentHashMap<>();
     private volatile boolean isClosed;
 
     /** Reads the configured store. */
@@ -67,6 +69,11 @@ public final class LookupCatalog implements AutoCloseable {
         return tablesByShard.size() == source.getShardCount();
     }
 
+    /** Returns the error of each shard whose last description has failed. */
+    public List<String> listFailures() {
+        return failuresByShard.values().stream().distinct().toList();
+    }
+
     @Override
     public void close() {
         isClosed = true;
@@ -79,6 +86,7 @@ public final class LookupCatalog implements AutoCloseable {
         }
         var _ = source.describeTables(shardIndex, TIMEOUT).whenComplete((shardTables, failure) -> {
             String error = failure == null ? "" : ZaffreException.from(failure).getMessage();
+            failuresByShard.compute(shardIndex, (_, _) -> failure == null ? null : error);
             if (failure == null) {
                 updateShard(shardIndex, shardTables);
             } else if (!error.equals(previousError) && !isClosed) {

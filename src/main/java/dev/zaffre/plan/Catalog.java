@@ -12,6 +12,11 @@ public interface Catalog {
         return Authorizer.createUnrestricted();
     }
 
+    /** Returns the rows of a relation that describes the running cluster, as records whose components are its columns. */
+    default List<? extends Record> listClusterRows(String relationName) {
+        return List.of();
+    }
+
     /** Returns the stored and the lookup tables. */
     List<TableSchema> listTables();
 

@@ -111,6 +111,8 @@ public enum ScalarFunction {
     MD5,
     /** (argument..., name literal): that {@code TextFunction} of strings and integers. It may return NULL. */
     TEXT_FUNCTION,
+    /** (string, array literal of keys and values in turn): the value of that key, or NULL. */
+    MAP_VALUE,
     /** Two integers, as is BITWISE_OR. */
     BITWISE_AND,
     BITWISE_OR,

@@ -46,6 +46,11 @@ final class RecordingCatalog implements Catalog {
     }
 
     @Override
+    public List<? extends Record> listClusterRows(String relationName) {
+        return catalog.listClusterRows(relationName);
+    }
+
+    @Override
     public Authorizer getAuthorizer() {
         return authorizer;
     }

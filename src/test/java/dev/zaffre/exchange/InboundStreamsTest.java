@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchEncoder;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.Work;
 import dev.zaffre.exchange.StreamMessages.Data;
 import dev.zaffre.exchange.StreamMessages.End;
 import dev.zaffre.exchange.StreamMessages.StreamId;
@@ -95,7 +96,7 @@ class InboundStreamsTest {
     @Test
     void anEndMarkerThatCountsMoreRowsThanArrivedIsAnError() {
         FrameCursor cursor = exchanges.openInput(TASK_ID, 1, memory).openOne(0);
-        offer(exchanges.getInbox(TASK_ID), createFrame(0, 0, new End(2, SplitCoverage.NONE, 0)));
+        offer(exchanges.getInbox(TASK_ID), createFrame(0, 0, new End(2, SplitCoverage.NONE, Work.NONE)));
 
         assertThatThrownBy(cursor::poll).hasMessageContaining("ended after 1 of 2 rows");
         assertThat(cursor.isFinished()).isFalse();
@@ -135,8 +136,8 @@ class InboundStreamsTest {
     private static List<Data> createMessages(Random random) {
         List<Data> messages = new ArrayList<>();
         for (int inputIndex = 0; inputIndex < INPUT_COUNT; inputIndex++) {
-            End end =
-                    new End(FRAMES_PER_INPUT, SplitCoverage.ofScan(0, SplitSet.ofRange(inputIndex, inputIndex + 1)), 0);
+            End end = new End(
+                    FRAMES_PER_INPUT, SplitCoverage.ofScan(0, SplitSet.ofRange(inputIndex, inputIndex + 1)), Work.NONE);
             boolean isEndAlone = random.nextBoolean();
             for (int sequence = 0; sequence < FRAMES_PER_INPUT; sequence++) {
                 messages.add(createFrame(

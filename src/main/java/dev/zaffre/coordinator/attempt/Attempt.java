@@ -162,7 +162,7 @@ final class Attempt {
             boolean isFinished = haveTasksEnded && spec.workload().interactive() && !spec.timed() && !isObserved;
             CompletableFuture<Usage> usage = isFinished && finishRecorder.test(start.attemptNumber())
                     ? CompletableFuture.completedFuture(
-                            new Usage(rootTask.getProducerCpuNanos(), 0, 0, PlanStatistics.EMPTY, 0))
+                            new Usage(rootTask.getProducerWork(), 0, 0, PlanStatistics.EMPTY, 0))
                     : DispatchTree.sumUsage(
                             tree.getChildren().stream().map(this::releaseRange).toList());
             releasedUsage = usage;

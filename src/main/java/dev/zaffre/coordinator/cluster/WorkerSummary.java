@@ -12,6 +12,8 @@ public record WorkerSummary(
         /** Finishing its tasks after SIGTERM. */
         STOPPING,
         /** Running the synthetic queries of {@code node.warm_up}. */
-        WARMING_UP
+        WARMING_UP,
+        /** Known to the catalog, but not connected. */
+        ABSENT
     }
 }

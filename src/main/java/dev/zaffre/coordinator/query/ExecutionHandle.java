@@ -69,6 +69,11 @@ final class ExecutionHandle {
                 : cause;
     }
 
+    boolean isInteractive() {
+        return state instanceof Active(PreparedQuery execution)
+                && execution.getWorkload().interactive();
+    }
+
     ProgressSampler getProgress() {
         return progress;
     }

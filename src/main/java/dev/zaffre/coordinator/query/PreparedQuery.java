@@ -1,5 +1,7 @@
 package dev.zaffre.coordinator.query;
 
+import dev.zaffre.common.Units;
+import dev.zaffre.common.Work;
 import dev.zaffre.common.Workload;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.ResultWriter;
@@ -12,8 +14,17 @@ public interface PreparedQuery {
     record Statistics(
             double planningMs,
             int retryCount,
-            double workerCpuMs,
-            @Nullable Double releasedAfterMs) {}
+            Work work,
+            double admissionMs,
+            @Nullable Double releasedAfterMs) {
+        public Statistics(double planningMs, int retryCount, double workerCpuMs, @Nullable Double releasedAfterMs) {
+            this(planningMs, retryCount, new Work(Math.round(workerCpuMs * 1e6), 0, 0, 0), 0, releasedAfterMs);
+        }
+
+        public double workerCpuMs() {
+            return Units.toMillis(work.cpuNanos());
+        }
+    }
 
     QueryPlan getPlan();
 

@@ -21,6 +21,7 @@ import dev.zaffre.spool.PageRequest;
 import dev.zaffre.spool.ResultStatus;
 import dev.zaffre.spool.SpooledResult;
 import dev.zaffre.sql.SqlStatement;
+import dev.zaffre.sql.system.PostgresCatalog;
 import dev.zaffre.transport.http.HttpResponses.ErrorDetail;
 import java.time.Duration;
 import java.util.List;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** An admitted query as its client sees it, independent of the protocol. Its state is its result's. Thread-safe. */
 @SuppressWarnings("FutureReturnValueIgnored") // The callbacks only record and release.
 public final class Query {
-    private static final int MAX_SQL_LENGTH = 10_000;
+    static final int MAX_SQL_LENGTH = 10_000;
     private static final int MAX_SUMMARY_SQL_LENGTH = 200;
     private static final long NOT_ENDED = -1;
     /** Most queries are deleted sooner than this after their end, and then need no summary of their plan. */
@@ -57,8 +58,11 @@ public final class Query {
     private final List<Column> columns;
     private final String sql;
     private final boolean retainsRows;
+    private final boolean isInteractive;
     private final long submitNanos;
     private final long queuedNanos;
+    private final long admissionNanos = System.nanoTime();
+    private final @Nullable String sessionId;
     private final ExecutionHandle execution;
     private final Reservation openQuery;
     private final SpooledResult result;
@@ -71,6 +75,10 @@ public final class Query {
     private volatile long lastActivityNanos = System.nanoTime();
     private volatile long startNanos;
     private volatile boolean isStarted;
+
+    /** The time from submission until the query was closed. */
+    private volatile long lifetimeNanos = NOT_ENDED;
+
     /** Confined to the thread that calls {@link #discardFinishedPlan}. */
     private boolean isPlanDiscarded;
 
@@ -87,12 +95,14 @@ public final class Query {
         this.id = id;
         this.owner = submission.owner();
         this.sql = truncateText(submission.statement().text(), MAX_SQL_LENGTH);
+        this.sessionId = submission.statement().session().settings().get(PostgresCatalog.PROCESS_ID_KEY);
         this.retainsRows = submission.retainsRows();
         this.submitNanos = submission.submitNanos();
         this.queuedNanos = submission.planningNanos() - submitNanos;
         this.execution = execution;
         this.resourceOwner = submission.resourceOwner();
         this.openQuery = openQuery;
+        this.isInteractive = execution.isInteractive();
         this.columns = columns;
         this.result = result;
         this.progress = execution.getProgress();
@@ -293,6 +303,41 @@ public final class Query {
                 truncateText(sql, MAX_SUMMARY_SQL_LENGTH));
     }
 
+    public QueryRecord createRecord(String coordinatorId) {
+        ResultStatus status = result.getStatus();
+        QueryState state = computeState(status);
+        boolean isFinished = wasSpooled && state == QueryState.CANCELLED;
+        ErrorDetail error = isFinished ? null : describeFailure(status);
+        PreparedQuery.Statistics statistics = execution.getStatistics();
+        double elapsedMillis = getElapsedMillis();
+        long startedAfterNanos = isStarted ? startNanos - submitNanos : Math.round(elapsedMillis * 1e6);
+        return new QueryRecord(
+                id,
+                owner.name(),
+                sql,
+                isFinished ? QueryRecord.State.FINISHED : QueryRecord.State.valueOf(state.name()),
+                error == null ? null : error.code(),
+                resourceOwner.submissionMicros(),
+                elapsedMillis,
+                toMillis(queuedNanos
+                        + Math.max(0, startedAfterNanos - (admissionNanos - submitNanos))
+                        + Math.round(statistics.admissionMs() * 1e6)),
+                statistics.workerCpuMs(),
+                statistics.work().scannedBytes(),
+                status.rowCount(),
+                error == null ? null : error.message(),
+                coordinatorId,
+                statistics.planningMs(),
+                toMillis(statistics.work().diskNanos()),
+                toMillis(statistics.work().lookupNanos()),
+                wasSpooled
+                        ? toMillis(
+                                (isClosed() ? lifetimeNanos : System.nanoTime() - submitNanos) - executionNanos.get())
+                        : 0,
+                statistics.retryCount(),
+                sessionId == null ? null : Integer.valueOf(sessionId));
+    }
+
     QueryStatus getStatus() {
         ResultStatus status = result.getStatus();
         if (status.spooled()) {
@@ -343,9 +388,13 @@ public final class Query {
 
     /** Frees everything that the query holds. */
     void closeQuery(ZaffreException cause) {
+        if (result.getStatus().spooled()) {
+            recordEnd(null);
+        }
         result.abortResult(wasSpooled ? cause : execution.prepareAbort(cause));
         execution.releaseHeap();
         openQuery.close();
+        lifetimeNanos = System.nanoTime() - submitNanos;
     }
 
     /** Like {@link #closeQuery}, but leaves a persisted result to the next process. */
@@ -389,7 +438,19 @@ public final class Query {
         }
     }
 
-    boolean isReleased() {
+    public boolean hasEnded() {
+        return executionNanos.get() != NOT_ENDED;
+    }
+
+    public boolean isClosed() {
+        return lifetimeNanos != NOT_ENDED;
+    }
+
+    public boolean isInteractive() {
+        return isInteractive;
+    }
+
+    public boolean isReleased() {
         return execution.getStatistics().releasedAfterMs() != null;
     }
 

@@ -96,6 +96,7 @@ public final class QueryRegistry implements AutoCloseable {
     private final DurableResults durableResults = new DurableResults();
     private final CompletableFuture<Void> shutdownCompletion = new CompletableFuture<>();
     private volatile boolean isShuttingDown;
+    private volatile QueryListener listener = QueryListener.NONE;
 
     public QueryRegistry(QueryEngine engine, Spool spool, Configuration configuration, Metrics metrics) {
         this.engine = engine;
@@ -125,7 +126,7 @@ public final class QueryRegistry implements AutoCloseable {
             User user, int connection, SqlStatement statement, boolean retainsRows) {
         long submitNanos = System.nanoTime();
         QueryOwner owner = createOwner(user, connection, statement.text());
-        CompletableFuture<Query> future = new CompletableFuture<>();
+        CompletableFuture<Query> future = createSubmissionFuture(user, statement.text());
         schedulePlanning(
                 owner,
                 statement,
@@ -133,6 +134,10 @@ public final class QueryRegistry implements AutoCloseable {
                         new Submission(user, owner, statement, retainsRows, submitNanos, System.nanoTime()), future),
                 future);
         return future;
+    }
+
+    public void setListener(QueryListener newListener) {
+        listener = newListener;
     }
 
     /** Lets the result of a new query outlive this process. */
@@ -145,7 +150,7 @@ public final class QueryRegistry implements AutoCloseable {
 
     /** Runs {@code planning} of {@code sql}, which starts no query, on a planning thread. */
     public <T> CompletableFuture<T> submitPlanning(User user, String sql, Supplier<T> planning) {
-        CompletableFuture<T> future = new CompletableFuture<>();
+        CompletableFuture<T> future = createSubmissionFuture(user, sql);
         QueryOwner owner = createOwner(user, 0, sql);
         return future.completeAsync(
                 () -> planUntilDone(future, () -> quotas.runPlanning(owner, planning)),
@@ -259,6 +264,17 @@ public final class QueryRegistry implements AutoCloseable {
         openQueries.values().forEach(query -> query.stopQuery(cause));
     }
 
+    private <T> CompletableFuture<T> createSubmissionFuture(User user, String sql) {
+        long submitNanos = System.nanoTime();
+        CompletableFuture<T> future = new CompletableFuture<>();
+        var _ = future.whenComplete((_, failure) -> {
+            if (failure != null && !future.isCancelled()) {
+                listener.handleRefusal(user, sql, submitNanos, ZaffreException.from(failure));
+            }
+        });
+        return future;
+    }
+
     private Optional<DeletedQuery> findDeletedQuery(User user, String queryId) {
         return Optional.ofNullable(deletedQueriesById.get(queryId)).filter(deleted -> user.canAccess(deleted.owner()));
     }
@@ -295,6 +311,7 @@ public final class QueryRegistry implements AutoCloseable {
         }
         openQueries.put(query.getId(), query);
         admittedCount.increment();
+        listener.handleAdmission(query);
         if (future.complete(query)) {
             concurrencyLimits.scheduleQuery(submission.resourceOwner(), query::startExecution, query.whenEnded());
         } else {

@@ -51,7 +51,7 @@ final class AttemptLauncher {
         AttemptGroup.Owner owner = new AttemptGroup.Owner(
                 target, permit, acknowledgement, isUnusable -> placer.canAvoidWorkers(request, isUnusable));
         return stage.scope()
-                .await(permit.whenGranted(), placer::checkOutage)
+                .awaitPermit(permit, placer::checkOutage)
                 .thenCompose(_ -> startGroup(request, owner, monitor))
                 .whenComplete((_, _) -> permit.close());
     }

@@ -8,6 +8,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.Authenticator;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.cluster.Membership;
+import dev.zaffre.coordinator.history.SystemTables;
 import dev.zaffre.coordinator.scheduling.ScanDistributions;
 import dev.zaffre.lookup.LookupCatalog;
 import dev.zaffre.plan.Catalog;
@@ -41,13 +42,16 @@ final class ClusterCatalog implements Catalog {
     private final Membership membership;
     private final ReplicaLocations locations;
     private final Authenticator authenticator;
+    private final SystemTables systemTables;
 
     ClusterCatalog(
             LookupCatalog lookups,
             ImageDirectory images,
             Membership membership,
             ReplicaLocations locations,
-            Authenticator authenticator) {
+            Authenticator authenticator,
+            SystemTables systemTables) {
+        this.systemTables = systemTables;
         this.authenticator = authenticator;
         this.locations = locations;
         this.lookups = lookups;
@@ -77,6 +81,11 @@ final class ClusterCatalog implements Catalog {
         return addPlainViews(
                 mergeTables(PINNED_TABLES.get().listTables(), lookups.listTables()),
                 getState().getEntries(EntryKind.VIEW).keySet());
+    }
+
+    @Override
+    public List<? extends Record> listClusterRows(String relationName) {
+        return systemTables.listRows(USER.get(), relationName);
     }
 
     @Override

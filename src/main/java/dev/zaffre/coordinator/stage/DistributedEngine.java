@@ -14,6 +14,7 @@ import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.attempt.AttemptRunner;
 import dev.zaffre.coordinator.attempt.Hedging;
 import dev.zaffre.coordinator.cluster.Membership;
+import dev.zaffre.coordinator.history.SystemTables;
 import dev.zaffre.coordinator.query.PreparedQuery;
 import dev.zaffre.coordinator.query.QueryCatalog;
 import dev.zaffre.coordinator.query.QueryEngine;
@@ -52,6 +53,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
             CoordinatorStorage storage,
             LookupCatalog lookups,
             Authenticator authenticator,
+            SystemTables systemTables,
             Configuration configuration,
             Metrics metrics) {
         ImageDirectory images = new ImageDirectory(
@@ -75,7 +77,8 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
                 new BandwidthBudget(configuration.get(SpoolSettings.BACKGROUND_RATE), clock::getNanos));
         storage.setVersionPreparer(this::prepareImages);
         storage.setLookupTables(lookups::hasTable);
-        catalog = new ClusterCatalog(lookups, images, membership, storage.getReplicaLocations(), authenticator);
+        catalog = new ClusterCatalog(
+                lookups, images, membership, storage.getReplicaLocations(), authenticator, systemTables);
         planner = new QueryPlanner(catalog, configuration, configuration.get(BroadcastSettings.MAX_SIZE));
     }
 

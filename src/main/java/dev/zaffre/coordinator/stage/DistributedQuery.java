@@ -134,7 +134,11 @@ final class DistributedQuery implements PreparedQuery {
     @Override
     public Statistics getStatistics() {
         return new Statistics(
-                planningMillis, scope.getRetryCount(), toMillis(scope.getWorkerCpuNanos()), releasedAfterMillis);
+                planningMillis,
+                scope.getRetryCount(),
+                scope.getWork(),
+                toMillis(scope.getAdmissionNanos()),
+                releasedAfterMillis);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.zaffre.coordinator.stage;
 
 import dev.zaffre.common.EventClock;
+import dev.zaffre.common.Work;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.query.QueryProgress;
@@ -74,8 +75,8 @@ public final class InternalExecution {
         return scope.getRetryCount();
     }
 
-    public long getWorkerCpuNanos() {
-        return scope.getWorkerCpuNanos();
+    public Work getWork() {
+        return scope.getWork();
     }
 
     /** Returns a future that completes when the plan has ended, and every worker has released every attempt or is lost. */

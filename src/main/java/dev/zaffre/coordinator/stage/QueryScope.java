@@ -1,8 +1,12 @@
 package dev.zaffre.coordinator.stage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.EventClock;
+import dev.zaffre.common.Work;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.retry.RetryBudget;
 import dev.zaffre.dispatch.ControlMessages.Usage;
@@ -10,6 +14,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +31,8 @@ public final class QueryScope {
     private final RetryBudget retries;
     private final EventQueue events;
     private final AtomicInteger retryCount = new AtomicInteger();
-    private final AtomicLong workerCpuNanos = new AtomicLong();
+    private final AtomicReference<Work> work = new AtomicReference<>(Work.NONE);
+    private final AtomicLong admissionNanos = new AtomicLong();
     private volatile CompletableFuture<?> releases = CompletableFuture.completedFuture(null);
     private volatile boolean allowsBackups = true;
     private volatile boolean isCancelled;
@@ -127,10 +133,10 @@ public final class QueryScope {
         return retryCount.get();
     }
 
-    /** Records an attempt's release, which gives the CPU time that its workers used. */
+    /** Records an attempt's release, which gives what its workers used. */
     public void addRelease(CompletableFuture<Usage> release) {
         releases = CompletableFuture.allOf(
-                releases, release.thenAccept(usage -> workerCpuNanos.addAndGet(usage.cpuNanos())));
+                releases, release.thenAccept(usage -> work.accumulateAndGet(usage.work(), Work::add)));
     }
 
     /** Returns a future that completes when the workers have released every attempt so far, or are lost. */
@@ -138,8 +144,23 @@ public final class QueryScope {
         return releases;
     }
 
-    long getWorkerCpuNanos() {
-        return workerCpuNanos.get();
+    Work getWork() {
+        return requireNonNull(work.get());
+    }
+
+    /** Returns the time that the attempts have waited for their permits. */
+    long getAdmissionNanos() {
+        return admissionNanos.get();
+    }
+
+    /** Like {@link #await(CompletableFuture, Runnable)}, for the grant of {@code permit}. */
+    CompletableFuture<?> awaitPermit(Permit permit, Runnable check) {
+        long startNanos = clock.getNanos();
+        CompletableFuture<?> wait = await(permit.whenGranted(), check);
+        if (!wait.isDone()) {
+            var _ = wait.whenComplete((_, _) -> admissionNanos.addAndGet(clock.getNanos() - startNanos));
+        }
+        return wait;
     }
 
     private void handleCancellation() {

@@ -8,6 +8,7 @@ import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.Units;
+import dev.zaffre.common.Work;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
@@ -29,6 +30,7 @@ import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.transaction.CommittedChange;
 import dev.zaffre.table.transaction.WriteTransaction;
 import dev.zaffre.table.write.StatementContext;
 import dev.zaffre.table.write.StatementWriter;
@@ -152,9 +154,8 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
         return new PreparedQuery.Statistics(
                 planningMillis,
                 executions.stream().mapToInt(InternalExecution::getRetryCount).sum(),
-                Units.toMillis(executions.stream()
-                        .mapToLong(InternalExecution::getWorkerCpuNanos)
-                        .sum()),
+                executions.stream().map(InternalExecution::getWork).reduce(Work.NONE, Work::add),
+                /* admissionMs= */ 0,
                 releasedAfterMillis);
     }
 
@@ -186,6 +187,11 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
     @Override
     public String getUserName() {
         return user.name();
+    }
+
+    @Override
+    public CommittedChange.Author getAuthor() {
+        return new CommittedChange.Author(getUserName(), statement.text());
     }
 
     @Override

@@ -5,7 +5,9 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.Authenticator;
 import dev.zaffre.coordinator.access.User;
+import dev.zaffre.coordinator.history.SystemTables;
 import dev.zaffre.coordinator.query.Query;
+import dev.zaffre.coordinator.query.QueryRecord;
 import dev.zaffre.coordinator.query.QueryRegistry;
 import dev.zaffre.coordinator.query.QueryState;
 import dev.zaffre.plan.PlanOutline;
@@ -19,10 +21,12 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,8 +39,15 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 public final class MonitorApi implements HttpHandler {
     private static final Pattern PLAN_PATH = Pattern.compile("/v1/queries/(?<id>[^/]+)/plan");
-    private static final String DEFAULT_LIMIT = "100";
-    private static final int MAX_LIMIT = 1000;
+
+    enum HistoryOrder {
+        NEWEST,
+        SLOWEST
+    }
+
+    record HistoryBody(List<QueryRecord> queries, int matchCount) {}
+
+    record TablesBody(List<SystemTables.TableRow> tables, int matchCount) {}
 
     record PlanBody(String queryId, String sql, @Nullable ErrorDetail error, PlanOutline plan) {}
 
@@ -44,14 +55,17 @@ public final class MonitorApi implements HttpHandler {
     private final Authenticator authenticator;
     private final QueryRegistry registry;
     private final Function<User, ClusterSummary> clusterReader;
+    private final BiFunction<User, String, List<? extends Record>> relationReader;
     private final HttpHandler nextHandler;
 
-    /** {@code nextHandler} gets all other requests. */
+    /** {@code relationReader} returns this coordinator's rows of a system table. {@code nextHandler} gets all other requests. */
     public MonitorApi(
             Authenticator authenticator,
             QueryRegistry registry,
             Function<User, ClusterSummary> clusterReader,
+            BiFunction<User, String, List<? extends Record>> relationReader,
             HttpHandler nextHandler) {
+        this.relationReader = relationReader;
         this.authenticator = authenticator;
         this.registry = registry;
         this.clusterReader = clusterReader;
@@ -89,7 +103,9 @@ public final class MonitorApi implements HttpHandler {
         }
         return switch (uri.rawPath()) {
             case "/v1/cluster" -> clusterReader::apply;
-            case "/v1/queries" -> user -> QueryList.fetch(registry.listQueries(user), parseFilter(uri));
+            case "/v1/queries" -> user -> fetchQueries(user, uri);
+            case "/v1/history" -> user -> fetchHistory(user, uri);
+            case "/v1/tables" -> user -> fetchTables(user, uri);
             default -> null;
         };
     }
@@ -102,28 +118,51 @@ public final class MonitorApi implements HttpHandler {
                 query.fetchOutline().join());
     }
 
-    private static QueryList.Filter parseFilter(QueryStringDecoder uri) {
-        Map<String, String> parameters = ApiRequests.readParameters(uri, List.of("state", "search", "offset", "limit"));
-        long limit = ApiRequests.parseCount("limit", parameters.getOrDefault("limit", DEFAULT_LIMIT), 1);
-        if (limit > MAX_LIMIT) {
-            throw new ZaffreException(
-                    ErrorCode.INVALID_REQUEST, "limit is " + limit + ", expected at most " + MAX_LIMIT);
-        }
-        String state = parameters.get("state");
-        return new QueryList.Filter(
-                state == null ? null : parseState(state),
-                parameters.getOrDefault("search", ""),
-                ApiRequests.parseCount("offset", parameters.getOrDefault("offset", "0"), 0),
-                limit);
+    private HistoryBody fetchHistory(User user, QueryStringDecoder uri) {
+        Map<String, String> parameters =
+                ApiRequests.readParameters(uri, List.of("state", "order", "search", "offset", "limit"));
+        QueryRecord.State state = parseConstant(parameters, "state", QueryRecord.State.class);
+        Listing listing = Listing.parse(parameters);
+        List<QueryRecord> matches = relationReader.apply(user, "queries").stream()
+                .map(QueryRecord.class::cast)
+                .filter(query -> (state == null || query.state() == state)
+                        && listing.matchesQuery(query.queryId(), query.userName(), query.sql()))
+                .sorted(Comparator.comparingDouble(
+                                parseConstant(parameters, "order", HistoryOrder.class) == HistoryOrder.SLOWEST
+                                        ? QueryRecord::elapsedMs
+                                        : QueryRecord::submittedAt)
+                        .reversed())
+                .toList();
+        return new HistoryBody(listing.selectPage(matches), matches.size());
     }
 
-    private static QueryState parseState(String text) {
+    private TablesBody fetchTables(User user, QueryStringDecoder uri) {
+        Listing listing = Listing.parse(ApiRequests.readParameters(uri, List.of("search", "offset", "limit")));
+        List<SystemTables.TableRow> matches = relationReader.apply(user, "tables").stream()
+                .map(SystemTables.TableRow.class::cast)
+                .filter(table -> listing.matchesText(table.schemaName() + "." + table.tableName() + " " + table.kind()))
+                .sorted(Comparator.comparing(SystemTables.TableRow::schemaName)
+                        .thenComparing(SystemTables.TableRow::tableName))
+                .toList();
+        return new TablesBody(listing.selectPage(matches), matches.size());
+    }
+
+    private QueryList fetchQueries(User user, QueryStringDecoder uri) {
+        Map<String, String> parameters = ApiRequests.readParameters(uri, List.of("state", "search", "offset", "limit"));
+        return QueryList.fetch(
+                registry.listQueries(user),
+                parseConstant(parameters, "state", QueryState.class),
+                Listing.parse(parameters));
+    }
+
+    private static <T extends Enum<T>> @Nullable T parseConstant(
+            Map<String, String> parameters, String name, Class<T> type) {
+        String text = parameters.get(name);
         try {
-            return QueryState.valueOf(text);
+            return text == null ? null : Enum.valueOf(type, text);
         } catch (IllegalArgumentException _) {
             throw new ZaffreException(
-                    ErrorCode.INVALID_REQUEST,
-                    "state is '" + text + "', expected one of " + EnumSet.allOf(QueryState.class));
+                    ErrorCode.INVALID_REQUEST, name + " is '" + text + "', expected one of " + EnumSet.allOf(type));
         }
     }
 }

@@ -8,43 +8,36 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The body of {@code GET /v1/queries}; {@code countsByState} ignores the filters. */
 record QueryList(List<QuerySummary> queries, int matchCount, Map<QueryState, Integer> countsByState) {
-    record Filter(@Nullable QueryState state, String search, long offset, long limit) {}
 
     /** The state is read once, because it may change during the sort. */
     private record Match(Query query, QueryState state) {}
 
     /** Waits briefly for the progress of the listed queries, and asks the workers about no other. */
-    static QueryList fetch(List<Query> openQueries, Filter filter) {
+    static QueryList fetch(List<Query> openQueries, @Nullable QueryState listedState, Listing listing) {
         Map<QueryState, Integer> countsByState = new EnumMap<>(QueryState.class);
         List<Match> matches = new ArrayList<>();
         for (Query query : openQueries) {
             QueryState state = query.getState();
             countsByState.merge(state, 1, Integer::sum);
-            if ((filter.state() == null || filter.state() == state) && containsText(query, filter.search())) {
+            if ((listedState == null || listedState == state)
+                    && listing.matchesQuery(query.getId(), query.getOwner().name(), query.getSql())) {
                 matches.add(new Match(query, state));
             }
         }
         List<Query> listedQueries = matches.stream()
                 .sorted(Comparator.comparing(Match::state)
                         .thenComparingLong(match -> match.query().getSubmitNanos()))
-                .skip(filter.offset())
-                .limit(filter.limit())
+                .skip(listing.offset())
+                .limit(listing.limit())
                 .map(Match::query)
                 .toList();
         Futures.whenAllEnd(listedQueries.stream().map(Query::refreshProgress).toList())
                 .join();
         return new QueryList(listedQueries.stream().map(Query::createSummary).toList(), matches.size(), countsByState);
-    }
-
-    private static boolean containsText(Query query, String search) {
-        return query.getId().startsWith(search)
-                || query.getOwner().name().equals(search)
-                || query.getSql().toLowerCase(Locale.ROOT).contains(search.toLowerCase(Locale.ROOT));
     }
 }

@@ -28,7 +28,7 @@ final class WebPage {
         addFile("/", "index.html", "text/html");
         addFile("/ui/icon.svg", "icon.svg", "image/svg+xml");
         addFile("/ui/page.css", "page.css", "text/css");
-        for (String name : List.of("format.js", "page.js", "plan.js", "table.js")) {
+        for (String name : List.of("format.js", "history.js", "page.js", "plan.js", "table.js")) {
             addFile("/ui/" + name, name, "text/javascript");
         }
     }

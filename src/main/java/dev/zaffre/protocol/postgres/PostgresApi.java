@@ -3,6 +3,7 @@ package dev.zaffre.protocol.postgres;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ScratchDirectories;
 import dev.zaffre.coordinator.access.Authenticator;
+import dev.zaffre.coordinator.history.SystemTables;
 import dev.zaffre.coordinator.query.QueryRegistry;
 import dev.zaffre.coordinator.write.WriteEngine;
 import dev.zaffre.sql.parser.Parser;
@@ -38,6 +39,7 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
 
     private final ChannelGroup sessionChannels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final CancelKeys cancelKeys = new CancelKeys();
+    private final SystemTables systemTables;
     private final Authenticator authenticator;
     private final QueryRegistry registry;
     private final WriteEngine catalog;
@@ -47,6 +49,7 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
     private final Duration idleTimeout;
 
     public PostgresApi(
+            SystemTables systemTables,
             Authenticator authenticator,
             QueryRegistry registry,
             WriteEngine catalog,
@@ -54,6 +57,7 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
             Configuration configuration) {
         uploadDirectory = ScratchDirectories.prepareDirectory(
                 nodeDirectory.toAbsolutePath().resolve("uploads"), "*.parquet");
+        this.systemTables = systemTables;
         this.authenticator = authenticator;
         this.registry = registry;
         this.catalog = catalog;
@@ -74,9 +78,14 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
         MessageDecoder decoder = new MessageDecoder(bufferListener);
         HandshakeHandler handshake = new HandshakeHandler(
                 authenticator, sslContext, cancelKeys, writer, handshakeTimeout, (user, startup) -> {
-                    SessionParameters parameters =
-                            new SessionParameters(user, startup.parameters(), InstantSource.system());
                     Cancellation cancellation = new Cancellation();
+                    long cancelKey = cancelKeys.registerSession(channel, cancellation);
+                    int pid = (int) (cancelKey >>> Integer.SIZE);
+                    SessionParameters parameters =
+                            new SessionParameters(user, startup.parameters(), InstantSource.system(), pid);
+                    Runnable endSession = systemTables.registerSession(
+                            pid, user, startup.parameters().getOrDefault("application_name", ""));
+                    var _ = channel.closeFuture().addListener(_ -> endSession.run());
                     Steps steps = new Steps();
                     Session session = new Session(
                             new SessionObjects(registry.openClientHeap(
@@ -107,7 +116,7 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
                                             bufferListener,
                                             writer::recordProgress));
                     sessionChannels.add(channel);
-                    writer.writeAuthenticationSuccess(cancelKeys.registerSession(channel, cancellation));
+                    writer.writeAuthenticationSuccess(cancelKey);
                     session.reportReady();
                 });
         channel.pipeline().addLast(decoder, handshake);

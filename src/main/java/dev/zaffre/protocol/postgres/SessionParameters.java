@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import dev.zaffre.common.TimeZones;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.sql.function.Session;
+import dev.zaffre.sql.system.PostgresCatalog;
 import dev.zaffre.sql.system.SessionParameter;
 import java.time.Duration;
 import java.time.Instant;
@@ -53,12 +54,14 @@ final class SessionParameters {
     private @Nullable Instant transactionTime;
     private Instant statementTime;
 
-    SessionParameters(User user, Map<String, String> startupParameters, InstantSource clock) {
+    SessionParameters(User user, Map<String, String> startupParameters, InstantSource clock, int pid) {
         this.clock = clock;
         userName = user.name();
         statementTime = clock.instant();
-        Map<String, String> database =
-                Map.copyOf(Maps.filterKeys(startupParameters, SessionParameter.DATABASE_KEY::equals));
+        Map<String, String> database = copyWithValue(
+                Maps.filterKeys(startupParameters, SessionParameter.DATABASE_KEY::equals),
+                PostgresCatalog.PROCESS_ID_KEY,
+                String.valueOf(pid));
         snapshot = new Snapshot(database, database);
         applyStartupOptions(startupParameters.getOrDefault("options", "").strip());
         // As in PostgreSQL, these override the options.

@@ -82,7 +82,7 @@ final class BindContext {
         this.repeatability = new Repeatability(columns, uniqueKeys);
         this.withSnapshots = withSnapshots;
         this.knownProperties = knownProperties;
-        this.functions = new FunctionBinder(inputs.session());
+        this.functions = new FunctionBinder(inputs.session(), systemCatalog::formatOidAlias);
         this.parameters = new ParameterBinder(inputs.parameters(), functions);
     }
 

@@ -3,12 +3,14 @@ package dev.zaffre.sql.binder;
 import static dev.zaffre.sql.logical.SqlErrors.locateErrors;
 
 import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
 import dev.zaffre.sql.ast.Query;
 import dev.zaffre.sql.ast.TypeReference;
 import dev.zaffre.sql.function.FunctionBinder;
 import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.optimizer.SnapshotSizes;
+import java.util.List;
 
 /** Resolves the names and types of a query, and turns it into a logical plan without subqueries. */
 public final class Binder {
@@ -45,6 +47,20 @@ public final class Binder {
         return locateErrors(type.position(), () -> FunctionBinder.resolveType(ExpressionBinder.toTypeName(type)));
     }
 
+    private QueryResult formatOidAliases(QueryResult result) {
+        BoundRelation rows = result.rows();
+        if (rows.fields().stream().noneMatch(field -> field.type().isOidAlias())) {
+            return result;
+        }
+        Projection projection = new Projection(inputs.columns(), rows.relation());
+        List<Expression.ColumnReference> fields = rows.fields().stream()
+                .map(field -> field.type().isOidAlias()
+                        ? projection.assign(inputs.systemCatalog().formatOidAlias(field))
+                        : field)
+                .toList();
+        return result.withRows(new BoundRelation(projection.extend(rows.relation()), fields));
+    }
+
     private BoundQuery chooseSnapshots() {
         WithSnapshots snapshots = new WithSnapshots(WithSnapshots.Policy.MATERIALIZED);
         BoundQuery inlined = runPass(snapshots);
@@ -62,7 +78,7 @@ public final class Binder {
 
     private BoundQuery runPass(WithSnapshots snapshots) {
         BindContext context = new BindContext(inputs, properties, snapshots);
-        QueryResult result = new QueryBinder(context).bind(query, Scope.createRoot());
+        QueryResult result = formatOidAliases(new QueryBinder(context).bind(query, Scope.createRoot()));
         properties = context.foundProperties;
         Relations.checkSize(result.rows().relation());
         LogicalQuery logical = new LogicalQuery(

@@ -149,7 +149,7 @@ final class ExpressionBinder {
 
     /** Unlike {@link #bind}, it accepts a column without a SQL type, which is refused only if something reads the item. */
     Expression bindSelectItem(SqlExpression node) {
-        return node instanceof ColumnName column && values.find(node) == null
+        return node instanceof ColumnName column && values.find(node) == null && !values.scope.isUserKeyword(node)
                 ? values.scope.readColumn(column)
                 : bind(node);
     }
@@ -182,6 +182,9 @@ final class ExpressionBinder {
 
     private Expression bindNode(SqlExpression node) {
         return switch (Syntax.expandSynonym(node)) {
+            case ColumnName column
+            when values.scope.isUserKeyword(column) ->
+                bind(new FunctionCall(node.position(), "current_user", List.of()));
             case ColumnName column -> context.requireSupported(values.scope.readColumn(column));
             case NumberLiteral number -> locateErrors(node.position(), () -> FunctionBinder.bindNumber(number.text()));
             case StringLiteral string -> new Untyped(string.value(), null);

@@ -6,6 +6,7 @@ import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.sql.ast.Identifier;
 import dev.zaffre.sql.ast.QualifiedName;
+import dev.zaffre.sql.ast.SqlExpression;
 import dev.zaffre.sql.ast.SqlExpression.ColumnName;
 import dev.zaffre.sql.ast.SqlExpression.Star;
 import dev.zaffre.sql.binder.Names.Matching;
@@ -129,6 +130,12 @@ final class Scope {
                     "Column '" + name + "' not found in table '" + table.table().name() + "'");
         }
         return new Resolution(table.scope(), field);
+    }
+
+    /** Returns whether {@code node} is the keyword USER, which is also an ordinary name of a column. */
+    boolean isUserKeyword(SqlExpression node) {
+        Identifier name = Syntax.findSimpleName(node);
+        return name != null && name.text().equals("user") && findColumn(name).isEmpty();
     }
 
     Optional<Resolution> findColumn(Identifier name) {

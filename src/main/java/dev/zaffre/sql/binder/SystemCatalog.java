@@ -20,6 +20,9 @@ public interface SystemCatalog {
     @Nullable
     ConstantTable findFunctionRows(String name);
 
+    /** Returns the name of the object whose OID is {@code value}, which has the type of an OID alias. */
+    Expression formatOidAlias(Expression value);
+
     /** Returns the value of {@code node}, or null to leave it to the binder. {@code binder} binds any expression, and {@code node} in the ordinary way. */
     @Nullable
     Expression bindExpression(SqlExpression node, Function<SqlExpression, Expression> binder);

@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,10 @@ final class Coercions {
     private final Zone zone;
     private boolean hasReadClock;
 
-    Coercions(Session session) {
+    private final UnaryOperator<Expression> formatOidAlias;
+
+    Coercions(Session session, UnaryOperator<Expression> formatOidAlias) {
+        this.formatOidAlias = formatOidAlias;
         this.session = session;
         zone = Zone.of(session.zone());
     }
@@ -82,6 +86,9 @@ final class Coercions {
 
     /** Converts {@code value} to {@code type}, for which a cast must exist. */
     Expression convert(Expression value, Type type) {
+        if (value.type().isOidAlias() && type.equals(Type.VARCHAR)) {
+            return formatOidAlias.apply(value);
+        }
         return isUntyped(value) ? parseText(value, type) : zone.convert(value, type);
     }
 

@@ -10,6 +10,7 @@ import dev.zaffre.sql.logical.Scalars;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * Binds the operators, functions and casts of one statement to expressions of the engine, by PostgreSQL's type rules. An operand may be
@@ -20,7 +21,12 @@ public final class FunctionBinder {
     private final Operators operators;
 
     public FunctionBinder(Session session) {
-        coercions = new Coercions(session);
+        this(session, oid -> Scalars.cast(oid, Type.VARCHAR));
+    }
+
+    /** {@code formatOidAlias} returns the name for a value of one of the {@link Type#OID_ALIASES}. */
+    public FunctionBinder(Session session, UnaryOperator<Expression> formatOidAlias) {
+        coercions = new Coercions(session, formatOidAlias);
         operators = new Operators(coercions);
     }
 

@@ -30,6 +30,7 @@ final class CallParser {
             "localtimestamp",
             "current_user",
             "session_user",
+            "current_role",
             "current_schema",
             "current_catalog");
 

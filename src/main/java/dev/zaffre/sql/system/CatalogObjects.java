@@ -2,110 +2,260 @@ package dev.zaffre.sql.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import dev.zaffre.columnar.Column;
-import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.MaterializedView;
+import dev.zaffre.plan.PlainView;
+import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.access.AccessRules;
+import dev.zaffre.plan.access.Authorizer;
+import dev.zaffre.plan.access.Grant;
+import dev.zaffre.plan.access.Principal;
+import dev.zaffre.plan.access.Rights;
+import dev.zaffre.plan.access.Securable;
+import dev.zaffre.sql.binder.TableResolver;
+import dev.zaffre.sql.function.Session;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The objects that the system relations describe, with their OIDs. It reads the tables once, on first use. */
+/** The objects that a statement's user may see, with their OIDs. It reads each kind once, on first use. */
 final class CatalogObjects {
     static final String PG_CATALOG = "pg_catalog";
-    static final String PUBLIC = "public";
-    static final ImmutableMap<String, Integer> SCHEMA_OIDS =
-            ImmutableMap.of(PG_CATALOG, 11, PUBLIC, 2200, "information_schema", 13_000);
+
+    /** Stands for the administrators, as the owner of what no user has created. */
+    static final String DEFAULT_OWNER = "pg_database_owner";
+
+    static final ImmutableMap<String, Integer> BUILT_IN_SCHEMA_OIDS = ImmutableMap.of(
+            PG_CATALOG, 11, RelationName.PUBLIC_SCHEMA, 2200, "information_schema", 13_000, "system", 14_000);
 
     /** The input and output functions that {@code pg_type} refers to. Drivers choose their codecs by these names. */
     static final ImmutableMap<String, Integer> FUNCTION_OIDS = assignFunctionOids();
 
+    private static final int DEFAULT_OWNER_OID = 10;
     private static final int FIRST_FUNCTION_OID = 10_000;
     private static final int FIRST_PG_CATALOG_OID = 12_000;
-    private static final int FIRST_TABLE_OID = 16_384;
+    private static final int FIRST_USER_OID = 16_384;
 
-    /** A table or system relation. Its {@code columns} omit those that no query can read. Only a materialized view has a {@code queryText}. */
+    /**
+     * A table, a view or a system relation.
+     *
+     * @param object absent for a system relation
+     * @param kind its {@code relkind}
+     * @param columns those that have a type, and on which the user has a privilege
+     * @param sourceKeys the relations that a view reads
+     */
     record CatalogRelation(
             int oid,
-            String schemaName,
-            String name,
+            RelationName name,
+            @Nullable Securable object,
+            String kind,
+            String owner,
             List<Column> columns,
             long rowCount,
-            boolean isWritable,
-            @Nullable String queryText) {
-        boolean isTable() {
-            return oid >= FIRST_TABLE_OID;
+            @Nullable String queryText,
+            Collection<String> sourceKeys) {
+        boolean isWritable() {
+            return object != null && object.kind() == Securable.Kind.RELATION && kind.equals("r");
         }
     }
 
-    private final Supplier<List<CatalogRelation>> relations;
+    private final TableResolver resolver;
+    private final Supplier<Map<String, Integer>> schemaOids = Suppliers.memoize(this::assignSchemaOids);
+    private final Supplier<List<CatalogRelation>> relations = Suppliers.memoize(this::describeRelations);
+    private final Supplier<Map<String, Integer>> roleOids = Suppliers.memoize(this::assignRoleOids);
 
-    CatalogObjects(Catalog catalog) {
-        relations = Suppliers.memoize(() -> assignRelationOids(catalog));
+    CatalogObjects(TableResolver resolver) {
+        this.resolver = resolver;
     }
 
-    /** Returns the tables, and then the system relations. */
+    Authorizer getAuthorizer() {
+        return resolver.catalog().getAuthorizer();
+    }
+
+    Session getSession() {
+        return resolver.session();
+    }
+
+    String getDatabaseName() {
+        return getSession().settings().getOrDefault(SessionParameter.DATABASE_KEY, Securable.DATABASE.name());
+    }
+
+    /** Returns the tables and views, and then the system relations. */
     List<CatalogRelation> listRelations() {
         return relations.get();
     }
 
+    Stream<CatalogRelation> streamUserRelations() {
+        return listRelations().stream().filter(relation -> relation.object() != null);
+    }
+
+    List<? extends Record> listClusterRows(String relationName) {
+        return resolver.catalog().listClusterRows(relationName);
+    }
+
+    Map<String, Integer> getSchemaOids() {
+        return schemaOids.get();
+    }
+
+    /** An administrator sees all users and roles; another user sees itself, its roles and the owners of what it sees. */
+    Map<String, Integer> getRoleOids() {
+        return roleOids.get();
+    }
+
+    String getOwner(Securable object) {
+        return requireNonNullElse(getAuthorizer().getRules().findOwner(object), DEFAULT_OWNER);
+    }
+
+    /** Returns the schemas of {@code search_path}, and if {@code includesImplicit} first those that are always searched. */
+    List<String> listSearchedSchemas(boolean includesImplicit) {
+        Stream<String> implicit =
+                includesImplicit ? Stream.of(getSession().findTemporarySchema(), PG_CATALOG) : Stream.empty();
+        return Stream.concat(implicit, resolver.listSearchedSchemas().stream())
+                .filter(name -> name != null && getSchemaOids().containsKey(name))
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the relations that their simple names denote. */
+    Collection<CatalogRelation> listSearchedRelations() {
+        Map<String, CatalogRelation> relationsByName = new HashMap<>();
+        for (String schemaName : listSearchedSchemas(/* includesImplicit= */ true)) {
+            listRelations().stream()
+                    .filter(relation -> relation.name().schemaName().equals(schemaName))
+                    .forEach(relation ->
+                            relationsByName.putIfAbsent(relation.name().simpleName(), relation));
+        }
+        return relationsByName.values();
+    }
+
+    /** Returns the grants on {@code object} that concern the user: all if it is the owner, and otherwise its own. */
+    List<Grant> listVisibleGrants(Securable object) {
+        Rights rights = getAuthorizer().getRights(object);
+        return rights.isOwner() ? getAuthorizer().getRules().listGrants(object) : rights.grants();
+    }
+
     /** Returns the names of the input, output, receive and send functions of {@code typeName}. */
     static List<String> listCodecNames(String typeName) {
-        String prefix = typeName.matches("array|date|timestamp(tz)?|interval|numeric|uuid") ? typeName + "_" : typeName;
+        String prefix = typeName.matches("array|date|time|timestamp(tz)?|interval|numeric|uuid|jsonb?")
+                ? typeName + "_"
+                : typeName;
         return List.of(prefix + "in", prefix + "out", prefix + "recv", prefix + "send");
     }
 
-    /** A table's OID is a hash of its name, so that it stays the same between statements and coordinators. */
-    private static List<CatalogRelation> assignRelationOids(Catalog catalog) {
-        List<CatalogRelation> relations = new ArrayList<>();
-        Set<Integer> usedOids = new HashSet<>();
-        for (TableSchema table : catalog.getAuthorizer().selectVisibleTables(catalog.listTables()).stream()
+    private Map<String, Integer> assignSchemaOids() {
+        return assignOids(
+                BUILT_IN_SCHEMA_OIDS,
+                resolver.listSchemas().stream().filter(name -> getAuthorizer().canSee(Securable.ofSchema(name))));
+    }
+
+    private Map<String, Integer> assignRoleOids() {
+        Principal user = getAuthorizer().getPrincipal();
+        AccessRules rules = getAuthorizer().getRules();
+        Stream<String> names = Streams.concat(
+                Stream.of(getSession().user()),
+                user.granteeNames().stream().filter(name -> !name.equals(Grant.PUBLIC)),
+                user.isAdministrator()
+                        ? Stream.concat(rules.listUserNames().stream(), rules.listRoleNames().stream())
+                        : Stream.empty(),
+                listRelations().stream().map(CatalogRelation::owner),
+                getSchemaOids().keySet().stream().map(name -> getOwner(Securable.ofSchema(name))));
+        return assignOids(Map.of(DEFAULT_OWNER, DEFAULT_OWNER_OID), names);
+    }
+
+    private List<CatalogRelation> describeRelations() {
+        List<TableSchema> tables = getAuthorizer().selectVisibleTables(resolver.listTables()).stream()
                 .sorted(Comparator.comparing(TableSchema::name))
-                .toList()) {
-            int oid = FIRST_TABLE_OID
-                    + (Hashing.murmur3_32_fixed()
-                                    .hashString(table.name(), UTF_8)
-                                    .asInt()
-                            >>> 2);
-            while (!usedOids.add(oid)) {
-                oid++;
-            }
-            List<Column> columns = table.columns().stream()
-                    .flatMap(column -> Stream.ofNullable(column.type()).map(type -> new Column(column.name(), type)))
-                    .toList();
-            MaterializedView view = catalog.findView(table.name());
-            relations.add(new CatalogRelation(
-                    oid,
-                    PUBLIC,
-                    table.name(),
-                    columns,
-                    table.rowCount(),
-                    table.lookupKey() == null && view == null,
-                    view == null ? null : view.definition().queryText()));
-        }
+                .toList();
+        Map<String, Integer> oidsByKey = assignOids(Map.of(), tables.stream().map(TableSchema::name));
+        List<CatalogRelation> described = new ArrayList<>();
+        tables.forEach(table -> described.add(describeTable(table, requireNonNull(oidsByKey.get(table.name())))));
         int number = 0;
         for (SystemRelation relation : SystemRelation.listRelations()) {
-            int baseOid = Math.max(FIRST_PG_CATALOG_OID, requireNonNull(SCHEMA_OIDS.get(relation.schemaName())));
-            relations.add(new CatalogRelation(
+            int baseOid =
+                    Math.max(FIRST_PG_CATALOG_OID, requireNonNull(BUILT_IN_SCHEMA_OIDS.get(relation.schemaName())));
+            described.add(new CatalogRelation(
                     baseOid + ++number,
-                    relation.schemaName(),
-                    relation.name(),
+                    new RelationName(relation.schemaName(), relation.name()),
+                    null,
+                    "v",
+                    DEFAULT_OWNER,
                     relation.columns(),
                     -1,
-                    /* isWritable= */ false,
-                    null));
+                    null,
+                    List.of()));
         }
-        return relations;
+        return described;
+    }
+
+    private CatalogRelation describeTable(TableSchema table, int oid) {
+        List<Column> columns = table.columns().stream()
+                .flatMap(column -> Stream.ofNullable(column.type()).map(type -> new Column(column.name(), type)))
+                .toList();
+        RelationName name = RelationName.parseKey(table.name());
+        Securable object = Securable.ofTable(table);
+        PlainView plain = resolver.catalog().findPlainView(table.name());
+        if (plain != null) {
+            return new CatalogRelation(
+                    oid,
+                    name,
+                    object,
+                    "v",
+                    getOwner(object),
+                    columns,
+                    -1,
+                    plain.queryText(),
+                    plain.keysByName().values());
+        }
+        MaterializedView view = resolver.catalog().findView(table.name());
+        return view == null
+                ? new CatalogRelation(
+                        oid, name, object, "r", getOwner(object), columns, table.rowCount(), null, List.of())
+                : new CatalogRelation(
+                        oid,
+                        name,
+                        object,
+                        "m",
+                        getOwner(object),
+                        columns,
+                        table.rowCount(),
+                        view.definition().queryText(),
+                        view.definition().getColumnsByTable().keySet());
+    }
+
+    /** An OID is a hash of the name, so that it stays the same between statements and coordinators. */
+    private static Map<String, Integer> assignOids(Map<String, Integer> fixedOids, Stream<String> names) {
+        Map<String, Integer> oidsByName = new LinkedHashMap<>(fixedOids);
+        Set<Integer> usedOids = new HashSet<>();
+        names.sorted()
+                .forEach(name -> oidsByName.computeIfAbsent(name, _ -> {
+                    int oid = FIRST_USER_OID
+                            + (Hashing.murmur3_32_fixed()
+                                            .hashString(name, UTF_8)
+                                            .asInt()
+                                    >>> 2);
+                    while (!usedOids.add(oid)) {
+                        oid++;
+                    }
+                    return oid;
+                }));
+        return oidsByName;
     }
 
     private static ImmutableMap<String, Integer> assignFunctionOids() {

@@ -1,8 +1,10 @@
 package dev.zaffre.sql.system;
 
-import static java.util.Objects.requireNonNullElse;
+import static dev.zaffre.common.SqlIdentifiers.quoteName;
+import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ArrayText;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
@@ -12,102 +14,107 @@ import dev.zaffre.sql.binder.UnknownTableException;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.system.CatalogObjects.CatalogRelation;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 
 /** Converts between the names and the OIDs of one kind of object, for an OID alias type such as {@code regclass}. */
 final class ObjectNames {
-    private static final Set<String> ALIAS_TYPES = Set.of("regclass", "regnamespace", "regproc", "regtype");
     private static final Map<String, PostgresType> TYPES_BY_ALIAS =
             Map.of("int", PostgresType.INT4, "decimal", PostgresType.NUMERIC, "float", PostgresType.FLOAT8);
 
     private final String typeName;
-    private final Map<Literal, Literal> namesByOid = new LinkedHashMap<>();
-    private final Map<Literal, Literal> oidsByLowerCaseName = new LinkedHashMap<>();
+    private final Type type;
+    private final Map<Integer, String> namesByOid = new HashMap<>();
+    private final Map<String, Integer> oidsByLowerCaseName = new HashMap<>();
 
     ObjectNames(String typeName, CatalogObjects objects) {
         this.typeName = typeName;
+        type = requireNonNull(Type.OID_ALIASES.get(typeName));
         switch (typeName) {
-            case "regclass" -> objects.listRelations().forEach(this::addRelation);
-            case "regnamespace" -> CatalogObjects.SCHEMA_OIDS.forEach((name, oid) -> addObject(oid, name));
+            case "regclass" -> {
+                objects.listSearchedRelations()
+                        .forEach(relation -> addObject(
+                                relation.oid(), quoteName(relation.name().simpleName())));
+                objects.listRelations().forEach(relation -> addRelation(relation, objects.getDatabaseName()));
+            }
+            case "regnamespace" -> objects.getSchemaOids().forEach((name, oid) -> addObject(oid, quoteName(name)));
+            case "regrole" -> objects.getRoleOids().forEach((name, oid) -> addObject(oid, quoteName(name)));
             case "regproc" ->
                 CatalogObjects.FUNCTION_OIDS.forEach((name, oid) -> addObject(oid, name, "pg_catalog." + name));
             default -> {
-                for (PostgresType type : PostgresType.values()) {
-                    addObject(type.getOid(), type.getStandardName(), type.getName(), "pg_catalog." + type.getName());
+                for (PostgresType known : PostgresType.values()) {
                     addObject(
-                            type.getArrayOid(),
-                            type.getStandardName() + "[]",
-                            type.getName() + "[]",
-                            "_" + type.getName());
+                            known.getOid(), known.getStandardName(), known.getName(), "pg_catalog." + known.getName());
+                    addObject(
+                            known.getArrayOid(),
+                            known.getStandardName() + "[]",
+                            known.getName() + "[]",
+                            "_" + known.getName());
                 }
-                TYPES_BY_ALIAS.forEach((alias, type) -> addObject(type.getOid(), alias));
+                TYPES_BY_ALIAS.forEach((alias, known) -> addObject(known.getOid(), alias));
             }
         }
     }
 
-    static boolean isAliasType(String typeName) {
-        return ALIAS_TYPES.contains(typeName);
+    /** Returns the text of the value that {@code key} has in {@code valuesByKey}, or else NULL. */
+    static Expression findValue(Expression key, Map<?, ?> valuesByKey) {
+        List<String> entries = new ArrayList<>();
+        valuesByKey.forEach((candidate, value) -> Collections.addAll(entries, candidate.toString(), value.toString()));
+        return Scalars.call(
+                ScalarFunction.MAP_VALUE,
+                Type.VARCHAR,
+                Scalars.cast(key, Type.VARCHAR),
+                new Literal(Type.VARCHAR.toArrayType(), ArrayText.formatArray(entries)));
     }
 
     /** Returns the OID that the text {@code name} has, which is NULL for an unknown one. */
     Expression findOid(Expression name) {
         Expression unquoted = Scalars.call(
                 ScalarFunction.REPLACE, Type.VARCHAR, name, Scalars.toLiteral("\""), Scalars.toLiteral(""));
-        return lookUpKey(
-                Scalars.call(ScalarFunction.LOWER, Type.VARCHAR, unquoted),
-                oidsByLowerCaseName,
-                new Literal(Type.INTEGER, null));
+        return Scalars.cast(
+                findValue(Scalars.call(ScalarFunction.LOWER, Type.VARCHAR, unquoted), oidsByLowerCaseName), type);
     }
 
-    /** Like {@link #findOid}, but also accepts the digits of an OID, and fails for an unknown name. */
-    Expression parseOid(Position position, Expression name) {
-        Expression oid = Scalars.coalesce(Scalars.call(ScalarFunction.TRY_CAST, Type.INTEGER, name), findOid(name));
+    /** Casts a name, or an OID or its digits, to this type. It fails for an unknown name. */
+    Expression castValue(Position position, Expression value) {
+        if (value.type().isInteger()) {
+            return Scalars.cast(value, type);
+        }
+        if (!value.type().equals(Type.VARCHAR)) {
+            throw position.createError(ErrorCode.INVALID_SQL, "Cannot cast " + value.type() + " to " + typeName);
+        }
+        Expression name = value instanceof Expression.Untyped untyped ? untyped.resolve(Type.VARCHAR) : value;
+        Expression oid = Scalars.coalesce(Scalars.call(ScalarFunction.TRY_CAST, type, name), findOid(name));
         if (name instanceof Literal literal && !Scalars.isNull(name) && Scalars.isNull(oid)) {
             throw typeName.equals("regclass")
                     ? new UnknownTableException(position, "The relation '" + literal.text() + "' does not exist")
                     : position.createError(
                             ErrorCode.INVALID_SQL, "'" + literal.text() + "' is not a known " + typeName);
         }
-        Expression failure = Scalars.raise(Type.INTEGER, ErrorCode.INVALID_VALUE, "A name is not a known " + typeName);
+        Expression failure = Scalars.raise(type, ErrorCode.INVALID_VALUE, "A name is not a known " + typeName);
         return Scalars.coalesce(
                 oid, Scalars.createCase(Scalars.createPredicate(ScalarFunction.IS_NOT_NULL, name), failure));
     }
 
-    /** Returns the name for the BIGINT {@code oid}, or else its digits. */
+    /** Returns the name for {@code oid}, or else its digits. */
     Expression formatOid(Expression oid) {
-        return lookUpKey(oid, namesByOid, Scalars.cast(oid, Type.VARCHAR));
+        return Scalars.coalesce(findValue(oid, namesByOid), Scalars.cast(oid, Type.VARCHAR));
     }
 
-    private void addRelation(CatalogRelation relation) {
-        if (relation.isTable() || relation.schemaName().equals(CatalogObjects.PG_CATALOG)) {
-            addObject(relation.oid(), relation.name());
-        }
-        addObject(relation.oid(), relation.schemaName() + "." + relation.name());
+    private void addRelation(CatalogRelation relation, String databaseName) {
+        String name = quoteName(relation.name().schemaName()) + "."
+                + quoteName(relation.name().simpleName());
+        addObject(relation.oid(), name, databaseName + "." + name);
     }
 
     /** The first name that an OID gets is its text. */
     private void addObject(int oid, String... names) {
         for (String name : names) {
-            namesByOid.putIfAbsent(Literal.of(Type.BIGINT, oid), Scalars.toLiteral(name));
-            oidsByLowerCaseName.putIfAbsent(
-                    Scalars.toLiteral(name.toLowerCase(Locale.ROOT)), Literal.of(Type.INTEGER, oid));
+            namesByOid.putIfAbsent(oid, name);
+            oidsByLowerCaseName.putIfAbsent(name.replace("\"", "").toLowerCase(Locale.ROOT), oid);
         }
-    }
-
-    private static Expression lookUpKey(Expression key, Map<Literal, Literal> valuesByKey, Expression fallback) {
-        if (key instanceof Literal literal) {
-            return requireNonNullElse(valuesByKey.get(literal), fallback);
-        }
-        List<Expression> arguments = new ArrayList<>();
-        valuesByKey.forEach((candidate, value) -> {
-            arguments.add(Scalars.createPredicate(ScalarFunction.EQUAL, key, candidate));
-            arguments.add(value);
-        });
-        arguments.add(fallback);
-        return Scalars.checkSize(Scalars.call(ScalarFunction.CASE, fallback.type(), arguments));
     }
 }

@@ -3,9 +3,15 @@ package dev.zaffre.sql.system;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.HashBiMap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ArrayText;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.PropertyResources;
+import dev.zaffre.common.SqlIdentifiers;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
@@ -14,19 +20,21 @@ import dev.zaffre.sql.ast.SqlExpression;
 import dev.zaffre.sql.ast.SqlExpression.CastKind;
 import dev.zaffre.sql.ast.SqlExpression.Collate;
 import dev.zaffre.sql.ast.SqlExpression.FunctionCall;
-import dev.zaffre.sql.ast.SqlExpression.NullLiteral;
 import dev.zaffre.sql.ast.SqlExpression.TypeCast;
 import dev.zaffre.sql.ast.TypeReference;
 import dev.zaffre.sql.binder.SystemCatalog;
 import dev.zaffre.sql.binder.SystemCatalog.ConstantTable;
+import dev.zaffre.sql.binder.TableResolver;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.parser.Parser;
+import dev.zaffre.sql.system.CatalogObjects.CatalogRelation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the relations, functions and types of {@code pg_catalog} and {@code information_schema} for one statement. */
@@ -37,31 +45,56 @@ public final class PostgresCatalog implements SystemCatalog {
     /** A body may repeat an argument, so nested calls grow exponentially. */
     private static final int MAX_INLINED_CALL_COUNT = 10_000;
 
+    /** The key, among a session's settings, of its {@code pg_backend_pid}. No client can set it. */
+    public static final String PROCESS_ID_KEY = "backend_pid";
+
     private final Session session;
     private final CatalogObjects objects;
     private final SystemRows rows;
     private final Map<String, ObjectNames> namesByType = new HashMap<>();
+
+    /** Each reference to a relation reads the same rows. */
+    private final Map<String, ConstantTable> tablesByName = new HashMap<>();
 
     private boolean readsSystemRelation;
     private int inlinedCallCount;
 
     public PostgresCatalog(Catalog catalog, Session session) {
         this.session = session;
-        objects = new CatalogObjects(catalog);
-        rows = new SystemRows(objects, session);
+        objects = new CatalogObjects(new TableResolver(catalog, session));
+        rows = new SystemRows(objects);
     }
 
     @Override
     public @Nullable ConstantTable findRelation(@Nullable String schemaName, String name) {
-        SystemRelation relation =
-                SystemRelation.findRelation(requireNonNullElse(schemaName, CatalogObjects.PG_CATALOG), name);
+        // Trino has its queries and nodes in system.runtime.
+        SystemRelation relation = SystemRelation.findRelation(
+                "runtime".equals(schemaName) ? "system" : requireNonNullElse(schemaName, CatalogObjects.PG_CATALOG),
+                name);
         readsSystemRelation |= relation != null;
-        return relation == null ? null : rows.createTable(relation);
+        return relation == null
+                ? null
+                : tablesByName.computeIfAbsent(
+                        relation.schemaName() + "." + relation.name(), _ -> rows.createTable(relation));
     }
 
     @Override
     public @Nullable ConstantTable findFunctionRows(String name) {
-        return null;
+        return name.equals("pg_get_keywords")
+                ? new ConstantTable(
+                        List.of(new Column("word", Type.VARCHAR), new Column("catcode", Type.VARCHAR)),
+                        SqlIdentifiers.getKeywordCategories().entrySet().stream()
+                                .map(keyword -> List.of(
+                                        Scalars.toLiteral(keyword.getKey()), Scalars.toLiteral(keyword.getValue())))
+                                .toList())
+                : null;
+    }
+
+    @Override
+    public Expression formatOidAlias(Expression value) {
+        return getNames(Iterables.getOnlyElement(Maps.filterValues(Type.OID_ALIASES, value.type()::equals)
+                        .keySet()))
+                .formatOid(value);
     }
 
     @Override
@@ -103,22 +136,90 @@ public final class PostgresCatalog implements SystemCatalog {
         String name = call.name().getSimpleName();
         String signature = name + "/" + call.arguments().size();
         return switch (signature) {
-            case "current_user/0", "session_user/0" -> Scalars.toLiteral(session.user());
-            case "current_catalog/0", "current_database/0" -> Scalars.toLiteral(rows.getDatabaseName());
+            case "current_user/0", "session_user/0", "current_role/0" -> Scalars.toLiteral(session.user());
+            case "current_catalog/0", "current_database/0" -> Scalars.toLiteral(objects.getDatabaseName());
+            case "current_schema/0" ->
+                new Literal(
+                        Type.VARCHAR,
+                        Iterables.getFirst(objects.listSearchedSchemas(/* includesImplicit= */ false), null));
+            case "current_schemas/1" ->
+                Scalars.createCase(
+                        bindArgument(call, "boolean", binder),
+                        listSchemas(/* includesImplicit= */ true),
+                        listSchemas(/* includesImplicit= */ false));
+            case "pg_backend_pid/0" ->
+                new Literal(Type.INTEGER, session.settings().get(PROCESS_ID_KEY));
+            case "pg_my_temp_schema/0" ->
+                Literal.of(Type.INTEGER, objects.getSchemaOids().getOrDefault(session.findTemporarySchema(), 0));
+            case "pg_get_userbyid/1" ->
+                ObjectNames.findValue(
+                        bindArgument(call, "oid", binder),
+                        HashBiMap.create(objects.getRoleOids()).inverse());
+            case "pg_table_is_visible/1" ->
+                Scalars.createPredicate(
+                        ScalarFunction.IS_NOT_NULL,
+                        findProperty(call, binder, objects.listSearchedRelations().stream(), _ -> true));
+            case "pg_get_viewdef/1" ->
+                findProperty(call, binder, objects.streamUserRelations(), CatalogRelation::queryText);
+            case "pg_relation_size/1" -> {
+                Map<List<String>, Long> sizes = rows.readTableSizes();
+                yield Scalars.cast(
+                        findProperty(
+                                call,
+                                binder,
+                                objects.listRelations().stream(),
+                                relation -> sizes.getOrDefault(
+                                        List.of(
+                                                relation.name().schemaName(),
+                                                relation.name().simpleName()),
+                                        0L)),
+                        Type.BIGINT);
+            }
+            case "pg_typeof/1" ->
+                Literal.of(
+                        requireNonNull(Type.OID_ALIASES.get("regtype")),
+                        PostgresType.getOid(
+                                binder.apply(call.arguments().getFirst()).type()));
             case "current_setting/1", "current_setting/2" -> bindSetting(call, binder);
             case "set_config/3" ->
                 throw call.position()
                         .createError(
                                 ErrorCode.UNSUPPORTED,
                                 "set_config is supported only in a PostgreSQL session, as a select item with constant arguments in a query without other clauses");
-            case "to_regclass/1", "to_regnamespace/1", "to_regproc/1", "to_regtype/1" ->
-                getNames(name.substring("to_".length()))
-                        .findOid(binder.apply(createCast(call.arguments().getFirst(), "text")));
+            case "to_regclass/1", "to_regnamespace/1", "to_regproc/1", "to_regrole/1", "to_regtype/1" ->
+                getNames(name.substring("to_".length())).findOid(bindArgument(call, "text", binder));
             default -> {
+                if ((name.startsWith("has_") || name.startsWith("pg_has_"))
+                        && PrivilegeFunctions.NAME.matcher(name).matches()) {
+                    yield new PrivilegeFunctions(objects, this::getNames)
+                            .bindCall(
+                                    call, call.arguments().stream().map(binder).toList());
+                }
                 String body = BODIES_BY_SIGNATURE.get(signature);
                 yield body == null ? null : inlineCall(call, body, binder);
             }
         };
+    }
+
+    private Expression listSchemas(boolean includesImplicit) {
+        return new Literal(
+                Type.VARCHAR.toArrayType(), ArrayText.formatArray(objects.listSearchedSchemas(includesImplicit)));
+    }
+
+    /** Returns the text of a property of the relation that is the argument of {@code call}; NULL unless that is one of {@code relations}. */
+    private Expression findProperty(
+            FunctionCall call,
+            Function<SqlExpression, Expression> binder,
+            Stream<CatalogRelation> relations,
+            Function<CatalogRelation, @Nullable Object> getProperty) {
+        Map<Integer, Object> valuesByOid = new HashMap<>();
+        relations.forEach(relation -> valuesByOid.computeIfAbsent(relation.oid(), _ -> getProperty.apply(relation)));
+        return ObjectNames.findValue(bindArgument(call, "regclass", binder), valuesByOid);
+    }
+
+    private static Expression bindArgument(
+            FunctionCall call, String typeName, Function<SqlExpression, Expression> binder) {
+        return binder.apply(createCast(call.arguments().getFirst(), typeName));
     }
 
     private Expression inlineCall(FunctionCall call, String body, Function<SqlExpression, Expression> binder) {
@@ -157,10 +258,6 @@ public final class PostgresCatalog implements SystemCatalog {
         return new Literal(Type.VARCHAR, value);
     }
 
-    /**
-     * An OID alias is not a type of the engine. It is an OID under a cast to a number, and a name under one to text. By itself, it
-     * converts a name to its OID and an OID to its name.
-     */
     private @Nullable Expression bindCast(TypeCast cast, Function<SqlExpression, Expression> binder) {
         TypeReference type = cast.type();
         String baseName = BASE_TYPES_BY_NAME.get(type.name());
@@ -169,53 +266,13 @@ public final class PostgresCatalog implements SystemCatalog {
                     new TypeReference(type.position(), baseName, type.modifiers(), null, type.isArray());
             return binder.apply(new TypeCast(cast.position(), cast.operand(), baseType, cast.kind()));
         }
-        if (isAliasCast(cast)) {
-            Expression operand = binder.apply(cast.operand());
-            Expression oid = convertToOid(cast, operand);
-            return operand.type().equals(Type.VARCHAR)
-                    ? oid
-                    : getNames(type.name()).formatOid(oid);
-        }
-        if (!(cast.operand() instanceof TypeCast alias && isAliasCast(alias))
-                || type.isArray()
-                || !type.modifiers().isEmpty()) {
-            return null;
-        }
-        Expression oid = convertToOid(alias, binder.apply(alias.operand()));
-        Type target = binder.apply(createCast(new NullLiteral(type.position()), type.name()))
-                .type();
-        if (!target.equals(Type.VARCHAR) && !target.isInteger()) {
-            throw cast.position()
-                    .createError(
-                            ErrorCode.INVALID_SQL, "Cannot cast " + alias.type().name() + " to " + target);
-        }
-        return target.isInteger()
-                ? Scalars.cast(oid, target)
-                : getNames(alias.type().name()).formatOid(oid);
-    }
-
-    private Expression convertToOid(TypeCast cast, Expression operand) {
-        if (operand.type().equals(Type.VARCHAR)) {
-            return Scalars.cast(
-                    getNames(cast.type().name()).parseOid(cast.position(), Scalars.cast(operand, Type.VARCHAR)),
-                    Type.BIGINT);
-        }
-        if (!operand.type().isInteger()) {
-            throw cast.position()
-                    .createError(
-                            ErrorCode.INVALID_SQL,
-                            "Cannot cast " + operand.type() + " to "
-                                    + cast.type().name());
-        }
-        return Scalars.cast(operand, Type.BIGINT);
+        return Type.OID_ALIASES.containsKey(type.name()) && !type.isArray() && cast.kind() != CastKind.TRY
+                ? getNames(type.name()).castValue(cast.position(), binder.apply(cast.operand()))
+                : null;
     }
 
     private ObjectNames getNames(String typeName) {
         return namesByType.computeIfAbsent(typeName, _ -> new ObjectNames(typeName, objects));
-    }
-
-    private static boolean isAliasCast(TypeCast cast) {
-        return ObjectNames.isAliasType(cast.type().name()) && !cast.type().isArray() && cast.kind() != CastKind.TRY;
     }
 
     private static SqlExpression createCast(SqlExpression operand, String typeName) {

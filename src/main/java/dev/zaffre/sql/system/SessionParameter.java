@@ -37,6 +37,8 @@ public enum SessionParameter {
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1", "[1-3]"),
     IDLE_IN_TRANSACTION_SESSION_TIMEOUT("idle_in_transaction_session_timeout", "0", "\\d+ ?\\w*"),
     JIT("jit", "off", "on|off"),
+    LC_COLLATE("lc_collate", "C"),
+    LC_CTYPE("lc_ctype", "C"),
     LOCK_TIMEOUT("lock_timeout", "0", "\\d+ ?\\w*"),
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "63"),
     MAX_INDEX_KEYS("max_index_keys", "32"),

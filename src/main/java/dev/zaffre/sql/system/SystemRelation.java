@@ -1,40 +1,30 @@
 package dev.zaffre.sql.system;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.base.CaseFormat;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.PropertyResources;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.sql.binder.SystemCatalog.ConstantTable;
+import dev.zaffre.sql.function.FunctionBinder;
+import dev.zaffre.sql.function.TypeName;
+import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The definition of a relation in {@code pg_catalog} or {@code information_schema}. */
+/** The definition of a relation in {@code pg_catalog}, {@code information_schema} or {@code system}. */
 record SystemRelation(String schemaName, String name, List<Column> columns, List<Literal> defaultRow) {
-    private static final Map<String, Type> TYPES_BY_NAME = Map.of(
-            "boolean",
-            Type.BOOLEAN,
-            "smallint",
-            Type.SMALLINT,
-            "integer",
-            Type.INTEGER,
-            "bigint",
-            Type.BIGINT,
-            "real",
-            Type.REAL,
-            "text",
-            Type.VARCHAR,
-            "timestamptz",
-            Type.TIMESTAMPTZ);
     private static final Map<String, SystemRelation> RELATIONS_BY_NAME = new TreeMap<>(Maps.transformEntries(
             PropertyResources.loadResource(PostgresCatalog.class, "relations.properties"),
             SystemRelation::parseDefinition));
@@ -56,6 +46,31 @@ record SystemRelation(String schemaName, String name, List<Column> columns, List
                 columns, rows.map(values -> createRow(indexes, values)).toList());
     }
 
+    /** Each component of {@code records} is the column of its name in snake case. A TIMESTAMPTZ is in microseconds. */
+    ConstantTable convertRecords(List<? extends Record> records) {
+        if (records.isEmpty()) {
+            return new ConstantTable(columns, List.of());
+        }
+        List<RecordComponent> components = List.of(records.getFirst().getClass().getRecordComponents());
+        return createTable(
+                components.stream()
+                        .map(component -> CaseFormat.LOWER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, component.getName()))
+                        .collect(Collectors.joining(" ")),
+                records.stream().map(record -> readComponents(components, record)));
+    }
+
+    private static List<?> readComponents(List<RecordComponent> components, Record record) {
+        List<@Nullable Object> values = new ArrayList<>();
+        for (RecordComponent component : components) {
+            try {
+                values.add(component.getAccessor().invoke(record));
+            } catch (ReflectiveOperationException e) {
+                throw new LinkageError("Cannot read " + component, e);
+            }
+        }
+        return values;
+    }
+
     ConstantTable createSingleRowTable(String columnNames, Object... values) {
         return createTable(columnNames, Stream.of(List.of(values)));
     }
@@ -63,9 +78,15 @@ record SystemRelation(String schemaName, String name, List<Column> columns, List
     private List<Literal> createRow(int[] columnIndexes, List<?> values) {
         List<Literal> row = new ArrayList<>(defaultRow);
         for (int index = 0; index < columnIndexes.length; index++) {
+            Type type = columns.get(columnIndexes[index]).type();
+            Object value = values.get(index);
             row.set(
                     columnIndexes[index],
-                    Literal.of(columns.get(columnIndexes[index]).type(), values.get(index)));
+                    Literal.of(
+                            type,
+                            value instanceof Long micros && type.equals(Type.TIMESTAMPTZ)
+                                    ? JavaValues.toInstant(micros)
+                                    : value));
         }
         return row;
     }
@@ -75,8 +96,8 @@ record SystemRelation(String schemaName, String name, List<Column> columns, List
         List<Literal> defaultRow = new ArrayList<>();
         for (String column : definition.split(", ", -1)) {
             String[] fields = column.split("[ =]", 3);
-            Type element = requireNonNull(TYPES_BY_NAME.get(fields[1].replace("[]", "")), column);
-            Type type = fields[1].endsWith("[]") ? element.toArrayType() : element;
+            Type type = Objects.requireNonNullElseGet(
+                    Type.OID_ALIASES.get(fields[1]), () -> FunctionBinder.resolveType(new TypeName(fields[1])));
             columns.add(new Column(fields[0], type));
             Literal value =
                     new Literal(type, fields.length == 3 ? fields[2] : type.equals(Type.BOOLEAN) ? "false" : null);

@@ -2,88 +2,111 @@ package dev.zaffre.sql.system;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.RelationName;
+import dev.zaffre.plan.access.Securable;
 import dev.zaffre.sql.binder.SystemCatalog.ConstantTable;
-import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.system.CatalogObjects.CatalogRelation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the rows of the system relations for one statement. */
-record SystemRows(CatalogObjects objects, Session session) {
-    private static final int USER_OID = 10;
+record SystemRows(CatalogObjects objects) {
     private static final int ACCESS_METHOD_OID = 2;
 
     /** A column and its position, counted from 1. */
     private record Attribute(CatalogRelation relation, Column column, int number) {}
 
-    String getDatabaseName() {
-        return session.settings().getOrDefault(SessionParameter.DATABASE_KEY, "zaffre");
-    }
-
     ConstantTable createTable(SystemRelation relation) {
-        String database = getDatabaseName();
+        if (relation.schemaName().equals("system") || relation.name().equals("pg_stat_activity")) {
+            return relation.convertRecords(objects.listClusterRows(relation.name()));
+        }
+        String database = objects.getDatabaseName();
         return switch (relation.name()) {
             case "pg_am" -> relation.createSingleRowTable("oid", ACCESS_METHOD_OID);
             case "pg_collation" -> relation.createSingleRowTable("oid collname", 100, "default");
             case "pg_database" -> relation.createSingleRowTable("oid datname", 1, database);
             case "pg_language" -> relation.createSingleRowTable("oid lanname", 12, "internal");
-            case "pg_roles" -> relation.createSingleRowTable("oid rolname", USER_OID, session.user());
             case "pg_tablespace" -> relation.createSingleRowTable("oid spcname", 1663, "pg_default");
-            case "pg_user" -> relation.createSingleRowTable("usesysid usename", USER_OID, session.user());
             case "character_sets" ->
                 relation.createSingleRowTable(
                         "character_set_name character_repertoire form_of_use", "UTF8", "UCS", "UTF8");
             case "pg_namespace" ->
                 relation.createTable(
-                        "nspname oid",
-                        CatalogObjects.SCHEMA_OIDS.entrySet().stream()
-                                .map(entry -> List.of(entry.getKey(), entry.getValue())));
+                        "nspname oid nspowner nspacl",
+                        objects.getSchemaOids().entrySet().stream().map(this::describeSchema));
             case "schemata" ->
                 relation.createTable(
                         "catalog_name schema_name schema_owner",
-                        CatalogObjects.SCHEMA_OIDS.keySet().stream()
-                                .map(name -> List.of(database, name, session.user())));
+                        objects.getSchemaOids().keySet().stream()
+                                .map(name -> List.of(database, name, objects.getOwner(Securable.ofSchema(name)))));
             case "pg_class" ->
                 relation.createTable(
-                        "oid relname relnamespace relkind relam reltuples relnatts",
-                        objects.listRelations().stream().map(SystemRows::describeRelation));
+                        "oid relname relnamespace relowner relkind relpersistence relam reltuples relnatts relhasrules relacl",
+                        objects.listRelations().stream().map(this::describeRelation));
             case "pg_tables" ->
                 relation.createTable(
                         "schemaname tablename tableowner",
-                        streamTables().map(table -> List.of(table.schemaName(), table.name(), session.user())));
+                        streamRelations("r")
+                                .map(table -> List.of(
+                                        table.name().schemaName(), table.name().simpleName(), table.owner())));
+            case "pg_views" ->
+                relation.createTable(
+                        "schemaname viewname viewowner definition",
+                        streamRelations("v").map(SystemRows::describeView));
             case "pg_matviews" ->
                 relation.createTable(
-                        "schemaname matviewname matviewowner ispopulated definition",
-                        objects.listRelations().stream()
-                                .filter(view -> view.queryText() != null)
-                                .map(view -> List.of(
-                                        view.schemaName(),
-                                        view.name(),
-                                        session.user(),
-                                        true,
-                                        requireNonNull(view.queryText()))));
+                        "schemaname matviewname matviewowner definition",
+                        streamRelations("m").map(SystemRows::describeView));
+            case "views" ->
+                relation.createTable(
+                        "table_catalog table_schema table_name view_definition",
+                        streamRelations("v")
+                                .map(view -> Arrays.asList(
+                                        database,
+                                        view.name().schemaName(),
+                                        view.name().simpleName(),
+                                        view.queryText())));
+            case "pg_rewrite" ->
+                relation.createTable(
+                        "oid ev_class", streamRelations("vm").map(view -> List.of(view.oid(), view.oid())));
+            case "pg_depend" -> relation.createTable("classid objid refclassid refobjid deptype", streamDependencies());
+            case "pg_stat_user_tables", "pg_stat_all_tables" ->
+                relation.createTable(
+                        "relid schemaname relname n_live_tup",
+                        streamRelations("rm")
+                                .map(table -> List.of(
+                                        table.oid(),
+                                        table.name().schemaName(),
+                                        table.name().simpleName(),
+                                        table.rowCount())));
+            // As in PostgreSQL, information_schema has no materialized views.
             case "tables" ->
                 relation.createTable(
                         "table_catalog table_schema table_name table_type is_insertable_into",
-                        streamTables().map(this::describeTable));
+                        streamRelations("rv").map(this::describeTable));
             case "pg_attribute" ->
                 relation.createTable(
-                        "attrelid attname attnum atttypid atttypmod attlen",
+                        "attrelid attname attnum atttypid atttypmod attlen attndims attacl",
                         objects.listRelations().stream()
                                 .flatMap(SystemRows::streamAttributes)
-                                .map(SystemRows::describeAttribute));
+                                .map(this::describeAttribute));
             case "columns" ->
                 relation.createTable(
-                        "table_catalog table_schema table_name column_name ordinal_position data_type udt_catalog udt_name"
-                                + " numeric_precision numeric_precision_radix numeric_scale datetime_precision",
-                        streamTables().flatMap(SystemRows::streamAttributes).map(this::describeColumn));
+                        "table_catalog table_schema table_name column_name ordinal_position data_type udt_catalog udt_name numeric_precision numeric_precision_radix numeric_scale datetime_precision",
+                        streamRelations("rv")
+                                .flatMap(SystemRows::streamAttributes)
+                                .map(this::describeColumn));
             case "pg_type" ->
                 relation.createTable(
                         "oid typname typlen typcategory typelem typarray typinput typoutput typreceive typsend",
@@ -97,13 +120,63 @@ record SystemRows(CatalogObjects objects, Session session) {
                 relation.createTable(
                         "name setting boot_val",
                         Stream.of(SessionParameter.values()).map(this::describeSetting));
-            default -> new ConstantTable(relation.columns(), List.of());
+            default -> new AccessRows(objects).createTable(relation);
         };
     }
 
-    /** As in PostgreSQL, {@code pg_tables} and {@code information_schema} have no materialized views. */
-    private Stream<CatalogRelation> streamTables() {
-        return objects.listRelations().stream().filter(relation -> relation.isTable() && relation.queryText() == null);
+    /** Returns the stored bytes by schema and name. */
+    Map<List<String>, Long> readTableSizes() {
+        ConstantTable tables = createTable(requireNonNull(SystemRelation.findRelation("system", "tables")));
+        int sizeIndex = Lists.transform(tables.columns(), Column::name).indexOf("byte_count");
+        Map<List<String>, Long> sizes = new HashMap<>();
+        tables.rows()
+                .forEach(row -> sizes.computeIfAbsent(
+                        List.of(
+                                String.valueOf(row.get(0).text()),
+                                String.valueOf(row.get(1).text())),
+                        _ -> (Long) row.get(sizeIndex).getValue()));
+        return sizes;
+    }
+
+    /** Returns the tables and views whose {@code relkind} is one of the letters {@code kinds}. */
+    private Stream<CatalogRelation> streamRelations(String kinds) {
+        return objects.streamUserRelations().filter(relation -> kinds.contains(relation.kind()));
+    }
+
+    /** A view's rule has the view's OID. It depends on the view itself, and on the relations that it reads. */
+    private Stream<List<?>> streamDependencies() {
+        Map<String, Integer> oidsByKey = objects.listRelations().stream()
+                .collect(Collectors.toMap(
+                        relation -> relation.name().getKey(), CatalogRelation::oid, (first, _) -> first));
+        Integer ruleClass = oidsByKey.get(new RelationName(CatalogObjects.PG_CATALOG, "pg_rewrite").getKey());
+        Integer relationClass = oidsByKey.get(new RelationName(CatalogObjects.PG_CATALOG, "pg_class").getKey());
+        return streamRelations("vm")
+                .flatMap(view -> Stream.concat(
+                                Stream.of(view.oid()),
+                                view.sourceKeys().stream()
+                                        .distinct()
+                                        .filter(oidsByKey::containsKey)
+                                        .map(oidsByKey::get))
+                        .map(oid -> Arrays.<@Nullable Object>asList(
+                                ruleClass,
+                                view.oid(),
+                                relationClass,
+                                oid,
+                                Objects.equals(oid, view.oid()) ? "i" : "n")));
+    }
+
+    private List<?> describeSchema(Map.Entry<String, Integer> schema) {
+        Securable object = Securable.ofSchema(schema.getKey());
+        return Arrays.<@Nullable Object>asList(
+                schema.getKey(),
+                schema.getValue(),
+                objects.getRoleOids().get(objects.getOwner(object)),
+                new AccessRows(objects).formatGrants(object, null));
+    }
+
+    private static List<?> describeView(CatalogRelation view) {
+        return Arrays.<@Nullable Object>asList(
+                view.name().schemaName(), view.name().simpleName(), view.owner(), view.queryText());
     }
 
     private static Stream<Attribute> streamAttributes(CatalogRelation relation) {
@@ -112,34 +185,48 @@ record SystemRows(CatalogObjects objects, Session session) {
     }
 
     private List<?> describeSetting(SessionParameter parameter) {
-        return List.of(parameter.getKey(), parameter.getValue(session.settings()), parameter.getValue(Map.of()));
+        return List.of(
+                parameter.getKey(), parameter.getValue(objects.getSession().settings()), parameter.getValue(Map.of()));
     }
 
     private List<?> describeTable(CatalogRelation table) {
         return List.of(
-                getDatabaseName(), table.schemaName(), table.name(), "BASE TABLE", table.isWritable() ? "YES" : "NO");
+                objects.getDatabaseName(),
+                table.name().schemaName(),
+                table.name().simpleName(),
+                table.kind().equals("v") ? "VIEW" : table.name().isTemporary() ? "LOCAL TEMPORARY" : "BASE TABLE",
+                table.isWritable() ? "YES" : "NO");
     }
 
-    private static List<?> describeRelation(CatalogRelation relation) {
-        return List.of(
+    private List<?> describeRelation(CatalogRelation relation) {
+        return Arrays.<@Nullable Object>asList(
                 relation.oid(),
-                relation.name(),
-                requireNonNull(CatalogObjects.SCHEMA_OIDS.get(relation.schemaName())),
-                relation.queryText() != null ? "m" : relation.isTable() ? "r" : "v",
-                relation.isTable() ? ACCESS_METHOD_OID : 0,
+                relation.name().simpleName(),
+                objects.getSchemaOids().get(relation.name().schemaName()),
+                objects.getRoleOids().get(relation.owner()),
+                relation.kind(),
+                relation.name().isTemporary() ? "t" : "p",
+                relation.kind().equals("v") ? 0 : ACCESS_METHOD_OID,
                 (double) relation.rowCount(),
-                Math.min(relation.columns().size(), Short.MAX_VALUE));
+                Math.min(relation.columns().size(), Short.MAX_VALUE),
+                relation.queryText() != null,
+                new AccessRows(objects).formatGrants(relation.object(), null));
     }
 
-    private static List<?> describeAttribute(Attribute attribute) {
+    private List<?> describeAttribute(Attribute attribute) {
         Type type = attribute.column().type();
-        return List.of(
+        return Arrays.<@Nullable Object>asList(
                 attribute.relation().oid(),
                 attribute.column().name(),
                 attribute.number(),
                 PostgresType.getOid(type),
                 PostgresType.computeModifier(type),
-                PostgresType.getSize(type));
+                PostgresType.getSize(type),
+                type.isArray() ? 1 : 0,
+                new AccessRows(objects)
+                        .formatGrants(
+                                attribute.relation().object(),
+                                attribute.column().name()));
     }
 
     private List<?> describeColumn(Attribute attribute) {
@@ -163,16 +250,16 @@ record SystemRows(CatalogObjects objects, Session session) {
             default -> null;
         };
         return Arrays.<@Nullable Object>asList(
-                getDatabaseName(),
-                attribute.relation().schemaName(),
-                attribute.relation().name(),
+                objects.getDatabaseName(),
+                attribute.relation().name().schemaName(),
+                attribute.relation().name().simpleName(),
                 attribute.column().name(),
                 attribute.number(),
-                postgresType.getStandardName(),
-                getDatabaseName(),
-                postgresType.getName(),
+                type.isArray() ? "ARRAY" : postgresType.getStandardName(),
+                objects.getDatabaseName(),
+                (type.isArray() ? "_" : "") + postgresType.getName(),
                 precision,
-                radix,
+                type.isArray() ? null : radix,
                 type.isExactNumeric() ? type.scale() : null,
                 timePrecision);
     }
@@ -182,7 +269,7 @@ record SystemRows(CatalogObjects objects, Session session) {
             case BOOL -> "B";
             case INT2, INT4, INT8, OID, FLOAT4, FLOAT8, NUMERIC -> "N";
             case NAME, TEXT, BPCHAR, VARCHAR -> "S";
-            case DATE, TIMESTAMP, TIMESTAMPTZ -> "D";
+            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
             case INTERVAL -> "T";
             default -> "U";
         };

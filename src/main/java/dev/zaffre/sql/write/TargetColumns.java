@@ -111,6 +111,10 @@ record TargetColumns(TableSchema table, List<Column> columns) {
     }
 
     private static TypeName toTypeName(Type type) {
+        if (type.isArray()) {
+            TypeName element = toTypeName(type.getElementType());
+            return new TypeName(element.name() + TypeName.ARRAY_SUFFIX, element.parameters(), null);
+        }
         return type.kind() == Type.Kind.DECIMAL
                 ? new TypeName("decimal", List.of(type.precision(), type.scale()), null)
                 : new TypeName(type.getCastName().toLowerCase(Locale.ROOT));

@@ -8,6 +8,7 @@ import dev.zaffre.storage.scan.ColumnCache.Entry;
 import dev.zaffre.storage.segment.ByteSource;
 import dev.zaffre.storage.segment.RowMask;
 import dev.zaffre.storage.segment.Rows;
+import dev.zaffre.storage.segment.SegmentLayout.StoredChunk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -96,6 +97,12 @@ final class SplitLoad {
             ScanColumn column = columns.get(columnIndex);
             columnLoad = column.derivation() == null ? new StoredLoad(this, column) : new DerivedLoad(this, column);
             columnLoads[columnIndex] = columnLoad;
+            StoredChunk stored = column.derivation() == null ? split.findStoredChunk(column.column()) : null;
+            if (stored != null) {
+                context.getFragment()
+                        .cpuAccount()
+                        .addScannedBytes(stored.extent().size());
+            }
         }
         return columnLoad;
     }

@@ -26,6 +26,7 @@ import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.placement.WorkerAdministration;
 import dev.zaffre.table.placement.WorkerReports;
 import dev.zaffre.table.transaction.CatalogChange;
+import dev.zaffre.table.transaction.CommittedChange;
 import dev.zaffre.table.transaction.CoordinatorCatalog;
 import dev.zaffre.table.transaction.NodeCatalog;
 import dev.zaffre.table.transaction.VersionPreparer;
@@ -43,6 +44,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -193,6 +195,19 @@ public final class CoordinatorStorage implements AutoCloseable {
                                 .uncoveredRowCount())
                         .max()
                         .orElse(0));
+    }
+
+    /** Describes the current tables, also without a lease. */
+    public List<TableAdministration.TableSummary> summarizeTables() {
+        return listTables(TableSet::listTables).tables();
+    }
+
+    public List<TableChanges.RunningCommand> listRunningCommands() {
+        return tableChanges.listRunningCommands();
+    }
+
+    public void setChangeListener(Consumer<CommittedChange> listener) {
+        catalog.setChangeListener(listener);
     }
 
     public StatementWriter getStatementWriter() {

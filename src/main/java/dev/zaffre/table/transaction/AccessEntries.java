@@ -2,6 +2,7 @@ package dev.zaffre.table.transaction;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.access.Grant;
 import dev.zaffre.plan.access.Securable;
 import java.util.List;
@@ -48,6 +49,11 @@ public final class AccessEntries {
         if (grants != null) {
             putGrants(update, target, grants);
         }
+    }
+
+    /** Returns the name of the object that the entry {@code entryName} belongs to. */
+    static String formatObjectName(String entryName) {
+        return RelationName.formatKey(entryName.substring(entryName.indexOf('/') + 1));
     }
 
     private static String createName(Securable object) {

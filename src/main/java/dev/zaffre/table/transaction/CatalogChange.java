@@ -27,6 +27,7 @@ public final class CatalogChange implements AutoCloseable {
 
     private @Nullable Runnable pendingConfirmation;
     private Runnable precondition = () -> {};
+    private CommittedChange.@Nullable Author author;
     private final Set<UpdateExtension> updateExtensions = new LinkedHashSet<>();
 
     CatalogChange(CatalogPublisher publisher, long id, TablePins pins) {
@@ -47,6 +48,11 @@ public final class CatalogChange implements AutoCloseable {
      */
     public void setPrecondition(Runnable check) {
         precondition = check;
+    }
+
+    /** Makes the history of table changes record each later commit. */
+    public void setAuthor(CommittedChange.Author newAuthor) {
+        author = newAuthor;
     }
 
     public void addUpdateExtension(UpdateExtension extension) {
@@ -103,7 +109,12 @@ public final class CatalogChange implements AutoCloseable {
         for (UpdateExtension extension : updateExtensions) {
             extension.extendUpdate(update, releaseLocks);
         }
+        TableSet before = readLatestTables();
         CatalogPublisher.LocalCommit commit = publisher.commitUpdate(id, update, precondition);
+        if (commit.isCommitted() && author != null) {
+            CommittedChange.describeUpdate(author, update, before, readLatestTables())
+                    .forEach(publisher.getChangeListener());
+        }
         pendingConfirmation = commit.awaitConfirmation();
         return commit.isCommitted();
     }

@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -64,6 +65,7 @@ final class CatalogPublisher {
     private final BlobStore blobs;
     private final TablePins pins;
     private final ReplicaLocations replicaLocations;
+    private volatile Consumer<CommittedChange> changeListener = _ -> {};
     private final Set<Long> runningChangeIds = ConcurrentHashMap.newKeySet();
     /** The changes that may have been committed, although the tables of this coordinator do not show them. */
     private final Set<Long> undecidedChangeIds = ConcurrentHashMap.newKeySet();
@@ -102,6 +104,14 @@ final class CatalogPublisher {
             endChange(changeId);
             throw e;
         }
+    }
+
+    Consumer<CommittedChange> getChangeListener() {
+        return changeListener;
+    }
+
+    void setChangeListener(Consumer<CommittedChange> listener) {
+        changeListener = listener;
     }
 
     /** Unless the change was committed, {@link #abortAbandonedChanges} then aborts it. */

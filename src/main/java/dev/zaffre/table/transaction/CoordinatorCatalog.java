@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -133,6 +134,11 @@ public final class CoordinatorCatalog implements AutoCloseable {
     /** See {@link CatalogClient#isMaintenanceCoordinator}. */
     public boolean isMaintenanceCoordinator() {
         return client.isMaintenanceCoordinator();
+    }
+
+    /** {@code listener} learns of the commits of this coordinator that have an author. */
+    public void setChangeListener(Consumer<CommittedChange> listener) {
+        publisher.setChangeListener(listener);
     }
 
     public void setVersionPreparer(VersionPreparer preparer) {

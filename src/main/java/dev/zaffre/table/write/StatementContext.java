@@ -4,6 +4,7 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.transaction.CommittedChange;
 import java.util.Map;
 
 /** What a coordinator supplies to one write statement. */
@@ -14,6 +15,8 @@ public interface StatementContext {
     String getUserName();
 
     WriteJob getJob();
+
+    CommittedChange.Author getAuthor();
 
     /** Plans the statement for the latest tables, which the caller closes. */
     Attempt planAgain();

@@ -71,7 +71,7 @@ public final class StatementWriter {
         if (first.plan() instanceof WritePlan.LayoutChange layout) {
             // The files that each batch replaces must not outlive it.
             first.tables().close();
-            changeLayout(layout, job, ticket.commitsStatement() && transaction.getOperationCount() == 0);
+            changeLayout(layout, context, ticket.commitsStatement() && transaction.getOperationCount() == 0);
             return 0;
         }
         transaction.beginChange(ticket);
@@ -108,7 +108,8 @@ public final class StatementWriter {
         }
     }
 
-    private void changeLayout(WritePlan.LayoutChange layout, WriteJob job, boolean isOnlyStatement) {
+    private void changeLayout(WritePlan.LayoutChange layout, StatementContext context, boolean isOnlyStatement) {
+        WriteJob job = context.getJob();
         if (!isOnlyStatement) {
             throw new ZaffreException(
                     ErrorCode.UNSUPPORTED,
@@ -116,6 +117,7 @@ public final class StatementWriter {
         }
         Supplier<CatalogChange> beginChange = () -> {
             CatalogChange change = catalog.beginChange();
+            change.setAuthor(context.getAuthor());
             change.addUpdateExtension(createViewUpdater.apply(job));
             return change;
         };
@@ -156,6 +158,7 @@ public final class StatementWriter {
                 // A repeated statement has the lock of its table already.
                 transaction.commitOperations(
                         ticket, operation, isRepeated ? UUID.randomUUID().toString() : write.lockName(), change -> {
+                            change.setAuthor(context.getAuthor());
                             change.setPrecondition(context.getJob()::beginCommit);
                             change.addUpdateExtension(viewUpdater);
                         });

@@ -17,6 +17,7 @@ import dev.zaffre.table.placement.PlacementWriter;
 import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.transaction.CatalogChange;
 import dev.zaffre.table.transaction.CatalogUpdate;
+import dev.zaffre.table.transaction.CommittedChange;
 import dev.zaffre.table.transaction.CoordinatorCatalog;
 import dev.zaffre.table.transaction.RevisionCommitter;
 import dev.zaffre.table.view.MaintenancePlanner;
@@ -27,6 +28,10 @@ import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -42,6 +47,13 @@ public final class TableChanges {
         R runCommand(CatalogChange change, WriteJob job) throws IOException;
     }
 
+    /** No user has this name. */
+    private static final String COMMAND_USER = "(command)";
+
+    /** A {@code table} command that this coordinator runs. */
+    public record RunningCommand(String command, WriteProgress progress) {}
+
+    private final Map<WriteJob, String> commandsByJob = new ConcurrentHashMap<>();
     private final WriteServices services;
     private final BlobReader blobs;
     private final TablePins pins;
@@ -69,7 +81,11 @@ public final class TableChanges {
         services =
                 new WriteServices(transport, pins, replicaLocations, workerCalls, new FilePlacement(), externalFiles);
         committer = new RevisionCommitter(workerCalls);
-        loads = new LoadCommands(services, blobs, committer, this::createJob, job -> beginChange(() -> job));
+        loads = new LoadCommands(services, blobs, committer, this::createJob, job -> {
+            CatalogChange change = beginChange(() -> job);
+            change.setAuthor(new CommittedChange.Author(COMMAND_USER, "table sync"));
+            return change;
+        });
         maintenance = new TableMaintenance(
                 services, this::createJob, new TableCommits(committer, this::beginChange), catalog::isRewriteHeld);
         viewMaintenance =
@@ -92,7 +108,7 @@ public final class TableChanges {
                 DirectoryImport.IMPORT_TABLES,
                 (_, request) -> new DirectoryImport(
                                 request,
-                                this::beginChange,
+                                this::beginImport,
                                 loads.createLoader(createJob())::applyChange,
                                 pins,
                                 services.locations(),
@@ -102,20 +118,27 @@ public final class TableChanges {
             if (request.action() != TableAdministration.Action.DROP) {
                 requireWritable(request.tableName());
             }
-            var _ = runCommand(client, (change, job) -> {
-                loads.createLoader(job).applyChange(request, change);
-                return Empty.INSTANCE;
-            });
+            var _ = runCommand(
+                    client,
+                    request.action().name().toLowerCase(Locale.ROOT) + " " + request.tableName(),
+                    (change, job) -> {
+                        loads.createLoader(job).applyChange(request, change);
+                        return Empty.INSTANCE;
+                    });
             return describeTable.apply(request.tableName());
         });
         handlers.register(TableAdministration.APPEND_ROWS, (client, request) -> {
             requireWritable(request.tableName());
-            return runCommand(client, (change, job) -> loads.createAppender(job).appendFiles(request, change));
+            return runCommand(
+                    client,
+                    "append " + request.tableName(),
+                    (change, job) -> loads.createAppender(job).appendFiles(request, change));
         });
         handlers.register(
                 TableAdministration.SYNC_TABLE,
                 (client, request) -> runCommand(
                         client,
+                        "sync " + request.tableName(),
                         (change, job) -> loads.createSynchronizer(job)
                                 .synchronizeTable(request.tableName(), request.intervalMillis(), change)));
         handlers.register(
@@ -123,12 +146,22 @@ public final class TableChanges {
                 (_, _) -> new TableAdministration.SyncList(loads.getScheduler().listSyncs()));
         handlers.register(TableAdministration.DELETE_ROWS, (client, request) -> {
             requireWritable(request.tableName());
-            return runCommand(client, (change, job) -> deleteRows(request, change, job));
+            return runCommand(
+                    client,
+                    "delete " + request.tableName() + " --where " + request.predicate(),
+                    (change, job) -> deleteRows(request, change, job));
         });
     }
 
     public LoadCommands getLoads() {
         return loads;
+    }
+
+    public List<RunningCommand> listRunningCommands() {
+        return commandsByJob.entrySet().stream()
+                .map(entry ->
+                        new RunningCommand(entry.getValue(), entry.getKey().getProgress()))
+                .toList();
     }
 
     public TableMaintenance getMaintenance() {
@@ -160,8 +193,9 @@ public final class TableChanges {
     }
 
     /** Reports the progress of {@code command} to {@code client}, and cancels it if that disconnects. */
-    private <R> R runCommand(Connection client, TableCommand<R> command) throws IOException {
+    private <R> R runCommand(Connection client, String arguments, TableCommand<R> command) throws IOException {
         WriteJob job = createJob();
+        commandsByJob.put(job, "table " + arguments);
         Runnable cancelJob = job::cancel;
         client.addCloseListener(cancelJob);
         long intervalMillis = PROGRESS_INTERVAL.toMillis();
@@ -175,8 +209,10 @@ public final class TableChanges {
                         TimeUnit.MILLISECONDS);
         try (CatalogChange change = beginChange(() -> job)) {
             change.setClient(client);
+            change.setAuthor(new CommittedChange.Author(COMMAND_USER, "table " + arguments));
             return command.runCommand(change, job);
         } finally {
+            commandsByJob.remove(job);
             reports.cancel(false);
             client.removeCloseListener(cancelJob);
         }
@@ -191,6 +227,12 @@ public final class TableChanges {
         ManifestRevision revision =
                 committer.commitRevision(change, table.getManifest().schema().name(), removal::removeRows);
         return new TableAdministration.RowCounts(0, revision.getRemovedRowCount(), false);
+    }
+
+    private CatalogChange beginImport() {
+        CatalogChange change = beginChange();
+        change.setAuthor(new CommittedChange.Author(COMMAND_USER, "cluster start"));
+        return change;
     }
 
     private CatalogChange beginChange() {

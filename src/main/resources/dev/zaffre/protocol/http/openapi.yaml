@@ -19,7 +19,7 @@ paths:
           schema: {$ref: "#/components/schemas/State"}
         - name: search
           in: query
-          description: A part of the SQL in any case, a user's name, or the start of a query id.
+          description: A part of the SQL in any case and spacing, a user's name, or the start of a query id.
           schema: {type: string}
         - name: offset
           in: query
@@ -166,6 +166,48 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Cluster"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/history:
+    get:
+      operationId: listHistory
+      summary: List the open and the recent statements of this coordinator.
+      parameters:
+        - {name: state, in: query, schema: {type: string, enum: [QUEUED, RUNNING, SPOOLED, FINISHED, FAILED, CANCELLED, REFUSED]}}
+        - {name: order, in: query, schema: {type: string, enum: [NEWEST, SLOWEST], default: NEWEST}}
+        - {name: search, in: query, schema: {type: string}}
+        - {name: offset, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: A range of the matches. Each has the columns of system.queries, with times in microseconds since 1970.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [queries, match_count]
+                properties:
+                  queries: {type: array, items: {type: object}}
+                  match_count: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables:
+    get:
+      operationId: listTables
+      summary: List the tables and views on which the client has a privilege.
+      parameters:
+        - {name: search, in: query, schema: {type: string}}
+        - {name: offset, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: A range of the matches. Each has the columns of system.tables.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tables, match_count]
+                properties:
+                  tables: {type: array, items: {type: object}}
+                  match_count: {type: integer}
         default: {$ref: "#/components/responses/Error"}
   /v1/openapi.yaml:
     get:
@@ -394,6 +436,19 @@ components:
             disk_bytes: {type: integer, format: int64}
             disk_limit: {type: integer, format: int64}
             committed_bytes: {type: integer, format: int64, description: Used or reserved.}
+        warnings: {type: array, items: {type: string}}
+        loads:
+          type: array
+          description: The running table commands, for an admin.
+          items:
+            type: object
+            properties:
+              command: {type: string}
+              progress:
+                type: object
+                properties:
+                  completed_row_count: {type: integer, format: int64}
+                  row_count: {type: integer, format: int64}
         workers:
           type: array
           items:
@@ -401,7 +456,7 @@ components:
             properties:
               id: {type: string}
               address: {type: string}
-              state: {type: string, enum: [ACTIVE, SUSPECT, DRAINED, STOPPING, WARMING_UP]}
+              state: {type: string, enum: [ACTIVE, SUSPECT, DRAINED, STOPPING, WARMING_UP, ABSENT]}
               thread_count: {type: integer}
               task_count: {type: integer, format: int64}
               memory_bytes: {type: integer, format: int64, description: Held for the queries of all coordinators.}

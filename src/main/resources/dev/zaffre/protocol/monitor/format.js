@@ -39,3 +39,11 @@ export function showError(element, message) {
   element.hidden = !message;
   element.textContent = message ?? "";
 }
+
+/** Shows `list` only while it has `texts`. */
+export function showList(list, texts) {
+  list.hidden = texts.length === 0;
+  if (list.textContent !== texts.join("")) {
+    list.replaceChildren(...texts.map((text) => createElement("li", "", text)));
+  }
+}

@@ -1,5 +1,6 @@
 // Polls the coordinator's JSON endpoints while the page is visible, and shows their responses.
-import { formatCount, formatMillis, formatSize, formatStateCounts, setText, showError } from "./format.js";
+import { formatCount, formatSize, formatStateCounts, setText, showError, showList } from "./format.js";
+import { createTimeItems, updateHistoryRow, updateQueryCells } from "./history.js";
 import { createPlanItems } from "./plan.js";
 import { PagedTable } from "./table.js";
 
@@ -19,6 +20,24 @@ const queryTable = new PagedTable({
   limit: 20,
   getKey: (query) => query.query_id,
   updateRow: updateQueryRow,
+  onChange: refreshPage,
+});
+
+const historyTable = new PagedTable({
+  section: findElement("#history"),
+  template: findElement("#history-row"),
+  limit: 20,
+  getKey: (record) => record.query_id,
+  updateRow: updateHistoryRow,
+  onChange: refreshPage,
+});
+
+const tableTable = new PagedTable({
+  section: findElement("#tables"),
+  template: findElement("#table-row"),
+  limit: 20,
+  getKey: (table) => `${table.schema_name}/${table.table_name}/${table.kind}`,
+  updateRow: updateTableRow,
   onChange: refreshPage,
 });
 
@@ -63,19 +82,37 @@ async function refreshPage() {
 /** Returns the function that shows the responses. */
 async function fetchResponses() {
   const state = findElement("#queries select").value;
-  const { offset, limit, search } = queryTable;
-  const [cluster, queryList, selection] = await Promise.all([
+  const historyFilters = { state: findElement("#history .state-filter").value, order: findElement("#history .order").value };
+  const [cluster, queryList, history, tables, selection] = await Promise.all([
     sendRequest("v1/cluster"),
-    sendRequest(`v1/queries?${new URLSearchParams({ offset, limit, search, ...(state && { state }) })}`),
-    selectedQueryId && sendRequest(`v1/queries/${selectedQueryId}/plan`).catch((error) => ({ error })),
+    fetchList("v1/queries", queryTable, { state }),
+    fetchList("v1/history", historyTable, historyFilters),
+    fetchList("v1/tables", tableTable, {}),
+    selectedQueryId && fetchSelection(selectedQueryId),
   ]);
   return () => {
     showError(findElement("#request-error"), null);
     setSignedIn(true);
     showCluster(cluster);
     showQueries(queryList);
+    historyTable.showItems(history.queries, history.match_count);
+    tableTable.showItems(tables.tables, tables.match_count);
     showDetails(selection);
   };
+}
+
+function fetchList(path, { offset, limit, search }, filters) {
+  const parameters = Object.entries({ offset, limit, search, ...filters }).filter(([, value]) => value !== "");
+  return sendRequest(`${path}?${new URLSearchParams(parameters)}`);
+}
+
+/** Only an open query has a plan. */
+async function fetchSelection(queryId) {
+  const { queries } = await sendRequest(`v1/history?search=${queryId}`);
+  const record = queries.find((candidate) => candidate.query_id === queryId);
+  const isOpen = ["QUEUED", "RUNNING", "SPOOLED"].includes(record?.state);
+  const body = isOpen ? await sendRequest(`v1/queries/${queryId}/plan`).catch(() => null) : null;
+  return { record, plan: body?.plan };
 }
 
 function showFailure(error) {
@@ -96,11 +133,17 @@ function setSignedIn(isSignedIn) {
   if (!isSignedIn) {
     setText(document, "#user", "");
     queryTable.showItems([], 0);
+    historyTable.showItems([], 0);
+    tableTable.showItems([], 0);
+    showList(findElement("#loads"), []);
+    showList(findElement("#warnings"), []);
     resetDetails(null);
   }
 }
 
-function showCluster({ coordinator_id, ready, user, spool, workers }) {
+function showCluster({ coordinator_id, ready, user, spool, workers, warnings, loads }) {
+  showList(findElement("#warnings"), warnings);
+  showList(findElement("#loads"), loads.map(formatLoad));
   setText(document, "#coordinator", ready ? coordinator_id : `${coordinator_id} (not ready for new queries)`);
   setText(document, "#user", user);
   showUsage(findElement("#spool-memory"), "strong", spool.memory_bytes, spool.memory_limit);
@@ -131,14 +174,23 @@ function showQueries({ queries, match_count, counts_by_state }) {
   queryTable.showItems(queries, match_count);
 }
 
-/** The error is the query's or the request's. A deleted query keeps its last plan on the page. */
+function formatLoad({ command, progress }) {
+  return `Running: ${command}, ${formatCount(progress.completed_row_count)} of ${formatCount(progress.row_count)} rows`;
+}
+
+/** A query that is closed meanwhile keeps its last plan on the page. */
 function showDetails(selection) {
-  if (selection) {
-    showError(details.querySelector(".error"), selection.error?.message);
+  if (!selection) {
+    return;
   }
-  if (selection?.plan) {
-    setText(details, ".sql", selection.sql);
-    details.querySelector(".tree").replaceChildren(...createPlanItems(selection.plan));
+  const { record, plan } = selection;
+  showError(details.querySelector(".error"), record ? record.error_message : "This coordinator has no record of the query");
+  if (record) {
+    setText(details, ".sql", record.sql);
+    details.querySelector(".times").replaceChildren(...createTimeItems(record));
+  }
+  if (plan) {
+    details.querySelector(".tree").replaceChildren(...createPlanItems(plan));
   }
 }
 
@@ -148,15 +200,10 @@ function showUsage(parent, selector, usedBytes, limitBytes) {
 }
 
 function updateQueryRow(row, query) {
-  setText(row, ".id", query.query_id.slice(0, 8)).onclick = () => selectQuery(query.query_id);
-  setText(row, ".user", query.user);
-  setText(row, ".state", query.state).dataset.state = query.state;
+  updateQueryCells(row, query, query.user);
   row.querySelector("progress").value = query.progress ?? 0;
   setText(row, ".percent", query.progress === null ? "" : `${Math.floor(100 * query.progress)}%`);
-  setText(row, ".rows", formatCount(query.row_count));
   setText(row, ".spool", formatSize(query.spool_bytes));
-  setText(row, ".time", formatMillis(query.elapsed_ms));
-  setText(row, ".sql", query.sql);
   const action = ["QUEUED", "RUNNING"].includes(query.state) ? "Cancel" : "Delete";
   setText(row, ".cancel", action).onclick = () => deleteQuery(query, action);
 }
@@ -170,8 +217,20 @@ function updateWorkerRow(row, worker) {
   showUsage(row, ".memory", worker.memory_bytes, worker.memory_limit);
 }
 
-function selectQuery(queryId) {
-  resetDetails(queryId);
+function updateTableRow(row, table) {
+  const format = (value, formatter) => (value === null ? "" : formatter(value));
+  setText(row, ".name", `${table.schema_name}.${table.table_name}`);
+  setText(row, ".kind", table.kind);
+  setText(row, ".owner", table.owner ?? "");
+  setText(row, ".rows", format(table.row_count, formatCount));
+  setText(row, ".size", format(table.byte_count, formatSize));
+  setText(row, ".files", format(table.file_count, formatCount));
+  setText(row, ".copies", format(table.replica_count, (count) => `${table.live_replica_count} of ${count}`));
+}
+
+/** The address names the selected query, so that it can be shared. */
+function followAddress() {
+  resetDetails(location.hash.match(/^#query=([\w-]+)$/)?.[1] ?? null);
   refreshPage();
 }
 
@@ -180,6 +239,7 @@ function resetDetails(queryId) {
   details.hidden = queryId === null;
   setText(details, "h2", `Query ${queryId}`);
   setText(details, ".sql", "");
+  details.querySelector(".times").replaceChildren();
   details.querySelector(".tree").replaceChildren();
   showError(details.querySelector(".error"), null);
 }
@@ -195,13 +255,14 @@ findElement("#sign-in").onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.setItem(TOKEN_KEY, findElement("#token").value);
   event.target.reset();
-  refreshPage();
+  followAddress();
 };
 findElement("#sign-out").onclick = () => {
   sessionStorage.removeItem(TOKEN_KEY);
   setSignedIn(false);
   refreshPage();
 };
-details.querySelector(".close").onclick = () => selectQuery(null);
+details.querySelector(".close").onclick = () => (location.hash = "closed");
+window.addEventListener("hashchange", followAddress);
 document.addEventListener("visibilitychange", refreshPage);
-refreshPage();
+followAddress();

@@ -240,6 +240,69 @@ class GrantsTest {
         assertDenied("bob", sql);
     }
 
+    @Test
+    void aPlainViewReadsAsItsOwnerAndItsGrantsFollowARename() throws IOException {
+        runAs(
+                "root",
+                "CREATE SCHEMA hr",
+                "CREATE VIEW hr.pay AS SELECT team, salary, salary * 12 AS yearly FROM staff");
+        runAs("root", "GRANT SELECT (team, yearly) ON hr.pay TO bob");
+        assertThatThrownBy(() -> runAs("bob", "SELECT team FROM hr.pay"))
+                .hasMessageContaining("USAGE privilege on schema hr");
+        assertThat(runAs("bob", "SELECT nspname FROM pg_namespace").toString()).doesNotContain("hr");
+
+        runAs("root", "GRANT ALL ON SCHEMA hr TO ann, bob", "ALTER TABLE hr.pay RENAME TO wages");
+        assertThat(runAs("bob", "SELECT yearly FROM hr.wages")).containsExactly("[1200]");
+        assertDenied("bob", "SELECT salary FROM hr.wages");
+        assertDenied("bob", "CREATE OR REPLACE VIEW hr.wages AS SELECT 'x' AS team, 1 AS salary, 1 AS yearly");
+        assertDenied("bob", "CREATE VIEW hr.leak AS SELECT salary FROM hr.wages");
+        assertThat(
+                        runAs(
+                                "bob",
+                                "SELECT has_table_privilege('hr.wages', 'select'), has_any_column_privilege('hr.wages', 'select'), has_column_privilege('hr.wages', 'team', 'select'), has_schema_privilege('hr', 'create')"))
+                .containsExactly("[false,true,true,true]");
+
+        runAs(
+                "root",
+                "CREATE TABLE hr.offices AS SELECT 'x' AS city",
+                "GRANT SELECT ON ALL TABLES IN SCHEMA hr TO ann");
+        runAs("ann", "CREATE VIEW hr.cities AS SELECT * FROM hr.offices", "GRANT SELECT ON hr.cities TO bob");
+        String sql = "SELECT * FROM hr.cities";
+        assertThat(runAs("bob", sql, sql, sql)).hasSize(1);
+        runAs("root", "REVOKE SELECT ON hr.offices FROM ann");
+        assertDenied("bob", sql);
+
+        runAs("root", "DROP SCHEMA hr CASCADE", "CREATE SCHEMA hr", "CREATE VIEW hr.wages AS SELECT 1 AS team");
+        assertDenied("bob", "CREATE TABLE hr.own (id int)");
+        runAs("root", "GRANT USAGE ON SCHEMA hr TO bob");
+        assertDenied("bob", "SELECT team FROM hr.wages");
+    }
+
+    @Test
+    void aChangeOfRowsReadsOnlyGrantedColumns() throws IOException {
+        runAs(
+                "root",
+                "CREATE TABLE cases AS SELECT 1 AS id, 'a' AS label, 5 AS secret",
+                "GRANT SELECT (id), UPDATE (label), DELETE ON cases TO ann");
+        for (String sql : List.of(
+                "DELETE FROM cases WHERE secret = 4",
+                "DELETE FROM cases WHERE secret IN (SELECT 4)",
+                "UPDATE cases SET label = secret::text",
+                "UPDATE cases SET label = 'b' WHERE secret = 4",
+                "UPDATE cases SET label = 'b' FROM sales WHERE customer = secret",
+                "UPDATE cases SET id = 2",
+                "TRUNCATE cases")) {
+            assertDenied("ann", sql);
+        }
+
+        assertThat(runAs("ann", "UPDATE cases SET label = 'b' WHERE id = 1")).containsExactly("[1]");
+        assertThat(runAs("ann", "UPDATE cases SET label = 'c' FROM sales s WHERE s.id = cases.id"))
+                .containsExactly("[1]");
+        assertThat(runAs("root", "SELECT * FROM cases")).containsExactly("[1,\"c\",5]");
+        assertThat(runAs("ann", "DELETE FROM cases WHERE id IN (SELECT id FROM sales)"))
+                .containsExactly("[1]");
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',

@@ -11,6 +11,7 @@ import dev.zaffre.client.Query;
 import dev.zaffre.client.QueryRequest;
 import dev.zaffre.client.QueryStatus;
 import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeOptions;
 import dev.zaffre.coordinator.access.Authenticator;
@@ -177,6 +178,23 @@ class WebPageTest {
     }
 
     @Test
+    void theHistoryHasClosedAndFailedStatementsWithALinkToTheirTimes() throws IOException {
+        QueryRows.fetchAll(bob, "SELECT count(*)\n  FROM sales AS counted");
+        QueryRows.assertFailure(
+                ErrorCode.INVALID_SQL, () -> QueryRows.fetchAll(bob, "SELECT count(*) FROM sales AS counted WHERE"));
+        signIn(BOB_TOKEN);
+
+        browser.typeText("#history input", "count( * ) from sales as counted");
+        browser.waitForTexts("#history .state", "FAILED", "FINISHED");
+        browser.waitForTexts("#tables .name", names -> names.contains("public.sales"));
+
+        browser.clickElement("#history .id");
+        browser.waitForTexts(
+                "#details dt", terms -> terms.containsAll(List.of("Queues", "Planning", "CPU, all tasks")));
+        browser.clickElement("#details .close");
+    }
+
+    @Test
     void pagesAndSearchesSixHundredQueries() throws IOException {
         for (int index = 0; index < 599; index++) {
             submitQuery(bob, "SELECT 1");
@@ -197,8 +215,8 @@ class WebPageTest {
                 .mapToObj(index -> new WorkerSummary(
                         "worker-" + index, "127.0.0.1:1", index == 777 ? State.SUSPECT : State.ACTIVE, 4, 2, 1, 8))
                 .toList();
-        ClusterSummary summary =
-                new ClusterSummary("large", true, "anonymous", new SpoolSummary(0, 1, 0, 1, 0), workers);
+        ClusterSummary summary = new ClusterSummary(
+                "large", true, "anonymous", new SpoolSummary(0, 1, 0, 1, 0), workers, List.of(), List.of());
         NodeOptions options = TestNodes.createOptions("large", Map.of());
         Metrics metrics = new Metrics();
         try (Spool spool = new Spool(spoolDirectory, options.configuration(), metrics);
@@ -208,7 +226,8 @@ class WebPageTest {
                         metrics,
                         () -> true,
                         1,
-                        new MonitorApi(new Authenticator(options), registry, _ -> summary, null))) {
+                        new MonitorApi(
+                                new Authenticator(options), registry, _ -> summary, (_, _) -> List.of(), null))) {
             browser.openPage(server.getUrl());
 
             browser.waitForTexts("#worker-states", "999 active, 1 suspect");

@@ -373,7 +373,8 @@ class PostgresClientsTest {
 
     @Test
     void psqlDescribesTheTables() throws Exception {
-        assertThat(runPsql("\\dt s*")).isEqualTo("public|sales|table|anonymous\npublic|store|table|anonymous\n");
+        assertThat(runPsql("\\dt s*"))
+                .isEqualTo("public|sales|table|pg_database_owner\npublic|store|table|pg_database_owner\n");
         assertThat(runPsql("\\d sales"))
                 .startsWith("sale_id|bigint|||\n")
                 .contains("amount|numeric(")

@@ -81,7 +81,7 @@ class PostgresFuzzTest {
         FUZZER.assertSurvives(toBytes("""
                 BEGIN READ ONLY; SET a TO 1, b; SHOW TIME ZONE; FETCH 3 IN c; COPY (SELECT $1::timestamptz) TO STDOUT (FORMAT csv, HEADER);
                 DECLARE c CURSOR FOR SELECT version(), c.oid::pg_catalog.regclass, (current_schemas(true))[1], (SELECT indkey[1]::text FROM pg_index)
-                FROM pg_catalog.pg_class c, information_schema.tables UNION SELECT format_type(1, 2), 'a', 'b', 'c' FROM pg_enum ORDER BY 1"""), input -> {
+                FROM pg_catalog.pg_class c, information_schema.tables UNION SELECT format_type(1, 2), '1', 'b', 'c' FROM pg_enum ORDER BY 1"""), input -> {
             for (ParsedStatement statement : Parser.parseScript(new String(input, UTF_8))) {
                 var _ = Command.from(statement).findQuery().map(query -> planner.describe(query.sql()));
             }

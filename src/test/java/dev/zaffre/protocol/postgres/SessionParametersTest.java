@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class SessionParametersTest {
     private Instant now = Instant.EPOCH;
     private final SessionParameters parameters = new SessionParameters(
-            User.ANONYMOUS, Map.of("options", "-c timezone=Europe/Paris", "TimeZone", "Asia/Tokyo"), () -> now);
+            User.ANONYMOUS, Map.of("options", "-c timezone=Europe/Paris", "TimeZone", "Asia/Tokyo"), () -> now, 1);
 
     @Test
     void theTransactionTimeIsThatOfItsFirstStatement() {

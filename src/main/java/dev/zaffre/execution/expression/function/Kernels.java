@@ -37,6 +37,7 @@ public final class Kernels {
             case LIKE -> new LikeKernel(call, memory);
             case REGEXP_LIKE -> new HeapCopyingKernel(new RegexKernel(getLiteralText(call, 1), memory));
             case REGEXP_EXTRACT -> new HeapCopyingKernel(new RegexExtractKernel(call, memory));
+            case MAP_VALUE -> new HeapCopyingKernel(new MapValueKernel(getLiteralText(call, 1)));
             case TEXT_FUNCTION -> TextFunctionKernel.create(call);
             case BITWISE_AND, BITWISE_OR -> new BitwiseKernel(call.function() == ScalarFunction.BITWISE_AND);
             case MD5 -> new Md5Kernel();

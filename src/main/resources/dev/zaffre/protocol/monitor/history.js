@@ -1,0 +1,39 @@
+// Shows the records of finished and open queries.
+import { createElement, formatCount, formatMillis, formatSize, setText } from "./format.js";
+
+/** Fills the cells that an open query and a record have in common. */
+export function updateQueryCells(row, query, userName) {
+  setText(row, ".id", query.query_id.slice(0, 8)).href = `#query=${query.query_id}`;
+  setText(row, ".user", userName);
+  setText(row, ".state", query.state).dataset.state = query.state;
+  setText(row, ".rows", formatCount(query.row_count));
+  setText(row, ".time", formatMillis(query.elapsed_ms));
+  setText(row, ".sql", query.sql.slice(0, 200));
+}
+
+export function updateHistoryRow(row, record) {
+  updateQueryCells(row, record, record.user_name);
+  setText(row, ".submitted", formatInstant(record.submitted_at));
+  setText(row, ".scanned", formatSize(record.scanned_bytes));
+}
+
+/** Returns the terms and values that say where the time of a query went. */
+export function createTimeItems(record) {
+  return Object.entries({
+    State: `${record.state}, for ${record.user_name}`,
+    Submitted: formatInstant(record.submitted_at),
+    "Until the last row": formatMillis(record.elapsed_ms),
+    Queues: formatMillis(record.queued_ms),
+    Planning: formatMillis(record.planning_ms),
+    "CPU, all tasks": formatMillis(record.cpu_ms),
+    "Disk, all tasks": formatMillis(record.disk_ms),
+    "Lookups, all tasks": formatMillis(record.lookup_ms),
+    Retries: formatCount(record.retry_count),
+    "Client, afterwards": formatMillis(record.client_ms),
+    Scanned: formatSize(record.scanned_bytes),
+  }).flatMap(([term, value]) => [createElement("dt", "", term), createElement("dd", "", value)]);
+}
+
+function formatInstant(micros) {
+  return new Date(micros / 1000).toLocaleString("sv");
+}
