@@ -24,14 +24,13 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The internal RPC endpoint of a node. Construct it, which binds the port, register the handlers, then call {@link
  * #start} to accept connections. See {@link Connection} for ordering and payload ownership.
  */
-public final class Transport implements AutoCloseable {
+public final class Transport implements HandlerRegistry, AutoCloseable {
     public static final int MAX_HEADER_BYTE_COUNT = Message.MAX_HEADER_BYTE_COUNT;
 
     /** Covers three lost SYN packets, which the kernel repeats after 1, 3 and 7 s. */
@@ -127,20 +126,14 @@ public final class Transport implements AutoCloseable {
         return listener.getEventLoops();
     }
 
+    @Override
     public <H> void registerHandler(MessageType<H> type, MessageHandler<H> handler) {
         dispatcher.registerHandler(type, handler);
     }
 
+    @Override
     public <H, R> void registerHandler(RequestType<H, R> type, RequestHandler<H, R> handler) {
         dispatcher.registerHandler(type, handler);
-    }
-
-    /** Registers a handler that answers at once, without payloads. */
-    public <H, R> void registerSyncHandler(RequestType<H, R> type, BiFunction<Connection, H, R> handler) {
-        registerHandler(
-                type,
-                (connection, header, _) ->
-                        CompletableFuture.completedFuture(Response.of(handler.apply(connection, header))));
     }
 
     /**

@@ -11,29 +11,17 @@ import dev.zaffre.dispatch.ControlMessages.Usage;
 import dev.zaffre.dispatch.DispatchTree;
 import dev.zaffre.dispatch.DispatchTree.Child;
 import dev.zaffre.dispatch.FinishedAttempts;
-import dev.zaffre.dispatch.LocalAttempt;
-import dev.zaffre.dispatch.NodeBindings;
-import dev.zaffre.dispatch.ScanStep;
-import dev.zaffre.dispatch.TaskHost;
 import dev.zaffre.dispatch.layout.LayoutSpec;
-import dev.zaffre.dispatch.layout.TaskGroup;
 import dev.zaffre.dispatch.layout.TaskLayout;
-import dev.zaffre.exchange.AttemptExchanges;
 import dev.zaffre.exchange.DelegatingFrameSink;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.exchange.SplitCoverage;
-import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.OperatorContext;
-import dev.zaffre.execution.OperatorFactory;
-import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanStatistics;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +39,7 @@ final class Attempt {
     private final BitSet workerIndexes;
     private final Start start;
     private final DispatchTree tree;
-    private final LocalAttempt rootTask;
+    private final RootTask rootTask;
     private final CompletableFuture<Void> acknowledgement = new CompletableFuture<>();
     private volatile @Nullable CompletableFuture<Usage> releasedUsage;
     private @Nullable CompletableFuture<Usage> finalUsage;
@@ -72,7 +60,7 @@ final class Attempt {
             FinishedAttempts finishedAttempts,
             AttemptPlacement placement,
             AttemptSpec spec,
-            TaskHost host,
+            RootTask.Factory rootTasks,
             SinkFactory sinks) {
         this.placement = placement;
         this.spec = spec;
@@ -96,10 +84,8 @@ final class Attempt {
                 TaskLayout.COORDINATOR,
                 dispatchSpec::findHead,
                 index -> getWorker(index).getConnection());
-        List<TaskGroup> root =
-                placement.layout().listGroups(TaskLayout.COORDINATOR, TaskLayout.LocalInputs.NONE, Map.of());
-        RootBindings bindings = new RootBindings(context -> new EndTrackingSink(sinks.openSink(context, this)));
-        rootTask = host.createAttempt(id, root, bindings, spec.workload(), spec.getWorkClass(), spec.timed());
+        rootTask = rootTasks.createTask(
+                id, placement.layout(), spec, context -> new EndTrackingSink(sinks.openSink(context, this)));
     }
 
     String getId() {
@@ -220,25 +206,6 @@ final class Attempt {
         public void finish(SplitCoverage coverage) {
             super.finish(coverage);
             haveTasksEnded = coverage.limitedFragmentIds().isEmpty();
-        }
-    }
-
-    private record RootBindings(Function<OperatorContext, FrameSink> resultSink) implements NodeBindings {
-        @Override
-        public ScanStep createScan(TaskGroup group, FragmentContext fragment) {
-            throw new IllegalArgumentException("A root fragment cannot scan");
-        }
-
-        @Override
-        public OperatorFactory createDataStep(PlanNode step, FragmentContext fragment) {
-            throw new IllegalArgumentException(
-                    "A root fragment cannot run " + step.getClass().getSimpleName());
-        }
-
-        @Override
-        public List<FrameSink> openSinks(
-                TaskGroup group, int taskIndex, AttemptExchanges exchanges, OperatorContext context) {
-            return List.of(resultSink.apply(context));
         }
     }
 }

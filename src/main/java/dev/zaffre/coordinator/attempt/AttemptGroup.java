@@ -170,10 +170,10 @@ public final class AttemptGroup implements AttemptRace.Cluster {
         return Futures.whenAllEnd(attempts.stream().map(Attempt::whenRootEnded).toList());
     }
 
-    /** Handles a worker that is dropped, suspected or stopping. */
-    void handleLoss(int attemptIndex, WorkerSession worker) {
+    /** Handles a worker that is dropped, suspected or stopping, if it is among the attempt's {@code workerIndexes}. */
+    void handleLoss(int attemptIndex, BitSet workerIndexes, WorkerSession worker) {
         int workerIndex = placement.view().findIndex(worker);
-        if (workerIndex == WorkerStates.NO_WORKER) {
+        if (workerIndex == WorkerStates.NO_WORKER || !workerIndexes.get(workerIndex)) {
             return;
         }
         if (!worker.isLost()) {
@@ -342,7 +342,9 @@ public final class AttemptGroup implements AttemptRace.Cluster {
                         (context, owningAttempt) -> openSink(index, context, owningAttempt));
         attempts.add(attempt);
         // A worker that was dropped before this attempt was registered is reported to no listener.
-        attemptPlacement.workers().stream().filter(WorkerSession::isLost).forEach(worker -> handleLoss(index, worker));
+        attemptPlacement.workers().stream()
+                .filter(WorkerSession::isLost)
+                .forEach(worker -> handleLoss(index, attempt.getWorkerIndexes(), worker));
         var _ = attempt.startWorkers(
                         (workerIndex, failure) -> addEvent(new AttemptEvent.Failed(index, workerIndex, failure)))
                 .thenRun(() -> owner.acknowledgement().complete(null));

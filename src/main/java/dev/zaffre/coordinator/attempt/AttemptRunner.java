@@ -7,8 +7,8 @@ import dev.zaffre.dispatch.ControlMessages.AttemptIds;
 import dev.zaffre.dispatch.ControlMessages.AttemptSpec;
 import dev.zaffre.dispatch.ControlMessages.Usage;
 import dev.zaffre.dispatch.FinishedAttempts;
-import dev.zaffre.dispatch.TaskHost;
-import dev.zaffre.transport.Transport;
+import dev.zaffre.transport.HandlerRegistry;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,23 +16,31 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Creates the attempts of a coordinator, and routes lost workers and the failures that workers report to their groups. */
 public final class AttemptRunner {
-    private record Registration(AttemptGroup group, int attemptIndex) {}
+    private record Registration(AttemptGroup group, int attemptIndex, BitSet workerIndexes) {}
 
-    private final TaskHost host;
+    private final RootTask.Factory rootTasks;
     private final long incarnation;
     private final AtomicLong attemptCount = new AtomicLong();
     private final Map<String, Registration> registrationsById = new ConcurrentHashMap<>();
     private final StartFlusher startFlusher;
     private volatile FinishedAttempts finishedAttempts = FinishedAttempts.NONE;
 
-    public AttemptRunner(Transport transport, TaskHost host, Membership membership) {
-        this.host = host;
-        incarnation = transport.getSelf().incarnation();
-        startFlusher = new StartFlusher(transport::flushBatches, System::nanoTime);
+    /** {@code incarnation} is that of the coordinator. */
+    public AttemptRunner(
+            HandlerRegistry transport,
+            long incarnation,
+            StartFlusher startFlusher,
+            RootTask.Factory rootTasks,
+            Membership membership) {
+        this.rootTasks = rootTasks;
+        this.incarnation = incarnation;
+        this.startFlusher = startFlusher;
         membership.setFinishedAttempts(() -> finishedAttempts);
         membership.addLossListener(worker -> registrationsById
                 .values()
-                .forEach(registration -> registration.group().handleLoss(registration.attemptIndex(), worker)));
+                .forEach(registration -> registration
+                        .group()
+                        .handleLoss(registration.attemptIndex(), registration.workerIndexes(), worker)));
         transport.registerHandler(ControlMessages.FAILURE, (reporter, failure, _) -> {
             Registration registration = registrationsById.get(failure.attemptId());
             if (registration != null) {
@@ -63,8 +71,8 @@ public final class AttemptRunner {
             AttemptSpec spec,
             Attempt.SinkFactory sinks) {
         Attempt attempt = new Attempt(
-                incarnation, attemptCount.incrementAndGet(), finishedAttempts, placement, spec, host, sinks);
-        registrationsById.put(attempt.getId(), new Registration(group, attemptIndex));
+                incarnation, attemptCount.incrementAndGet(), finishedAttempts, placement, spec, rootTasks, sinks);
+        registrationsById.put(attempt.getId(), new Registration(group, attemptIndex, attempt.getWorkerIndexes()));
         return attempt;
     }
 

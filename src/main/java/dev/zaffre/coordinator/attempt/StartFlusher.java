@@ -19,7 +19,7 @@ public final class StartFlusher {
     private volatile long lastPlanningStartNanos;
 
     /** {@code clock} gives System.nanoTime. */
-    StartFlusher(Runnable flushAction, LongSupplier clock) {
+    public StartFlusher(Runnable flushAction, LongSupplier clock) {
         this.flushAction = flushAction;
         this.clock = clock;
     }

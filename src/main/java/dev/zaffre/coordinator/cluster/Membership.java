@@ -2,7 +2,9 @@ package dev.zaffre.coordinator.cluster;
 
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.EventClock;
 import dev.zaffre.common.Metrics;
+import dev.zaffre.common.SystemClock;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.retry.WorkerHealth;
 import dev.zaffre.dispatch.ControlMessages;
@@ -13,6 +15,7 @@ import dev.zaffre.dispatch.DispatchSettings;
 import dev.zaffre.dispatch.FinishedAttempts;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.HandlerRegistry;
 import dev.zaffre.transport.IdleTimeout;
 import dev.zaffre.transport.Transport;
 import dev.zaffre.transport.TransportSettings;
@@ -49,6 +52,7 @@ public final class Membership {
     private final List<Consumer<WorkerSession>> joinListeners = new CopyOnWriteArrayList<>();
     private final Predicate<String> isDrained;
     private final Predicate<String> hasDiskFailed;
+    private final EventClock clock;
     private final Duration interval;
     private final Duration suspicionTimeout;
     private final Duration leaseTimeout;
@@ -61,6 +65,17 @@ public final class Membership {
             Metrics metrics,
             Predicate<String> isDrained,
             Predicate<String> hasDiskFailed) {
+        this(transport, SystemClock.INSTANCE, configuration, metrics, isDrained, hasDiskFailed);
+    }
+
+    public Membership(
+            HandlerRegistry transport,
+            EventClock clock,
+            Configuration configuration,
+            Metrics metrics,
+            Predicate<String> isDrained,
+            Predicate<String> hasDiskFailed) {
+        this.clock = clock;
         this.hasDiskFailed = hasDiskFailed;
         this.isDrained = isDrained;
         interval = configuration.get(DispatchSettings.HEARTBEAT_INTERVAL);
@@ -129,7 +144,7 @@ public final class Membership {
     }
 
     private Empty addWorker(Connection connection, Join join) {
-        WorkerSession session = new WorkerSession(connection, join, isDrained, hasDiskFailed);
+        WorkerSession session = new WorkerSession(connection, join, clock, isDrained, hasDiskFailed);
         WorkerSession previous = sessionsById.get(session.getId());
         if (previous != null && !previous.isLost() && !previous.getAddress().equals(join.address())) {
             throw new ZaffreException(

@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.cluster;
 
+import dev.zaffre.common.EventClock;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.dispatch.ControlMessages.Heartbeat;
 import dev.zaffre.dispatch.ControlMessages.Join;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -21,7 +21,7 @@ public final class WorkerSession {
     /** Applied at each tick with a message. */
     private static final double DELAY_DECAY = 0.98;
 
-    private static final Executor PROBE_DELAY = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
     private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(40);
     private static final long MIN_AGE_DIFFERENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -29,8 +29,9 @@ public final class WorkerSession {
     private final Join join;
     private final Predicate<String> isDrained;
     private final Predicate<String> hasDiskFailed;
-    private final long joinedNanos = System.nanoTime();
-    /** The workers that this one cannot exchange rows with, each with the System.nanoTime of the first report. */
+    private final long joinedNanos;
+    private final EventClock clock;
+    /** The workers that this one cannot exchange rows with, each with the time of the first report. */
     private final Map<WorkerSession, Long> brokenLinks = new ConcurrentHashMap<>();
 
     private long skippedNanos;
@@ -44,11 +45,17 @@ public final class WorkerSession {
     private volatile CompletableFuture<?> indirectProbe = CompletableFuture.completedFuture(null);
 
     public WorkerSession(
-            Connection connection, Join join, Predicate<String> isDrained, Predicate<String> hasDiskFailed) {
+            Connection connection,
+            Join join,
+            EventClock clock,
+            Predicate<String> isDrained,
+            Predicate<String> hasDiskFailed) {
         this.hasDiskFailed = hasDiskFailed;
         this.isDrained = isDrained;
         this.connection = connection;
         this.join = join;
+        this.clock = clock;
+        joinedNanos = clock.getNanos();
         warmingUp = join.warmingUp();
     }
 
@@ -108,9 +115,9 @@ public final class WorkerSession {
     /** Records that two workers that both answer this coordinator cannot reach each other. One of them is avoided until a probe succeeds. */
     public void recordBrokenLink(WorkerSession peer) {
         if (!peer.isLost() && !peer.equals(this)) {
-            peer.brokenLinks.putIfAbsent(this, System.nanoTime());
-            if (brokenLinks.putIfAbsent(peer, System.nanoTime()) == null) {
-                PROBE_DELAY.execute(() -> probeLink(peer));
+            peer.brokenLinks.putIfAbsent(this, clock.getNanos());
+            if (brokenLinks.putIfAbsent(peer, clock.getNanos()) == null) {
+                var _ = clock.schedule(PROBE_INTERVAL, () -> probeLink(peer));
             }
         }
     }
@@ -149,7 +156,7 @@ public final class WorkerSession {
                         brokenLinks.remove(peer);
                         peer.brokenLinks.remove(this);
                     } else {
-                        PROBE_DELAY.execute(() -> probeLink(peer));
+                        var _ = clock.schedule(PROBE_INTERVAL, () -> probeLink(peer));
                     }
                 });
     }

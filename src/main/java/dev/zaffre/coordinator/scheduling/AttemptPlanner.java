@@ -3,6 +3,7 @@ package dev.zaffre.coordinator.scheduling;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.common.Configuration;
+import dev.zaffre.common.EventClock;
 import dev.zaffre.dispatch.layout.LayoutSpec;
 import dev.zaffre.dispatch.layout.LayoutSpec.Limits;
 import dev.zaffre.dispatch.layout.ScanSpec;
@@ -14,16 +15,18 @@ import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Fragment.Placement;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
-import dev.zaffre.table.metadata.CoordinatorStorage;
+import dev.zaffre.table.metadata.PartIndex;
 import dev.zaffre.table.metadata.Split;
 import dev.zaffre.table.metadata.SplitSelection;
 import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.placement.PartPlacement;
 import dev.zaffre.transport.TransportSettings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which workers scan for an attempt, and with how many tasks. The rest of its layout follows from that. */
@@ -34,15 +37,22 @@ public final class AttemptPlanner {
 
     private static final int MAX_TASK_SIZE_FACTOR = 8;
 
-    private final CoordinatorStorage storage;
+    private final Function<PartIndex, PartPlacement> getPlacement;
+    private final LongSupplier seeds;
     private final Limits limits;
     private final int maxListedSplitCount;
     private final BurstSeeds burstSeeds;
 
-    public AttemptPlanner(CoordinatorStorage storage, Configuration configuration) {
-        this.storage = storage;
+    /** {@code seeds} gives random numbers, and is thread-safe. */
+    public AttemptPlanner(
+            Function<PartIndex, PartPlacement> getPlacement,
+            Configuration configuration,
+            EventClock clock,
+            LongSupplier seeds) {
+        this.getPlacement = getPlacement;
+        this.seeds = seeds;
         burstSeeds =
-                new BurstSeeds(configuration.get(TransportSettings.BATCH_DELAY).multipliedBy(2));
+                new BurstSeeds(configuration.get(TransportSettings.BATCH_DELAY).multipliedBy(2), clock, seeds);
         maxListedSplitCount = configuration.get(SchedulingSettings.MAX_LISTED_SPLITS);
         limits = new Limits(
                 configuration.get(SchedulingSettings.FAN_IN),
@@ -84,11 +94,7 @@ public final class AttemptPlanner {
                         : request.tables().selectSplits(scan, splits);
                 scans.put(
                         fragment.id(),
-                        new ScanPlacement(
-                                selection,
-                                storage.getReplicaLocations()::getPlacement,
-                                view.getNumbering(),
-                                request.keepsFilesWhole()));
+                        new ScanPlacement(selection, getPlacement, view.getNumbering(), request.keepsFilesWhole()));
             }
         }
         return scans;
@@ -128,7 +134,7 @@ public final class AttemptPlanner {
                 requiredWorkers.put(fragment.id(), index);
             }
         }
-        long seed = ThreadLocalRandom.current().nextLong();
+        long seed = seeds.getAsLong();
         return new LayoutSpec(request.plan().fragments(), scans, requiredWorkers, workers, limits, seed);
     }
 

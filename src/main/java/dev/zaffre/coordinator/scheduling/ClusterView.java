@@ -1,8 +1,8 @@
 package dev.zaffre.coordinator.scheduling;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.EventClock;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.dispatch.layout.WorkerNumbering;
@@ -11,9 +11,9 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A numbering of the workers. Workers fetch a view once, so that the start of a query need not tell them addresses. The health of
@@ -26,15 +26,20 @@ public final class ClusterView {
     /** A worker is slow if its scans take this many times as long as the median worker's. */
     private static final double SLOW_FACTOR = 1.2;
 
+    private static final Duration SLOW_WORKERS_LIFETIME = Duration.ofSeconds(1);
+
     private final long id;
     private final List<WorkerSession> members;
     private final WorkerNumbering numbering;
     private final long medianJoinNanos;
-    private final Supplier<byte[]> slowWorkers =
-            Suppliers.memoizeWithExpiration(this::findSlowWorkers, Duration.ofSeconds(1));
+    private final EventClock clock;
+    private volatile @Nullable SlowWorkers slowWorkers;
+
+    private record SlowWorkers(BitSet indexes, long nanos) {}
 
     /** {@code members} are in the order of their ids. */
-    ClusterView(long id, List<WorkerSession> members) {
+    ClusterView(long id, List<WorkerSession> members, EventClock clock) {
+        this.clock = clock;
         this.id = id;
         this.members = members;
         numbering = new WorkerNumbering(Lists.transform(members, WorkerSession::getId));
@@ -79,7 +84,7 @@ public final class ClusterView {
             }
             maxShare = (byte) Math.max(maxShare, shares[index]);
         }
-        long nowNanos = System.nanoTime();
+        long nowNanos = clock.getNanos();
         for (int index = 0; index < shares.length; index++) {
             WorkerSession member = members.get(index);
             if (shares[index] == maxShare) {
@@ -92,7 +97,7 @@ public final class ClusterView {
         if (requiresWorker && IntStream.range(0, shares.length).allMatch(index -> shares[index] == WorkerStates.LOST)) {
             throw new ZaffreException(ErrorCode.WORKER_LOST, "No worker has joined the coordinator");
         }
-        return new WorkerStates(shares, taskLimits, slowWorkers.get());
+        return new WorkerStates(shares, taskLimits, getSlowWorkers(nowNanos).toByteArray());
     }
 
     private boolean hasUnresponsiveMember() {
@@ -108,13 +113,22 @@ public final class ClusterView {
                 : WorkerStates.AVOIDED;
     }
 
-    private byte[] findSlowWorkers() {
+    private BitSet getSlowWorkers(long nowNanos) {
+        SlowWorkers cached = slowWorkers;
+        if (cached == null || nowNanos - cached.nanos() > SLOW_WORKERS_LIFETIME.toNanos()) {
+            cached = new SlowWorkers(findSlowWorkers(), nowNanos);
+            slowWorkers = cached;
+        }
+        return cached.indexes();
+    }
+
+    private BitSet findSlowWorkers() {
         ToLongFunction<WorkerSession> latency = WorkerSession::getScanLatencyNanos;
         double maxNanos = WorkerSession.computeMedian(members, latency) * SLOW_FACTOR;
         BitSet indexes = new BitSet();
         IntStream.range(0, members.size())
                 .filter(index -> latency.applyAsLong(members.get(index)) > maxNanos)
                 .forEach(indexes::set);
-        return indexes.toByteArray();
+        return indexes;
     }
 }

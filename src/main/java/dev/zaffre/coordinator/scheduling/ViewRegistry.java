@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.EventClock;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.coordinator.cluster.WorkerSession;
@@ -18,8 +19,8 @@ import dev.zaffre.dispatch.layout.WorkerStates;
 import dev.zaffre.table.metadata.PartIndex;
 import dev.zaffre.table.placement.PartPlacement;
 import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.HandlerRegistry;
 import dev.zaffre.transport.Response;
-import dev.zaffre.transport.Transport;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -41,20 +42,23 @@ public final class ViewRegistry {
     private static final int MAX_INLINE_GROUP_COUNT = 16;
 
     private final Membership membership;
+    private final EventClock clock;
 
     @GuardedBy("this")
     private final Set<ClusterView> usedViews = Collections.newSetFromMap(new WeakHashMap<>());
 
     @GuardedBy("this")
-    private ClusterView view = new ClusterView(0, List.of());
+    private ClusterView view;
 
     @GuardedBy("this")
     private long viewVersion;
 
     @GuardedBy("this")
-    private long createdNanos = System.nanoTime();
+    private long createdNanos;
 
-    public ViewRegistry(Transport transport, Membership membership) {
+    public ViewRegistry(HandlerRegistry transport, Membership membership, EventClock clock) {
+        this.clock = clock;
+        view = new ClusterView(0, List.of(), clock);
         this.membership = membership;
 
         transport.registerSyncHandler(ControlMessages.GET_MEMBERS, this::listMembers);
@@ -71,10 +75,10 @@ public final class ViewRegistry {
         long version = membership.getVersion();
         long size = view.getMembers().size();
         if (version != viewVersion
-                && (current || System.nanoTime() - createdNanos >= size * size * MIN_AGE_NANOS_PER_PAIR)) {
-            view = new ClusterView(view.getId() + 1, chooseMembers(view.getMembers()));
+                && (current || clock.getNanos() - createdNanos >= size * size * MIN_AGE_NANOS_PER_PAIR)) {
+            view = new ClusterView(view.getId() + 1, chooseMembers(view.getMembers()), clock);
             viewVersion = version;
-            createdNanos = System.nanoTime();
+            createdNanos = clock.getNanos();
             usedViews.add(view);
         }
         return view;

@@ -36,7 +36,7 @@ record BuildRunner(
         CompletableFuture<List<List<Object>>> rows = new CompletableFuture<>();
         QueryScope scope = new QueryScope(owner, services.clock(), retryBudgets.get());
         var _ = rows.whenComplete((_, _) -> scope.cancel());
-        TableSnapshot tables = services.storage().pinTablesWithoutLease();
+        TableSnapshot tables = services.buildTables().get();
         CollectingTarget target = new CollectingTarget(plan.getRoot().root().getOutputTypes());
         var _ = CompletableFuture.completedFuture(plan)
                 .thenComposeAsync(

@@ -13,6 +13,8 @@ import dev.zaffre.coordinator.admission.BandwidthBudget;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.attempt.AttemptRunner;
 import dev.zaffre.coordinator.attempt.Hedging;
+import dev.zaffre.coordinator.attempt.HostedRootTask;
+import dev.zaffre.coordinator.attempt.StartFlusher;
 import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.coordinator.history.SystemTables;
 import dev.zaffre.coordinator.query.PreparedQuery;
@@ -37,12 +39,14 @@ import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.transport.Transport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /** Plans SQL and runs it on the workers. */
 public final class DistributedEngine implements QueryEngine, QueryCatalog {
     private final ExecutionServices services;
+    private final CoordinatorStorage storage;
     private final ClusterCatalog catalog;
     private final QueryPlanner planner;
 
@@ -56,6 +60,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
             SystemTables systemTables,
             Configuration configuration,
             Metrics metrics) {
+        this.storage = storage;
         ImageDirectory images = new ImageDirectory(
                 transport, configuration, metrics, this::runSharedBuild, () -> listLiveWorkers(membership));
         EventClock clock = SystemClock.INSTANCE;
@@ -64,16 +69,26 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
         membership.trackHealth(health, workerId -> findRack(storage, workerId));
         services = new ExecutionServices(
                 clock,
-                storage,
+                storage.getReplicaLocations(),
+                storage::pinTablesWithoutLease,
                 images,
                 lookups.getTimeout(),
                 health,
-                new ViewRegistry(transport, membership),
-                new AttemptPlanner(storage, configuration),
-                new AttemptRunner(transport, host, membership),
+                new ViewRegistry(transport, membership, clock),
+                new AttemptPlanner(
+                        storage.getReplicaLocations()::getPlacement,
+                        configuration,
+                        clock,
+                        () -> ThreadLocalRandom.current().nextLong()),
+                new AttemptRunner(
+                        transport,
+                        transport.getSelf().incarnation(),
+                        new StartFlusher(transport::flushBatches, clock::getNanos),
+                        HostedRootTask.createFactory(host),
+                        membership),
                 new Hedging(configuration, metrics),
                 memoryPressure,
-                new AdmissionController(configuration, memoryPressure),
+                new AdmissionController(configuration, memoryPressure, clock),
                 new BandwidthBudget(configuration.get(SpoolSettings.BACKGROUND_RATE), clock::getNanos));
         storage.setVersionPreparer(this::prepareImages);
         storage.setLookupTables(lookups::hasTable);
@@ -102,7 +117,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
     }
 
     private PinnedPlan planStatement(User user, SqlStatement statement, Replanner replanner) {
-        TableSnapshot tables = services.storage().pinTables(statement);
+        TableSnapshot tables = storage.pinTables(statement);
         try {
             return new PinnedPlan(
                     catalog.planWith(user, tables, () -> planner.plan(statement)),
@@ -127,13 +142,13 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
 
     @Override
     public StatementDescription describeStatement(User user, SqlStatement statement) {
-        try (TableSnapshot tables = services.storage().pinTables(statement)) {
+        try (TableSnapshot tables = storage.pinTables(statement)) {
             return catalog.planWith(user, tables, () -> planner.describe(statement));
         }
     }
 
     private <T> T readCatalog(User user, Supplier<T> reader) {
-        try (TableSnapshot tables = services.storage().pinTables()) {
+        try (TableSnapshot tables = storage.pinTables()) {
             return catalog.planWith(user, tables, reader);
         }
     }

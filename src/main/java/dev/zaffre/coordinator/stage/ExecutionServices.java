@@ -10,13 +10,20 @@ import dev.zaffre.coordinator.retry.RetryBudget;
 import dev.zaffre.coordinator.retry.WorkerHealth;
 import dev.zaffre.coordinator.scheduling.AttemptPlanner;
 import dev.zaffre.coordinator.scheduling.ViewRegistry;
-import dev.zaffre.table.metadata.CoordinatorStorage;
+import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.placement.ReplicaLocations;
 import java.time.Duration;
+import java.util.function.Supplier;
 
-/** What all plan executions of a coordinator share. */
+/**
+ * What all plan executions of a coordinator share.
+ *
+ * @param buildTables pins the tables for the build of an image
+ */
 public record ExecutionServices(
         EventClock clock,
-        CoordinatorStorage storage,
+        ReplicaLocations replicas,
+        Supplier<TableSnapshot> buildTables,
         ImageDirectory images,
         Duration lookupTimeout,
         WorkerHealth health,

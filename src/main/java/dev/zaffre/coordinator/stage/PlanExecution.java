@@ -317,11 +317,10 @@ final class PlanExecution {
         if (copyLoss != null
                 && (stage.kind() == StageKind.QUERY || stage.kind() == StageKind.WRITE)
                 && LostViewFailure.hasOutdatedStates(
-                        plan, tables, stage.services().storage().getReplicaLocations())
+                        plan, tables, stage.services().replicas())
                 && target.tryDiscardRows()) {
             throw new LostViewFailure(copyLoss);
         }
-        scope.countRetry();
         target.prepareRetry();
         placer.setCompleteSplits(target.getCompleteSplits());
         acknowledgement.complete(null);
@@ -338,11 +337,16 @@ final class PlanExecution {
                 stage.services().memoryPressure().recordRejection(getWorkload(), memoryWait.elapsed());
             }
             return scope.await(admission.awaitRetry(acknowledgement), placer::checkOutage)
-                    .thenApply(_ -> State.AWAITING_IMAGES);
+                    .thenApply(_ -> beginRetry());
         }
         images.releaseLeaseUnlessIntact();
         memoryWait.reset();
-        return scope.waitUntil(retry::checkDue).thenApply(_ -> State.AWAITING_IMAGES);
+        return scope.waitUntil(retry::checkDue).thenApply(_ -> beginRetry());
+    }
+
+    private State beginRetry() {
+        scope.countRetry();
+        return State.AWAITING_IMAGES;
     }
 
     private CompletableFuture<State> suspendUntilAwaited(ResultTarget target) {
@@ -375,7 +379,7 @@ final class PlanExecution {
 
     private Set<String> findAvoidableDrainedWorkers() {
         return tables.findAvoidableDrainedWorkers(
-                plan.collectTableNames(), stage.services().storage().getReplicaLocations());
+                plan.collectTableNames(), stage.services().replicas());
     }
 
     /** Runs a primary attempt and its backups, and returns FINISHED, BACKING_OFF or SUSPENDED. */

@@ -2,6 +2,7 @@ package dev.zaffre.coordinator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.common.SystemClock;
 import dev.zaffre.dispatch.ControlMessages.Heartbeat;
 import dev.zaffre.dispatch.ControlMessages.Join;
 import dev.zaffre.testing.Polling;
@@ -29,6 +30,7 @@ class WorkerSessionTest {
             .map(transport -> new WorkerSession(
                     transport.connect(transport.getAddress()),
                     new Join(transport.getAddress(), 1, 1 << 30, false),
+                    SystemClock.INSTANCE,
                     _ -> false,
                     failedDiskWorkerIds::contains))
             .toList();

@@ -2,6 +2,7 @@ package dev.zaffre.coordinator.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.common.SystemClock;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.Join;
@@ -24,7 +25,7 @@ class ClusterViewTest {
             .toList();
     private final List<WorkerSession> workers =
             transports.stream().map(ClusterViewTest::createSession).toList();
-    private final ClusterView view = new ClusterView(1, workers);
+    private final ClusterView view = new ClusterView(1, workers, SystemClock.INSTANCE);
 
     @AfterEach
     void closeTransports() {
@@ -60,6 +61,6 @@ class ClusterViewTest {
         var _ = connection
                 .call(ControlMessages.JOIN, join, Duration.ofMinutes(1))
                 .join();
-        return new WorkerSession(connection, join, _ -> false, _ -> false);
+        return new WorkerSession(connection, join, SystemClock.INSTANCE, _ -> false, _ -> false);
     }
 }
