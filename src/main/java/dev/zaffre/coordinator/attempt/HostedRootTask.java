@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.attempt;
 
+import dev.zaffre.common.Work;
 import dev.zaffre.dispatch.ControlMessages.Usage;
 import dev.zaffre.dispatch.LocalAttempt;
 import dev.zaffre.dispatch.NodeBindings;
@@ -61,8 +62,8 @@ public record HostedRootTask(LocalAttempt tasks) implements RootTask {
     }
 
     @Override
-    public long getProducerCpuNanos() {
-        return tasks.getProducerCpuNanos();
+    public Work getProducerWork() {
+        return tasks.getProducerWork();
     }
 
     private record RootBindings(Function<OperatorContext, FrameSink> resultSink) implements NodeBindings {

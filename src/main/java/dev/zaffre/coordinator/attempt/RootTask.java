@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.attempt;
 
+import dev.zaffre.common.Work;
 import dev.zaffre.dispatch.ControlMessages.AttemptSpec;
 import dev.zaffre.dispatch.ControlMessages.Usage;
 import dev.zaffre.dispatch.layout.TaskLayout;
@@ -29,5 +30,5 @@ public interface RootTask {
 
     Usage getUsage();
 
-    long getProducerCpuNanos();
+    Work getProducerWork();
 }

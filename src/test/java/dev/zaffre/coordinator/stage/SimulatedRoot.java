@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.stage;
 
+import dev.zaffre.common.Work;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.attempt.RootTask;
 import dev.zaffre.coordinator.scheduling.ClusterView;
@@ -175,7 +176,7 @@ final class SimulatedRoot implements RootTask {
     }
 
     @Override
-    public long getProducerCpuNanos() {
-        return 0;
+    public Work getProducerWork() {
+        return Work.NONE;
     }
 }
