@@ -24,6 +24,7 @@ public final class StatementRunner {
     private final OptionalLong pageSize;
     private final PrintWriter errorOutput;
     private final boolean showsProgress;
+    private final SessionSettings settings = new SessionSettings();
     private volatile @Nullable ResultReader<?> runningReader;
     private volatile boolean isCancelled;
     private @Nullable Destination lastWrittenDestination;
@@ -45,6 +46,9 @@ public final class StatementRunner {
     /** Returns the number of rows. */
     public long runStatement(String sql, Destination destination) throws IOException {
         isCancelled = false;
+        if (settings.tryApplyStatement(sql, client)) {
+            return 0;
+        }
         if (destination.format() == OutputFormat.PARQUET
                 && (!destination.isFile() || destination.equals(lastWrittenDestination))) {
             throw new ZaffreException(
@@ -82,7 +86,7 @@ public final class StatementRunner {
 
     private <T> long printResult(String sql, ResultPrinter<T> printer, Destination destination) throws IOException {
         try (ResultReader<T> reader =
-                        client.readResult(QueryRequest.of(sql).withDurable(isDurable), printer.getDecoder(), pageSize);
+                        client.readResult(QueryRequest.of(sql).withDurable(isDurable).withSettings(settings.getValues()), printer.getDecoder(), pageSize);
                 ProgressLine progress = new ProgressLine(reader, errorOutput)) {
             runningReader = reader;
             if (isCancelled) {
