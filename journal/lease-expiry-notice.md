@@ -28,3 +28,18 @@ confirm it after 7 s. A fault test asserted that confirmation. It now cuts the w
 Voters that `cluster recover` has fenced wait for its coordinator. Letting them resume after a timeout loses changes: a coordinator that is only paused or
 cut off starts its epoch from the logs that it has read. Agreeing on the recovery's fate needs a majority of the voters, whose absence is the reason for
 the command. So this stays with the operator, who sees the command fail and repeats it.
+
+## First changes on starved CPUs
+
+The audits saw first changes of over 15 s after a start. One run of each case, with two coordinators and four workers on three cores of a busy machine, without
+`node.warm_up`, timed a one-row `INSERT` just after the start. The busy loops leave the nodes roughly a tenth of those cores.
+
+| busy loops | the leading coordinator | first insert | second insert |
+| --- | --- | --- | --- |
+| 0 | runs | 2.3 s, in which the nodes used 7 CPU seconds | 0.8 s |
+| 0 | is killed | 10.8 s | 0.6 s |
+| 30 | runs | 41 s, 14 CPU seconds | 16 s |
+| 30 | is killed | 55 s | 9 s |
+
+The loss costs the election and the lease, and nothing else. The rest follows the share of the CPU that the cold processes get. The election could overlap the lease if the
+writer sent its notice before the commit, but the notice would then have to name a holder instead of a version. That saves 3 s of 10.5, and was not built.

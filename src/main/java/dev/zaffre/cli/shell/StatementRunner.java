@@ -85,8 +85,10 @@ public final class StatementRunner {
     }
 
     private <T> long printResult(String sql, ResultPrinter<T> printer, Destination destination) throws IOException {
-        try (ResultReader<T> reader =
-                        client.readResult(QueryRequest.of(sql).withDurable(isDurable).withSettings(settings.getValues()), printer.getDecoder(), pageSize);
+        try (ResultReader<T> reader = client.readResult(
+                        QueryRequest.of(sql).withDurable(isDurable).withSettings(settings.getValues()),
+                        printer.getDecoder(),
+                        pageSize);
                 ProgressLine progress = new ProgressLine(reader, errorOutput)) {
             runningReader = reader;
             if (isCancelled) {

@@ -20,8 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SessionSettingsTest {
     @Test
-    void setAndResetApplyToLaterStatementsUnlessTheyAreRefused(@TempDir Path dataDirectory, @TempDir Path stateDirectory)
-            throws IOException {
+    void setAndResetApplyToLaterStatementsUnlessTheyAreRefused(
+            @TempDir Path dataDirectory, @TempDir Path stateDirectory) throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         StringWriter errorOutput = new StringWriter();
         try (TestCluster cluster = TestCluster.start(dataDirectory, stateDirectory, 1, List.of(), Map.of());
@@ -39,7 +39,8 @@ class SessionSettingsTest {
                             SELECT current_setting('use_materialized_views') AS b;
                             """)));
         }
-        assertThat(output.toString(StandardCharsets.UTF_8)).isEqualTo("a,b,c\nAsia/Tokyo,off,set\na,b\nUTC,off\nb\non\n");
+        assertThat(output.toString(StandardCharsets.UTF_8))
+                .isEqualTo("a,b,c\nAsia/Tokyo,off,set\na,b\nUTC,off\nb\non\n");
         assertThat(errorOutput.toString()).hasLineCount(2).contains("Mars/Olympus", "work_mem");
     }
 }

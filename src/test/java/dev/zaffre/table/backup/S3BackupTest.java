@@ -32,8 +32,10 @@ class S3BackupTest {
         Path data = Files.createDirectory(directory.resolve("data"));
         Path noData = Files.createDirectory(directory.resolve("no-data"));
         new DatasetGenerator(new DatasetSpec(5, 2_000, 100, 100), Shard.WHOLE).generate(data, 2);
-        try (TestCluster source = TestCluster.start(data, directory.resolve("source"), 2, List.of(), server.getSettings());
-                TestCluster target = TestCluster.start(noData, directory.resolve("target"), 1, List.of(), server.getSettings())) {
+        try (TestCluster source =
+                        TestCluster.start(data, directory.resolve("source"), 2, List.of(), server.getSettings());
+                TestCluster target =
+                        TestCluster.start(noData, directory.resolve("target"), 1, List.of(), server.getSettings())) {
             BackupRequest request = new BackupRequest(location, 1 << 30, 1);
             BackupResult first = call(source, BackupMessages.CREATE_BACKUP, request);
             fetchRows(source, "DROP TABLE store");
@@ -44,7 +46,8 @@ class S3BackupTest {
             assertThat(second.deletedNames()).containsExactly(first.backup().name());
             assertThat(server.getStore().listObjects(location + "/files")).hasSize(2 * (first.copiedFileCount() - 1));
             assertThat(fetchRows(target, QUERIES)).isEqualTo(fetchRows(source, QUERIES));
-            assertThatThrownBy(() -> call(source, BackupMessages.CREATE_BACKUP, new BackupRequest("s3://absent/x", 1, 0)))
+            assertThatThrownBy(
+                            () -> call(source, BackupMessages.CREATE_BACKUP, new BackupRequest("s3://absent/x", 1, 0)))
                     .hasMessageContaining("s3://absent/x");
         }
     }
