@@ -5,6 +5,7 @@ import dev.zaffre.common.Metrics;
 import dev.zaffre.common.Node;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.NodeOptions;
+import dev.zaffre.common.NodeSettings;
 import dev.zaffre.coordinator.access.Authenticator;
 import dev.zaffre.coordinator.admission.QueryOwners;
 import dev.zaffre.coordinator.cluster.Membership;
@@ -28,6 +29,7 @@ import dev.zaffre.table.metadata.CoordinatorStorage;
 import dev.zaffre.transport.Transport;
 import dev.zaffre.transport.http.ConnectionLimiter;
 import dev.zaffre.transport.http.HttpServer;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -50,6 +52,7 @@ public final class Coordinator implements Node {
     private final PostgresApi postgresApi;
     private final HttpServer httpServer;
     private final PlannerWarmUp warmUp = new PlannerWarmUp();
+    private final StatementWarmUp statementWarmUp;
     private final int minimumWorkerCount;
     private final CompletableFuture<Long> jitWarmUpEndNanos;
 
@@ -90,9 +93,13 @@ public final class Coordinator implements Node {
         WriteEngine statements = new WriteEngine(engine, storage, membership, new QueryOwners(configuration));
         peers = new PeerCoordinators(transport, options.coordinators(), membership::hasWorkers);
         spool = new Spool(options.directory().resolve("spool"), configuration, metrics);
+        statementWarmUp = new StatementWarmUp(
+                options.directory(),
+                jitWarmUp.isDone() ? Duration.ZERO : configuration.get(NodeSettings.WARM_UP),
+                configuration);
         registry = new QueryRegistry(
-                warmUp.stopOnFirstQuery(
-                        peers.refuseWithoutWorkers(LookupPrefetch.prefetchBarriers(statements, membership))),
+                warmUp.stopOnFirstQuery(statementWarmUp.sampleStatements(
+                        peers.refuseWithoutWorkers(LookupPrefetch.prefetchBarriers(statements, membership)))),
                 spool,
                 configuration,
                 metrics);
@@ -110,6 +117,7 @@ public final class Coordinator implements Node {
                 api);
         postgresApi =
                 new PostgresApi(systemTables, authenticator, registry, statements, options.directory(), configuration);
+        statementWarmUp.start(engine, this::canRunQueries);
         httpServer = new HttpServer(options, metrics, this::isReady, threadCount, monitor, limiter, postgresApi);
     }
 
@@ -137,6 +145,7 @@ public final class Coordinator implements Node {
     @Override
     public void close() {
         warmUp.stop();
+        statementWarmUp.close();
         httpServer.close();
         api.close();
         registry.close();
@@ -151,6 +160,10 @@ public final class Coordinator implements Node {
     }
 
     private boolean isReady() {
+        return statementWarmUp.hasEnded() && canRunQueries();
+    }
+
+    private boolean canRunQueries() {
         long warmWorkerCount = membership.listWorkers().stream()
                 .filter(worker -> !worker.isWarmingUp())
                 .count();

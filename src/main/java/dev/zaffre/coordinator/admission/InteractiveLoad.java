@@ -1,6 +1,9 @@
 package dev.zaffre.coordinator.admission;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.EventClock;
+import dev.zaffre.coordinator.scheduling.SchedulingSettings;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
@@ -29,6 +32,9 @@ public final class InteractiveLoad {
 
     /** Without any delay of interactive queries, the batch load rises from its minimum to its maximum in this time. */
     private static final double BATCH_RAMP_SECONDS = 10;
+
+    /** Of {@code coordinator.max_queue_wait}. In an overload, a backlog only makes every query late. */
+    private static final int OVERLOAD_WAIT_DIVISOR = 200;
 
     private final LongSupplier clock;
     private final double maxDelaySeconds;
@@ -75,11 +81,18 @@ public final class InteractiveLoad {
      * @param maxDelay what a query may wait in an overload, in addition to twice the usual response time
      * @param minAdmittedCount this many queries are never an overload
      */
-    public InteractiveLoad(LongSupplier clock, Duration maxDelay, int minAdmittedCount) {
+    InteractiveLoad(LongSupplier clock, Duration maxDelay, int minAdmittedCount) {
         this.clock = clock;
         this.minAdmittedCount = minAdmittedCount;
         maxDelaySeconds = maxDelay.toNanos() / 1e9;
         tickNanos = clock.getAsLong();
+    }
+
+    public static InteractiveLoad create(Configuration configuration, EventClock clock) {
+        return new InteractiveLoad(
+                clock::getNanos,
+                configuration.get(SchedulingSettings.MAX_QUEUE_WAIT).dividedBy(OVERLOAD_WAIT_DIVISOR),
+                configuration.get(SchedulingSettings.RUNNING_SMALL_QUERIES));
     }
 
     synchronized void addQuery() {

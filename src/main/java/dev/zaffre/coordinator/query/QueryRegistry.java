@@ -6,6 +6,7 @@ import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeSettings;
+import dev.zaffre.common.SystemClock;
 import dev.zaffre.common.Timeouts;
 import dev.zaffre.common.Timers;
 import dev.zaffre.common.Workload;
@@ -13,6 +14,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.admission.ConcurrencyLimits;
 import dev.zaffre.coordinator.admission.FairQuota.Reservation;
+import dev.zaffre.coordinator.admission.PlanningBacklog;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.admission.QueryOwners;
 import dev.zaffre.coordinator.query.Query.Submission;
@@ -80,6 +82,7 @@ public final class QueryRegistry implements AutoCloseable {
     private final QueryQuotas quotas;
     private final ConcurrencyLimits concurrencyLimits;
     private final PlanningScheduler planningScheduler;
+    private final PlanningBacklog planningBacklog;
     private final ScheduledExecutorService timer;
     private final LongAdder admittedCount;
     private final LongAdder refusedCount;
@@ -106,6 +109,7 @@ public final class QueryRegistry implements AutoCloseable {
         owners = new QueryOwners(configuration);
         quotas = new QueryQuotas(configuration, metrics);
         concurrencyLimits = new ConcurrencyLimits(configuration.get(SchedulingSettings.MAX_QUEUE_WAIT));
+        planningBacklog = new PlanningBacklog(configuration, SystemClock.INSTANCE);
         planningScheduler = new PlanningScheduler(configuration.get(NodeSettings.CPU_COUNT));
         timer = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("query-timer").daemon().factory());
@@ -282,16 +286,20 @@ public final class QueryRegistry implements AutoCloseable {
     private void schedulePlanning(
             QueryOwner owner, SqlStatement statement, Runnable task, CompletableFuture<?> future) {
         long length = statement.computeLength();
+        CompletableFuture<Boolean> planningStart = new CompletableFuture<>();
         try {
+            var _ = planningStart.thenRun(planningBacklog.addStatement(owner));
             Reservation heap = quotas.reserveHeap(
                     owner,
                     length <= PlanningScheduler.MAX_SHORT_LENGTH,
                     SUBMISSION_HEAP_BYTES + statement.estimateHeapBytes());
             planningScheduler.schedulePlanning(owner, QueryOwner.hashStatement(statement.text()), length, () -> {
                 heap.close();
+                planningStart.complete(true);
                 task.run();
             });
         } catch (ZaffreException e) {
+            planningStart.complete(false);
             refuseSubmission(future, e);
         } catch (RejectedExecutionException _) {
             refuseSubmission(future, createShutdownError());

@@ -21,9 +21,6 @@ final class AdmissionController {
     /** An admitted interactive query must finish well within a client's usual timeout of a minute. */
     private static final int INTERACTIVE_WAIT_DIVISOR = 4;
 
-    /** In an overload, a backlog only makes every query late. */
-    private static final int OVERLOAD_WAIT_DIVISOR = 150;
-
     private final EventClock clock;
     private final QueryClassifier classifier;
     private final MemoryPressure memoryPressure;
@@ -45,8 +42,7 @@ final class AdmissionController {
         maxWait = configuration.get(SchedulingSettings.MAX_QUEUE_WAIT);
         int smallCount = configuration.get(SchedulingSettings.RUNNING_SMALL_QUERIES);
         int largeCount = configuration.get(SchedulingSettings.RUNNING_LARGE_QUERIES);
-        InteractiveLoad load =
-                new InteractiveLoad(clock::getNanos, maxWait.dividedBy(OVERLOAD_WAIT_DIVISOR), smallCount);
+        InteractiveLoad load = InteractiveLoad.create(configuration, clock);
         interactiveQueues = new ClassQueues(
                 clock, /* isInteractive= */ true, smallCount, maxWait.dividedBy(INTERACTIVE_WAIT_DIVISOR), load);
         batchQueues = new ClassQueues(clock, /* isInteractive= */ false, largeCount, maxWait, load);

@@ -3,6 +3,7 @@ package dev.zaffre.coordinator.admission;
 import static dev.zaffre.coordinator.admission.Owners.createOwner;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.common.Configuration;
 import dev.zaffre.common.SimulatedClock;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
@@ -109,6 +110,29 @@ class OverloadTest {
         assertThat(countBatchPermits()).isEqualTo(64L);
         runLoad(2, 80, 0);
         assertThat(countBatchPermits()).isEqualTo(4);
+    }
+
+    @Test
+    void aSaturatedPlannerKeepsAShortBacklog() {
+        PlanningBacklog backlog = new PlanningBacklog(Configuration.DEFAULTS, clock);
+        Queue<Runnable> statements = new ArrayDeque<>();
+        int maxSize = 0;
+        // The planner takes one statement in each step, of which the last half gets three.
+        for (int step = 0; step < 20_000; step++) {
+            for (int count = step < 10_000 ? step % 2 : 3; count > 0; count--) {
+                try {
+                    statements.add(backlog.addStatement(createOwner("ann", 1 + random.nextInt(4))));
+                } catch (ZaffreException _) {
+                    refusedCount++;
+                }
+            }
+            maxSize = Math.max(maxSize, statements.size());
+            Stream.ofNullable(statements.poll()).forEach(Runnable::run);
+            clock.advanceTime(STEP);
+        }
+
+        assertThat(maxSize).isLessThan(1000);
+        assertThat(refusedCount).isBetween(19_000, 20_000);
     }
 
     private long countBatchPermits() {
