@@ -155,7 +155,8 @@ public final class ChangeFeed {
             }
         }
         if (!isSettled || System.nanoTime() - rounds.getConfirmedNanos() > POLL_INTERVAL.toNanos() / 2) {
-            var _ = rounds.joinRound(System.nanoTime(), null);
+            // Any newer barrier of a parent ends an outage, which saves the round trip of a slow store.
+            var _ = rounds.joinRound(isAvailable ? System.nanoTime() : rounds.getConfirmedNanos() + 1, null);
         }
     }
 

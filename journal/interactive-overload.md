@@ -1,0 +1,28 @@
+# Overload and cold starts
+
+## Problem
+
+At three times the base rate, admitted dashboards took 19 s: admission refused an interactive query only when its wait reached 15 s. A backlog completes no more queries, and makes all of them late.
+After a restart, 64 batch queries started beside the first dashboards.
+
+## Refusing early
+
+| option | decision |
+| --- | --- |
+| Refuse above a wait of 0.5 s | No. It refuses a burst of 3,000 queries, the first seconds of a new cluster, and the stall after a worker's loss |
+| CoDel: refuse once the shortest wait has been too long for an interval | No. A stall looks the same, and at three times the capacity an interval of 1 s admits 2 s of backlog |
+| Serve the newest query first | No. An admitted query is never dropped, so the old ones would wait without a bound |
+| **Refuse while a backlog grows although queries end as fast as before** | Kept, in `InteractiveLoad`. The first refusal by the old limit starts the same state |
+
+`OverloadTest` simulates these cases. With the rule on the workers' queue alone, 2,400 further dashboards a second on `host` gave 726 refusals, 14,596 timeouts and a median of 6.3 s.
+The wrong guess was that the backlog forms before the workers. On two cores, the coordinator's log showed 24 s in the planner's queue, where admission, which follows planning, did not see it.
+`PlanningBacklog` applies the same rule there.
+
+## Cold starts
+
+- **Batch queries yield.** Their limit starts at `coordinator.running_large_queries`, and rises over 10 s while interactive queries keep up. A limit of 0 was rejected: a flood of
+  interactive queries would stop the batch work of other users. The effect of this alone was not measured.
+- **Real statements.** A coordinator saves samples of its dashboards, and runs them after a restart. They bypass the registry, so they are in no log, history or query counter.
+  A worker that restarts alone still has only the synthetic warm-up and its gradually rising share.
+- **The AOT cache stays out.** It needs linked classes to gain more than [2 to 3 s of class loading](cold-start.md#the-ahead-of-time-cache-and-one-core), and the Vector API's incubator module disables those.
+  Loading that module from the boot class path restores them, but needs experimental options and internal exports.
