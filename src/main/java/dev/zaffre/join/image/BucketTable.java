@@ -1,5 +1,6 @@
 package dev.zaffre.join.image;
 
+import dev.zaffre.columnar.Hashing;
 import dev.zaffre.memory.BlockCache;
 import dev.zaffre.memory.BlockChecksums;
 import dev.zaffre.memory.Buffer;
@@ -320,8 +321,9 @@ final class BucketTable implements WordTable {
         return (((hash >>> 8) << ATTEMPT_BITS) | attempt) << rowBits;
     }
 
+    /** The high half of the seed varies the distance between the salts of two attempts, because keys may have any one distance. */
     private long getSalt(int attempt) {
-        return (seed * MAX_ATTEMPT_COUNT + attempt) * 0x9E3779B97F4A7C15L;
+        return (seed * MAX_ATTEMPT_COUNT + attempt) * (0x9E3779B97F4A7C15L + 2 * Hashing.mix(seed >>> 32));
     }
 
     /** Returns a word whose lowest set bit is in the first tag that equals the tag of {@code hash}; 0 if none does. */

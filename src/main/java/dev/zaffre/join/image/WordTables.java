@@ -37,7 +37,7 @@ final class WordTables {
         long seed = 0;
         while (!inserter.test(new BucketTable(buckets, rowCount, seed, BlockChecksums.NONE))) {
             buckets.fill((byte) 0);
-            seed++;
+            seed += 1L << 32;
         }
         seedField.setLong(0, seed);
     }
