@@ -61,6 +61,23 @@ class PlanShapeTest {
     }
 
     @Test
+    void aRangeJoinBoundsAndAggregatesItsLargeInput() {
+        QueryPlan plan = plan("SELECT d.day, sum(s.amount) FROM (SELECT DISTINCT sale_date AS day FROM sales) d"
+                + " JOIN sales s ON s.sale_date BETWEEN d.day - 6 AND d.day WHERE d.day BETWEEN '2026-11-10' AND '2026-11-30' GROUP BY 1");
+
+        assertThat(PlanPrinter.print(plan))
+                .containsPattern("Scan sales\\[sale_date, amount].*'2026-11-04'.*'2026-11-30'.*\\s+Aggregate partial");
+    }
+
+    @Test
+    void aSelectiveFilterOfATableWithRepeatedKeysGetsAPrivateImage() {
+        QueryPlan plan = plan("SELECT count(*) FROM sales a JOIN sales b USING (customer_id)"
+                + " WHERE a.sale_date = '2026-11-01' AND b.sale_date = '2026-11-02'");
+
+        assertThat(plan.images()).noneMatch(ImageSpec.TableImage.class::isInstance);
+    }
+
+    @Test
     void correlatedAggregateReadsOnlyTheKeysOfTheOuterRows() {
         QueryPlan plan = plan("SELECT sale_id FROM sales s WHERE sale_date = '2026-11-01' AND store_id = 3"
                 + " AND amount > (SELECT avg(amount) FROM sales t WHERE t.customer_id = s.customer_id)");

@@ -1,5 +1,9 @@
 package dev.zaffre.sql.optimizer;
 
+import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.sql.logical.Types;
+import com.google.common.collect.Lists;
 import static dev.zaffre.plan.Expressions.findColumns;
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.reads;
@@ -28,25 +32,36 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Aggregates by the lookup key below a lookup join, where looking up each key once in the whole cluster costs less. */
+/**
+ * Aggregates by the join's columns below a lookup join, where looking up each key once in the whole cluster costs less, and below a
+ * join that no scan absorbs, where few groups remain.
+ */
 record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
+    /** The groups then stay in the CPU's caches. */
+    private static final double MAX_EARLY_GROUP_COUNT = 100_000;
+
+    private static final double MIN_ROWS_PER_EARLY_GROUP = 32;
+
+    /** With fewer, another exchange costs more than the join. */
+    private static final double MIN_EARLY_ROW_COUNT = 1_000_000;
+
     Relation rewrite(Relation relation) {
-        Relation rewritten = relation instanceof Aggregate aggregate ? pushBelowLookup(aggregate) : null;
+        Relation rewritten = relation instanceof Aggregate aggregate ? pushBelowJoin(aggregate) : null;
         return rewritten == null ? Relations.mapInputs(relation, this::rewrite) : rewritten;
     }
 
-    private @Nullable Relation pushBelowLookup(Aggregate aggregate) {
+    private @Nullable Relation pushBelowJoin(Aggregate aggregate) {
         Decomposition parts = Decomposition.of(aggregate.input());
         if (!(parts.base() instanceof Join join) || join.kind().preservesRight()) {
             return null;
         }
         JoinKey lookupKey = JoinKey.findLookupKey(join.right(), join.conditions());
-        if (lookupKey == null || findColumns(lookupKey.left()).isEmpty()) {
+        if (lookupKey == null ? !isCostlyJoin(join) : findColumns(lookupKey.left()).isEmpty()) {
             return null;
         }
-        BitSet lookupIds = Relations.findOutputs(join.right());
+        BitSet rightIds = Relations.findOutputs(join.right());
         // The early aggregation also sees rows that the join drops, so what it computes must not fail.
-        Predicate<Expression> isEarly = value -> !reads(value, lookupIds) && !Scalars.canFail(value);
+        Predicate<Expression> isEarly = value -> !reads(value, rightIds) && !Scalars.canFail(value);
         if (!Relations.listArguments(aggregate).stream().map(parts::inline).allMatch(isEarly)) {
             return null;
         }
@@ -57,24 +72,43 @@ record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
         late.keySet().retainAll(aggregate.keys());
         List<Expression> laterReads =
                 concatenate(concatenate(join.conditions(), parts.conjuncts()), substitute(aggregate.keys(), late));
-        List<ColumnReference> earlyKeys = columns.list(Relations.subtract(Relations.findIds(laterReads), lookupIds));
+        List<ColumnReference> earlyKeys = columns.list(Relations.subtract(Relations.findIds(laterReads), rightIds));
         Set<Expression> groupedValues = new HashSet<>(aggregate.keys());
-        if (join.kind() == JoinKind.INNER
+        if (lookupKey != null && join.kind() == JoinKind.INNER
                 && groupedValues.contains(lookupKey.right())
                 && lookupKey.left() instanceof ColumnReference) {
             groupedValues.add(lookupKey.left());
         }
-        boolean keepsGroups = groupedValues.containsAll(earlyKeys);
-        if (!isEagerPlanCheaper(aggregate, join, lookupKey, earlyKeys, keepsGroups)) {
+        boolean keepsGroups = lookupKey != null && groupedValues.containsAll(earlyKeys);
+        if (lookupKey == null ? !hasFewGroups(join.left(), earlyKeys) : !isEagerPlanCheaper(aggregate, join, lookupKey, earlyKeys, keepsGroups)) {
             return null;
         }
-        Function<Map<ColumnReference, Aggregation>, Relation> lookUpGroups = aggregations -> {
+        Function<Map<ColumnReference, Aggregation>, Relation> joinGroups = aggregations -> {
             Relation groups = rewrite(new Aggregate(Relations.extend(join.left(), early), earlyKeys, aggregations));
             return Relations.extend(Relations.filter(join.withInputs(groups, join.right()), parts.conjuncts()), late);
         };
         return keepsGroups
-                ? lookUpGroups.apply(aggregate.aggregations())
-                : aggregateAgain(aggregate, columns, lookUpGroups);
+                ? joinGroups.apply(aggregate.aggregations())
+                : aggregateAgain(aggregate, columns, joinGroups);
+    }
+
+    /** Returns whether {@code join} has no key, a computed one, or one with several rows in a stored table. */
+    private boolean isCostlyJoin(Join join) {
+        List<JoinKey> keys = JoinKey.list(join);
+        return join.kind().emitsRightColumns()
+                && (keys.isEmpty()
+                        || (join.right() instanceof Scan scan
+                                && (keys.stream().anyMatch(key -> !(key.left() instanceof ColumnReference && key.right() instanceof ColumnReference))
+                                        || estimator.repeatsKeys(scan, Lists.transform(keys, JoinKey::right)))));
+    }
+
+    /** Grouping would merge values that are equal but distinguishable, such as -0 and 0. */
+    private boolean hasFewGroups(Relation input, List<ColumnReference> keys) {
+        double rowCount = estimator.estimateRowCount(input);
+        return !keys.isEmpty()
+                && keys.stream().map(ColumnReference::type).noneMatch(type -> Types.isApproximate(type) || type.equals(Type.INTERVAL) || type.equals(Type.NUMERIC))
+                && rowCount >= MIN_EARLY_ROW_COUNT
+                && estimator.estimateGroupCount(input, keys) <= Math.min(MAX_EARLY_GROUP_COUNT, rowCount / MIN_ROWS_PER_EARLY_GROUP);
     }
 
     /** Returns {@code aggregate} as a merge of the finer groups that {@code finerGroups} creates for given aggregations. */

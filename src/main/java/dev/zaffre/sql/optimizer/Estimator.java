@@ -63,6 +63,9 @@ public final class Estimator {
     private static final double UNKNOWN_SELECTIVITY = 0.33;
     private static final double UNKNOWN_DISTINCT_COUNT = 1e12;
     private static final int UNKNOWN_STRING_SIZE = 32;
+    /** The filter of a smaller table is applied to its shared image faster than a private image is built. */
+    private static final long MIN_FACT_ROW_COUNT = 500_000;
+
     /** A table above the shared row limit gets a private image if its filter keeps less than this fraction. */
     private static final double SELECTIVE_FRACTION = 0.25;
 
@@ -107,6 +110,21 @@ public final class Estimator {
                 && (isShareable(scan.table())
                         || estimateRowCount(scan)
                                 > SELECTIVE_FRACTION * scan.table().rowCount());
+    }
+
+    /** Like {@link #shouldShareImage(Scan)}, unless each probe would meet many rows of its key that the filter of {@code scan} rejects. */
+    public boolean shouldShareImage(Scan scan, Collection<? extends Expression> keys) {
+        double rowCount = (double) scan.table().rowCount();
+        return shouldShareImage(scan)
+                && !(rowCount >= MIN_FACT_ROW_COUNT
+                        && estimateRowCount(scan) <= SELECTIVE_FRACTION * rowCount
+                        && repeatsKeys(scan, keys));
+    }
+
+    /** Returns whether the whole table of {@code scan} has several rows for each value of {@code keys}. */
+    boolean repeatsKeys(Scan scan, Collection<? extends Expression> keys) {
+        return (double) scan.table().rowCount()
+                >= 2 * keys.stream().mapToDouble(this::estimateDistinctCount).reduce(1, (a, b) -> a * b);
     }
 
     /** Returns whether few splits of the table of {@code scan} can have the middle value of {@code column}. */

@@ -13,28 +13,37 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a join condition such as {@code b.day = a.day - 364} implies: {@code target - source} is from {@code minimum} to {@code maximum}.
+ * What a join condition such as {@code b.day = a.day - 364} or {@code b.day <= a.day} implies: {@code target - source} is from {@code minimum} to {@code maximum}.
  * Both columns are dates, or both are integers.
  */
 record Shift(ColumnReference source, ColumnReference target, long minimum, long maximum) {
     /** Keeps sums of offsets far from an overflow. */
     private static final long MAX_OFFSET = 1 << 20;
 
+    private static final long UNBOUNDED = Long.MAX_VALUE;
+
     /** A column plus an offset from {@code minimum} to {@code maximum}, in days or as an integer. */
     private record Term(ColumnReference column, long minimum, long maximum) {}
 
-    /** Returns the shifts in both directions, unless {@code condition} has another form or no offset. */
+    /** Returns the shifts in both directions, unless {@code condition} has another form or is an equality without an offset. */
     static Stream<Shift> match(Expression condition) {
-        if (!(condition instanceof Call call) || call.function() != ScalarFunction.EQUAL) {
+        if (!(condition instanceof Call call) || !call.function().isComparison()) {
             return Stream.empty();
         }
         Term left = parseTerm(call.arguments().getFirst());
         Term right = parseTerm(call.arguments().getLast());
-        if (left == null || right == null || call.arguments().stream().allMatch(ColumnReference.class::isInstance)) {
+        ScalarFunction operator = call.function();
+        if (left == null || right == null || (operator == ScalarFunction.EQUAL && call.arguments().stream().allMatch(ColumnReference.class::isInstance))) {
             return Stream.empty();
         }
-        long minimum = left.minimum() - right.maximum();
-        long maximum = left.maximum() - right.minimum();
+        long minimum = switch (operator) {
+            case EQUAL, LESS_THAN, LESS_THAN_OR_EQUAL -> left.minimum() - right.maximum();
+            default -> -UNBOUNDED;
+        };
+        long maximum = switch (operator) {
+            case EQUAL, GREATER_THAN, GREATER_THAN_OR_EQUAL -> left.maximum() - right.minimum();
+            default -> UNBOUNDED;
+        };
         return Stream.of(
                 new Shift(left.column(), right.column(), minimum, maximum),
                 new Shift(right.column(), left.column(), -maximum, -minimum));
@@ -57,7 +66,7 @@ record Shift(ColumnReference source, ColumnReference target, long minimum, long 
 
     /** Returns nothing if the sum overflows. */
     private Stream<Expression> createBound(ScalarFunction operator, Expression value, long offset) {
-        if (!value.type().equals(source.type())) {
+        if (Math.abs(offset) == UNBOUNDED || !value.type().equals(source.type())) {
             return Stream.empty();
         }
         Expression sum = value.type().equals(Type.DATE)

@@ -1,5 +1,6 @@
 package dev.zaffre.sql.physical;
 
+import com.google.common.collect.Lists;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.sql.logical.JoinKey;
@@ -46,7 +47,7 @@ record JoinDistribution(Fragmenter fragmenter, Join join, List<ColumnReference> 
             return false;
         }
         Fragmenter.Options options = fragmenter.options;
-        if (join.right() instanceof Scan scan && fragmenter.estimator.shouldShareImage(scan) && hasStoredKeys()) {
+        if (join.right() instanceof Scan scan && hasStoredKeys() && fragmenter.estimator.shouldShareImage(scan, Lists.transform(JoinKey.list(join), JoinKey::right))) {
             double imageSize = estimateImageSize((double) scan.table().rowCount());
             if (options.avoidsBroadcasts()
                     ? MAX_SIZE_ERROR_FACTOR * imageSize > options.maxImageSize()
