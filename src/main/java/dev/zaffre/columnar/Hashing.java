@@ -47,8 +47,8 @@ public final class Hashing {
         Dictionary dictionary = vector.dictionary();
         if (dictionary != null) {
             foldCodes(vector.values(), nulls, dictionary, rowCount, hashes);
-        } else if (nulls == null && vector.getLayout() == Layout.STRING) {
-            foldStrings(vector.values(), rowCount, hashes);
+        } else if (vector.getLayout() == Layout.STRING) {
+            foldStrings(vector.values(), nulls, rowCount, hashes);
         } else if (vector.getLayout() == Layout.LONG) {
             if (nulls == null) {
                 foldLongs(vector.values(), rowCount, hashes);
@@ -92,9 +92,11 @@ public final class Hashing {
         }
     }
 
-    private static void foldStrings(Buffer strings, int rowCount, long[] hashes) {
+    private static void foldStrings(Buffer strings, @Nullable Buffer nulls, int rowCount, long[] hashes) {
         for (int row = 0; row < rowCount; row++) {
-            long word = Strings.hash(strings.getLong(2L * row), (int) strings.getLong(2L * row + 1));
+            long word = nulls != null && nulls.getByte(row) != 0
+                    ? NULL_WORD
+                    : Strings.hash(strings.getLong(2L * row), (int) strings.getLong(2L * row + 1));
             hashes[row] = fold(hashes[row], word);
         }
     }

@@ -140,6 +140,8 @@ class ExpectedValueTest {
                 "SELECT count(*) = 1 FROM numbers WHERE lpad(n::text, 32, '0')::uuid::bytea = '00000000-0000-0000-0000-000000000017'",
                 "SELECT UUID '00000000-0000-0000-0000-000000000017'::text::bytea = '00000000-0000-0000-0000-000000000017'",
                 "SELECT DATE '2024-01-01' + floor(n / 2) + ceil(n) * INTERVAL '1 day' = '2024-01-08' FROM numbers WHERE n = 5",
+                "SELECT bool_and(floor(x / 7) = floor(x::numeric(30, 2) / 7) AND floor(x / 1) = floor(x))"
+                        + " FROM (SELECT ((n - 20000) * 0.07)::numeric(12, 2) AS x FROM numbers) t",
                 "SELECT regexp_replace('éaac', 'a*', '<\\&>', 'g') = '<>é<aa><>c<>'",
                 "SELECT bool_and(to_char(to_timestamp(n * 9973), 'YYYY-MM-DD HH24:MI:SS') = to_timestamp(n * 9973)::timestamp::text)"
                         + " FROM numbers",

@@ -62,8 +62,9 @@ class PlanShapeTest {
 
     @Test
     void aRangeJoinBoundsAndAggregatesItsLargeInput() {
-        QueryPlan plan = plan("SELECT d.day, sum(s.amount) FROM (SELECT DISTINCT sale_date AS day FROM sales) d"
-                + " JOIN sales s ON s.sale_date BETWEEN d.day - 6 AND d.day WHERE d.day BETWEEN '2026-11-10' AND '2026-11-30' GROUP BY 1");
+        QueryPlan plan = plan(
+                "SELECT d.day, sum(s.amount) FROM (SELECT DISTINCT sale_date AS day FROM sales) d"
+                        + " JOIN sales s ON s.sale_date BETWEEN d.day - 6 AND d.day WHERE d.day BETWEEN '2026-11-10' AND '2026-11-30' GROUP BY 1");
 
         assertThat(PlanPrinter.print(plan))
                 .containsPattern("Scan sales\\[sale_date, amount].*'2026-11-04'.*'2026-11-30'.*\\s+Aggregate partial");

@@ -28,6 +28,10 @@ final class SelectingAccumulator extends NullSkippingAccumulator {
             addLongs(values.values(), count, groups, field, replacingSign < 0 ? -1 : 0);
             return;
         }
+        if (field.layout() == Layout.DOUBLE) {
+            addDoubles(values.values(), count, groups, field, replacingSign);
+            return;
+        }
         for (int row = 0; row < count; row++) {
             long group = groups[row];
             if (!field.isPresent(group)
@@ -40,6 +44,24 @@ final class SelectingAccumulator extends NullSkippingAccumulator {
     @Override
     public Vector read(long[] groups, int count, ScratchVector target) {
         return state.field().read(groups, count, target);
+    }
+
+    private static void addDoubles(Buffer values, int count, long[] groups, ValueField field, int replacingSign) {
+        int offset = field.offset();
+        for (int row = 0; row < count; row++) {
+            long group = groups[row];
+            double value = values.getDouble(row);
+            double selected = NativeMemory.getDouble(group + offset);
+            // The first test is false for NaN, and excludes most rows at less cost than the second.
+            boolean mayReplace = !(replacingSign > 0 ? value < selected : value > selected);
+            if (!field.isPresent(group)
+                    || (mayReplace
+                            && replacingSign != 0
+                            && Integer.signum(Double.compare(value, selected)) == replacingSign)) {
+                NativeMemory.setLong(group + offset, values.getLong(row));
+                field.setPresent(group);
+            }
+        }
     }
 
     /** Keeps the value that is largest after XOR with {@code inversion}. */

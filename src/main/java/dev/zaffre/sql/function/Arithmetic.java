@@ -6,15 +6,20 @@ import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.columnar.Int128;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.Types;
 import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
 /** The result types of arithmetic on numbers that have a type. Sums and products of exact numbers are exact. */
 final class Arithmetic {
+    private static final int MAX_BINNED_PRECISION = 15;
+
     private Arithmetic() {}
 
     static Expression bind(ScalarFunction operator, Expression left, Expression right) {
@@ -109,8 +114,36 @@ final class Arithmetic {
         if (function == ScalarFunction.SIGN) {
             return call(function, Type.decimal(1, 0), number);
         }
+        Expression quotient = function == ScalarFunction.FLOOR ? tryDivideIntegers(number) : null;
+        if (quotient != null) {
+            return quotient;
+        }
         int digitCount = type.equals(Type.NUMERIC) ? Type.MAX_PRECISION : Types.countIntegerDigits(type) + 1;
         return type.isInteger() ? castToDecimal(number) : call(function, Types.createDecimal(digitCount, 0), number);
+    }
+
+    /**
+     * Returns the floor of {@code number} without a NUMERIC, if that divides a short decimal by a positive integer constant, as the bins of
+     * a histogram do. Such a quotient has too few digits to be rounded to a whole number.
+     */
+    private static @Nullable Expression tryDivideIntegers(Expression number) {
+        if (!(number instanceof Call call)
+                || call.function() != ScalarFunction.DIVIDE
+                || !call.type().equals(Type.NUMERIC)
+                || call.arguments().getFirst().type().kind() != Type.Kind.DECIMAL
+                || call.arguments().getFirst().type().precision() > MAX_BINNED_PRECISION
+                || !(call.arguments().getLast() instanceof Literal literal
+                        && literal.getValue() instanceof Long divisor)
+                || divisor < 1
+                || divisor > Integer.MAX_VALUE) {
+            return null;
+        }
+        Expression whole =
+                bindWholeNumber(ScalarFunction.FLOOR, call.arguments().getFirst());
+        // An offset that is a multiple of the divisor makes the dividend positive, so that the division rounds down.
+        long offset = Math.ceilDiv(Int128.getPowerOfTen(MAX_BINNED_PRECISION), divisor);
+        Expression shifted = divide(add(cast(whole, Type.BIGINT), toLiteral(offset * divisor)), toLiteral(divisor));
+        return cast(subtract(shifted, toLiteral(offset)), whole.type());
     }
 
     /** Converts an integer to the narrowest DECIMAL that holds every value of its type, and returns any other {@code number}. */

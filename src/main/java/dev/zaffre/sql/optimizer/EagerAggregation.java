@@ -1,14 +1,12 @@
 package dev.zaffre.sql.optimizer;
 
-import dev.zaffre.sql.logical.Relation.Scan;
-import dev.zaffre.columnar.Type;
-import dev.zaffre.sql.logical.Types;
-import com.google.common.collect.Lists;
 import static dev.zaffre.plan.Expressions.findColumns;
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.reads;
 import static dev.zaffre.sql.logical.Scalars.substitute;
 
+import com.google.common.collect.Lists;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.sql.logical.ColumnRegistry;
@@ -19,8 +17,10 @@ import dev.zaffre.sql.logical.Relation.Aggregate;
 import dev.zaffre.sql.logical.Relation.Aggregation;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
+import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.logical.Types;
 import dev.zaffre.sql.optimizer.CostModel.KeyedRows;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -56,7 +56,9 @@ record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
             return null;
         }
         JoinKey lookupKey = JoinKey.findLookupKey(join.right(), join.conditions());
-        if (lookupKey == null ? !isCostlyJoin(join) : findColumns(lookupKey.left()).isEmpty()) {
+        if (lookupKey == null
+                ? !isCostlyJoin(join)
+                : findColumns(lookupKey.left()).isEmpty()) {
             return null;
         }
         BitSet rightIds = Relations.findOutputs(join.right());
@@ -74,13 +76,16 @@ record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
                 concatenate(concatenate(join.conditions(), parts.conjuncts()), substitute(aggregate.keys(), late));
         List<ColumnReference> earlyKeys = columns.list(Relations.subtract(Relations.findIds(laterReads), rightIds));
         Set<Expression> groupedValues = new HashSet<>(aggregate.keys());
-        if (lookupKey != null && join.kind() == JoinKind.INNER
+        if (lookupKey != null
+                && join.kind() == JoinKind.INNER
                 && groupedValues.contains(lookupKey.right())
                 && lookupKey.left() instanceof ColumnReference) {
             groupedValues.add(lookupKey.left());
         }
         boolean keepsGroups = lookupKey != null && groupedValues.containsAll(earlyKeys);
-        if (lookupKey == null ? !hasFewGroups(join.left(), earlyKeys) : !isEagerPlanCheaper(aggregate, join, lookupKey, earlyKeys, keepsGroups)) {
+        if (lookupKey == null
+                ? !hasFewGroups(join.left(), earlyKeys)
+                : !isEagerPlanCheaper(aggregate, join, lookupKey, earlyKeys, keepsGroups)) {
             return null;
         }
         Function<Map<ColumnReference, Aggregation>, Relation> joinGroups = aggregations -> {
@@ -98,7 +103,9 @@ record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
         return join.kind().emitsRightColumns()
                 && (keys.isEmpty()
                         || (join.right() instanceof Scan scan
-                                && (keys.stream().anyMatch(key -> !(key.left() instanceof ColumnReference && key.right() instanceof ColumnReference))
+                                && (keys.stream()
+                                                .anyMatch(key -> !(key.left() instanceof ColumnReference
+                                                        && key.right() instanceof ColumnReference))
                                         || estimator.repeatsKeys(scan, Lists.transform(keys, JoinKey::right)))));
     }
 
@@ -106,9 +113,13 @@ record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
     private boolean hasFewGroups(Relation input, List<ColumnReference> keys) {
         double rowCount = estimator.estimateRowCount(input);
         return !keys.isEmpty()
-                && keys.stream().map(ColumnReference::type).noneMatch(type -> Types.isApproximate(type) || type.equals(Type.INTERVAL) || type.equals(Type.NUMERIC))
+                && keys.stream()
+                        .map(ColumnReference::type)
+                        .noneMatch(type ->
+                                Types.isApproximate(type) || type.equals(Type.INTERVAL) || type.equals(Type.NUMERIC))
                 && rowCount >= MIN_EARLY_ROW_COUNT
-                && estimator.estimateGroupCount(input, keys) <= Math.min(MAX_EARLY_GROUP_COUNT, rowCount / MIN_ROWS_PER_EARLY_GROUP);
+                && estimator.estimateGroupCount(input, keys)
+                        <= Math.min(MAX_EARLY_GROUP_COUNT, rowCount / MIN_ROWS_PER_EARLY_GROUP);
     }
 
     /** Returns {@code aggregate} as a merge of the finer groups that {@code finerGroups} creates for given aggregations. */

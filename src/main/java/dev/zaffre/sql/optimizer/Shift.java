@@ -33,7 +33,10 @@ record Shift(ColumnReference source, ColumnReference target, long minimum, long 
         Term left = parseTerm(call.arguments().getFirst());
         Term right = parseTerm(call.arguments().getLast());
         ScalarFunction operator = call.function();
-        if (left == null || right == null || (operator == ScalarFunction.EQUAL && call.arguments().stream().allMatch(ColumnReference.class::isInstance))) {
+        if (left == null
+                || right == null
+                || (operator == ScalarFunction.EQUAL
+                        && call.arguments().stream().allMatch(ColumnReference.class::isInstance))) {
             return Stream.empty();
         }
         long minimum = switch (operator) {

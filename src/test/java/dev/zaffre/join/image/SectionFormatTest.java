@@ -129,13 +129,17 @@ class SectionFormatTest {
 
     @Test
     void keysThatAreFibonacciHashesGetAnIndex() throws IOException {
-        long[] keys = LongStream.range(0, 3_000).map(row -> row * 0x9E3779B97F4A7C15L).toArray();
+        long[] keys =
+                LongStream.range(0, 3_000).map(row -> row * 0x9E3779B97F4A7C15L).toArray();
         KeyIndex index = new KeyIndex(writeTwice(
-                Type.BIGINT, createColumn(keys.length, row -> keys[row]), table -> new KeyIndexWriter(table, List.of(0))));
+                Type.BIGINT,
+                createColumn(keys.length, row -> keys[row]),
+                table -> new KeyIndexWriter(table, List.of(0))));
         KeyProbe probe = new KeyProbe(List.of(0), keys.length);
 
         assertThat(probe.findMatches(createBatch(keys, 0), index, null)).isEqualTo(keys.length);
-        assertThat(probe.getFirstRows()).isEqualTo(IntStream.range(0, keys.length).toArray());
+        assertThat(probe.getFirstRows())
+                .isEqualTo(IntStream.range(0, keys.length).toArray());
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.zaffre.execution.expression.function;
 
-import dev.zaffre.columnar.Hashing;
 import dev.zaffre.columnar.Int128;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Strings;
@@ -108,7 +107,13 @@ public final class ComparisonKernel implements Kernel {
 
     private void compareDoubles(Buffer left, Buffer right, int rowCount, Buffer output) {
         for (int row = 0; row < rowCount; row++) {
-            output.setLong(row, testOrder(toOrderedBits(left.getDouble(row)), toOrderedBits(right.getDouble(row))));
+            double first = left.getDouble(row);
+            double second = right.getDouble(row);
+            // Adding zero removes the sign of a zero difference. Only NaN and equal infinities have no difference.
+            double difference = first - second + 0.0;
+            long order =
+                    Double.isNaN(difference) ? Double.compare(first, second) : Double.doubleToRawLongBits(difference);
+            output.setLong(row, (outcomeMask >>> (1 + Long.signum(order))) & 1);
         }
     }
 
@@ -157,10 +162,5 @@ public final class ComparisonKernel implements Kernel {
     private static long testLess(long left, long right) {
         long difference = left - right;
         return (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
-    }
-
-    private static long toOrderedBits(double value) {
-        long bits = Hashing.normalizeDouble(value);
-        return bits ^ ((bits >> 63) >>> 1);
     }
 }
