@@ -153,9 +153,9 @@ class SessionTest {
             SELECT set_config('jit', 'on', false) FROM numbers => set_config is supported only
             SELECT current_setting('missing') => Unknown session parameter
             BEGIN; ROLLBACK TO missing => does not exist
-            BEGIN; DROP TABLE numbers => inside a transaction block
+            BEGIN; ALTER TABLE numbers RESET (cluster_by) => inside a transaction block
             BEGIN READ ONLY; DROP TABLE numbers => read-only transaction
-            DROP TABLE numbers; SELECT 1 => before another statement
+            DROP TABLE numbers; SELECT 1 / 0 => by zero
             """)
     void refusalsNameTheirCauseAndChangeNothing(String sql, String expectedMessage) throws SQLException {
         for (String mode : List.of("extended", "simple")) {

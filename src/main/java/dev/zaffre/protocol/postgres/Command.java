@@ -79,6 +79,7 @@ sealed interface Command {
      *
      * @param commitsItself whether it cannot be a part of a larger transaction
      * @param inputOptions present for COPY FROM STDIN
+     * @param mergeableInsert see {@link InsertBatch}
      */
     record Write(
             QueryText query,
@@ -87,7 +88,8 @@ sealed interface Command {
             boolean reportsRowCount,
             boolean createsTemporary,
             boolean commitsItself,
-            @Nullable CopyOptions inputOptions)
+            @Nullable CopyOptions inputOptions,
+            WriteStatement.@Nullable Insert mergeableInsert)
             implements Command {
         static final Write COMMIT = new Write(
                 new QueryText("COMMIT", 0, Set.of(), new SessionStatement.Commit()),
@@ -96,6 +98,7 @@ sealed interface Command {
                 false,
                 false,
                 false,
+                null,
                 null);
 
         static Write from(QueryText text, WriteStatement statement) {
@@ -127,7 +130,8 @@ sealed interface Command {
                             && alter.alteration() instanceof WriteStatement.SetProperties,
                     statement instanceof WriteStatement.CopyFrom copy && copy.url() == null
                             ? CopyOptions.from(copy.options(), /* isInput= */ true)
-                            : null);
+                            : null,
+                    InsertBatch.findMergeableInsert(text, statement));
         }
     }
 

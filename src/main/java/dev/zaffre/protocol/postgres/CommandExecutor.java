@@ -103,7 +103,13 @@ final class CommandExecutor {
         transaction.checkAllowed(command);
         switch (command) {
             case Select _ -> executeSelect(portal, maxRowCount);
-            case Write write -> executeWrite(portal, write, isLastStatement);
+            case Write write ->
+                executeWrite(
+                        portal,
+                        write,
+                        isLastStatement,
+                        rowCount -> writer.writeCommandComplete(
+                                write.reportsRowCount() ? write.tag() + " " + rowCount : write.tag()));
             case SessionCommand(Commit _)
             when transaction.getStatus() != TransactionStatus.FAILED ->
                 commitTransaction(() -> writer.writeCommandComplete("COMMIT"));
@@ -171,7 +177,17 @@ final class CommandExecutor {
         };
     }
 
-    private void executeWrite(Portal portal, Write write, boolean isLastStatement) {
+    /** The responses of the batch's statements are held. A failure of any of them is reported as that of the first. */
+    void executeBatch(InsertBatch batch, boolean isLastStatement) {
+        Portal portal = batch.createPortal();
+        executeWrite(
+                portal,
+                (Write) portal.getStatement().getCommand(),
+                isLastStatement,
+                _ -> writer.endHold(/* discardsMessages= */ false));
+    }
+
+    private void executeWrite(Portal portal, Write write, boolean isLastStatement, LongConsumer rowCountConsumer) {
         boolean commits = transaction.beginWrite(write, isLastStatement);
         if (portal.isStarted()) {
             throw SqlState.INVALID_CURSOR_NAME.createError(
@@ -179,7 +195,7 @@ final class CommandExecutor {
         }
         CopyOptions options = write.inputOptions();
         if (options == null) {
-            runWrite(portal, write, commits);
+            runWrite(portal, commits, rowCountConsumer);
             return;
         }
         List<Column> columns = runner.describeQuery(write.query(), List.of()).columns();
@@ -193,7 +209,7 @@ final class CommandExecutor {
                     steps.suspendSteps();
                     steps.addStep(() -> {
                         runner.getWrites().setNextUpload(opened.finishFile());
-                        runWrite(portal, write, commits);
+                        runWrite(portal, commits, rowCountConsumer);
                     });
                 },
                 this::closeUpload);
@@ -226,13 +242,9 @@ final class CommandExecutor {
         }
     }
 
-    private void runWrite(Portal portal, Write write, boolean commits) {
+    private void runWrite(Portal portal, boolean commits, LongConsumer rowCountConsumer) {
         portal.startQuery(runner);
-        steps.addStep(() -> portal.getResult()
-                .readUpdateCount(
-                        commits,
-                        rowCount -> writer.writeCommandComplete(
-                                write.reportsRowCount() ? write.tag() + " " + rowCount : write.tag())));
+        steps.addStep(() -> portal.getResult().readUpdateCount(commits, rowCountConsumer));
     }
 
     private void executeSelect(Portal portal, long maxRowCount) {

@@ -40,6 +40,10 @@ final class MessageWriter {
     private final Channel channel;
     private ByteBuf buffer = Unpooled.buffer();
     private long unflushedByteCount;
+
+    /** Where the held messages start in {@link #buffer}, or -1. */
+    private int holdIndex = -1;
+
     private volatile long progressNanos = System.nanoTime();
     private ChannelFuture lastFlush;
     private ChannelFuture previousFlush;
@@ -48,6 +52,18 @@ final class MessageWriter {
         this.channel = channel;
         lastFlush = channel.newSucceededFuture();
         previousFlush = lastFlush;
+    }
+
+    /** Keeps the later messages from the client until {@link #endHold}. The caller does not flush meanwhile. */
+    void beginHold() {
+        holdIndex = buffer.writerIndex();
+    }
+
+    void endHold(boolean discardsMessages) {
+        if (discardsMessages && holdIndex >= 0) {
+            buffer.writerIndex(holdIndex);
+        }
+        holdIndex = -1;
     }
 
     void writeSignal(Signal signal) {
@@ -137,8 +153,9 @@ final class MessageWriter {
         writeMessage('d', () -> buffer.writeBytes(bytes));
     }
 
-    /** {@code severity} is ERROR, or FATAL if the connection closes. */
+    /** {@code severity} is ERROR, or FATAL if the connection closes. The error replaces the held messages. */
     void writeError(String severity, PostgresException error) {
+        endHold(/* discardsMessages= */ true);
         String message = UserText.truncateText(String.valueOf(error.getMessage()), MAX_ERROR_LENGTH);
         writeMessage('E', () -> {
             List.of("S" + severity, "V" + severity, "C" + error.getState().getCode(), "M" + message)
@@ -214,7 +231,7 @@ final class MessageWriter {
 
     private void recordBytes(int byteCount) {
         unflushedByteCount += byteCount;
-        if (unflushedByteCount >= FLUSH_BYTE_COUNT) {
+        if (unflushedByteCount >= FLUSH_BYTE_COUNT && holdIndex < 0) {
             flush();
         }
     }

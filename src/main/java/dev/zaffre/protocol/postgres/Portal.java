@@ -14,6 +14,7 @@ final class Portal implements AutoCloseable {
     private long fetchedRowCount;
     private boolean isHoldable;
     private boolean isHeld;
+    private boolean isMerged;
 
     Portal(PreparedStatement statement, List<@Nullable Object> values, Formats formats, long valueByteCount) {
         this.statement = statement;
@@ -62,8 +63,14 @@ final class Portal implements AutoCloseable {
         runner.startQuery(statement.getCommand(), values, statement.getLiteralZone(), started -> result = started);
     }
 
+    /** Returns the values for an {@link InsertBatch}, which executes this portal. */
+    List<@Nullable Object> takeValues() {
+        isMerged = true;
+        return values;
+    }
+
     boolean isStarted() {
-        return result != null;
+        return result != null || isMerged;
     }
 
     ResultCursor getResult() {

@@ -34,6 +34,9 @@ final class Session implements AutoCloseable {
     /** An executed write that starts once it is known whether it is the last statement of its implicit transaction. */
     private @Nullable Portal pendingWrite;
 
+    /** Executed inserts that start once a message of another statement arrives. */
+    private @Nullable InsertBatch pendingBatch;
+
     private boolean isIdle;
     private boolean endsRequest;
     private boolean isSkippingUntilSync;
@@ -94,6 +97,7 @@ final class Session implements AutoCloseable {
             if (error.getState() == SqlState.INTERNAL_ERROR) {
                 LOGGER.error("A message of a PostgreSQL client failed", e);
             }
+            pendingBatch = null;
             writer.writeError("ERROR", error);
             transaction.recordFailure();
             isSkippingUntilSync = true;
@@ -128,6 +132,13 @@ final class Session implements AutoCloseable {
                 || transaction.hasWrites()
                 || objects.hasPortals()
                 || steps.isSuspended();
+    }
+
+    /** A client can reconnect after an idle timeout, but would have lost its temporary tables. An open transaction holds up others. */
+    boolean outlastsIdleTimeout() {
+        return runner.getWrites().findTemporarySchema() != null
+                && !runner.getWrites().hasOpenChange()
+                && !steps.isSuspended();
     }
 
     void reportFatalError(Throwable cause) {
@@ -165,7 +176,14 @@ final class Session implements AutoCloseable {
     }
 
     private void executePortal(Portal portal, long maxRowCount) {
-        if (portal.getStatement().getCommand() instanceof Command.Write write
+        if (InsertBatch.isMergeable(portal.getStatement()) && !portal.isStarted()) {
+            transaction.checkAllowed(portal.getStatement().getCommand());
+            if (pendingBatch == null) {
+                pendingBatch = new InsertBatch(portal.getStatement());
+                writer.beginHold();
+            }
+            writer.writeCommandComplete(pendingBatch.addPortal(portal));
+        } else if (portal.getStatement().getCommand() instanceof Command.Write write
                 && write.inputOptions() == null
                 && transaction.getStatus() == TransactionStatus.IDLE) {
             pendingWrite = portal;
@@ -174,7 +192,35 @@ final class Session implements AutoCloseable {
         }
     }
 
+    /** Returns whether {@code message} neither reads a table nor needs a response before the batch has run. */
+    private boolean continuesBatch(InsertBatch batch, FrontendMessage message) {
+        return !batch.isFull()
+                && switch (message) {
+                    case Parse _, Close _ -> true;
+                    case Bind bind ->
+                        objects.findStatement(bind.statementName())
+                                .filter(batch::acceptsStatement)
+                                .isPresent();
+                    case Describe describe ->
+                        describe.isPortal()
+                                || objects.findStatement(describe.name())
+                                        .filter(batch::acceptsStatement)
+                                        .isPresent();
+                    case Execute execute ->
+                        objects.findPortal(execute.portalName())
+                                .map(Portal::getStatement)
+                                .filter(batch::acceptsStatement)
+                                .isPresent();
+                    default -> false;
+                };
+    }
+
     private void executePendingWrite(FrontendMessage nextMessage) {
+        InsertBatch batch = pendingBatch;
+        if (batch != null && !continuesBatch(batch, nextMessage)) {
+            pendingBatch = null;
+            executor.executeBatch(batch, nextMessage instanceof Sync);
+        }
         Portal portal = pendingWrite;
         if (portal == null) {
             return;

@@ -100,7 +100,9 @@ final class SessionHandler extends ChannelDuplexHandler {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent && (!isRunning || unsentByteCount > 0)) {
+        if (event instanceof IdleStateEvent && !isRunning && unsentByteCount == 0 && session.outlastsIdleTimeout()) {
+            writeProbe(context);
+        } else if (event instanceof IdleStateEvent && (!isRunning || unsentByteCount > 0)) {
             context.close();
         } else if (event instanceof ShutdownEvent) {
             isShuttingDown = true;
@@ -147,11 +149,15 @@ final class SessionHandler extends ChannelDuplexHandler {
     private void sendProbe(ChannelHandlerContext context) {
         isProbeScheduled = false;
         if (unsentByteCount == 0 && !context.channel().config().isAutoRead()) {
-            MessageWriter writer = new MessageWriter(context.channel());
-            writer.writeParameterStatus("server_encoding", "UTF8");
-            writer.flush();
+            writeProbe(context);
         }
         scheduleProbe(context);
+    }
+
+    private static void writeProbe(ChannelHandlerContext context) {
+        MessageWriter writer = new MessageWriter(context.channel());
+        writer.writeParameterStatus("server_encoding", "UTF8");
+        writer.flush();
     }
 
     private void addUnsentBytes(long change) {

@@ -39,8 +39,16 @@ final class SessionObjects implements AutoCloseable {
         statementsByName.put(name, statement);
     }
 
+    Optional<PreparedStatement> findStatement(String name) {
+        return Optional.ofNullable(statementsByName.get(name));
+    }
+
+    Optional<Portal> findPortal(String name) {
+        return Optional.ofNullable(portalsByName.get(name));
+    }
+
     PreparedStatement getStatement(String name) {
-        return Optional.ofNullable(statementsByName.get(name))
+        return findStatement(name)
                 .orElseThrow(() -> SqlState.INVALID_STATEMENT_NAME.createError(
                         "The prepared statement '" + name + "' does not exist"));
     }
@@ -67,7 +75,7 @@ final class SessionObjects implements AutoCloseable {
     }
 
     Portal getPortal(String name) {
-        return Optional.ofNullable(portalsByName.get(name))
+        return findPortal(name)
                 .orElseThrow(
                         () -> SqlState.INVALID_CURSOR_NAME.createError("The cursor '" + name + "' does not exist"));
     }

@@ -58,6 +58,9 @@ public sealed interface WriteStatement extends Statement {
 
     record AlterTable(QualifiedName name, boolean ifExists, Alteration alteration) implements WriteStatement {}
 
+    /** Without UNIQUE. It has no effect, because block bounds and images do the work of indexes. */
+    record CreateIndex(QualifiedName table, List<Identifier> columnNames) implements WriteStatement {}
+
     record CreateSchema(Identifier name, boolean ifNotExists) implements WriteStatement {}
 
     record CreateView(

@@ -86,7 +86,28 @@ final class WriteStatementParser {
         return statement;
     }
 
+    private Statement parseCreateIndex() {
+        tokens.accept("concurrently");
+        tokens.accept("if", "not", "exists");
+        if (!tokens.startsWith("on")) {
+            var _ = tokens.readIdentifier();
+        }
+        tokens.expect("on");
+        QualifiedName table = tokens.readTableName();
+        if (tokens.accept("using")) {
+            var _ = tokens.readIdentifier();
+        }
+        return new WriteStatement.CreateIndex(table, tokens.readParenthesizedList(() -> {
+            Identifier name = tokens.readIdentifier();
+            tokens.acceptAnyOf("asc", "desc");
+            return name;
+        }));
+    }
+
     private Statement parseCreate() {
+        if (tokens.accept("index")) {
+            return parseCreateIndex();
+        }
         boolean orReplace = tokens.accept("or", "replace");
         tokens.acceptAnyOf("local", "global");
         boolean isTemporary = tokens.acceptAnyOf("temp", "temporary");

@@ -61,6 +61,7 @@ record WriteAuthorizer(TableResolver resolver, Authorizer authorizer) {
                     requireCreation(RelationName.parseKey(table.name()));
                 }
             }
+            case WriteStatement.CreateIndex create -> requireOwnership(create.table());
             case WriteStatement.RefreshMaterializedView refresh -> requireOwnership(refresh.name());
             case WriteStatement.Drop drop -> authorizeRemoval(drop);
             // AccessPlanner authorizes these.

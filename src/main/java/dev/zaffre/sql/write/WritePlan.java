@@ -164,7 +164,7 @@ public interface WritePlan {
         }
     }
 
-    /** COMMIT, REFRESH MATERIALIZED VIEW, because a view is always current, or ALTER IF EXISTS without the relation. */
+    /** COMMIT, CREATE INDEX, REFRESH MATERIALIZED VIEW, or ALTER IF EXISTS without the relation. */
     record NoChange() implements WritePlan {
         @Override
         public boolean isRepeatable() {

@@ -77,6 +77,14 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
                         new DefinitionPlanner(getResolver()).planRenaming(alter, rename.newName());
                 };
             case WriteStatement.Drop drop -> new DefinitionPlanner(getResolver()).planRemoval(drop);
+            case WriteStatement.CreateIndex create -> {
+                var _ = TargetColumns.select(
+                        getResolver().resolveTable(create.table()),
+                        create.columnNames(),
+                        0,
+                        create.table().position());
+                yield new WritePlan.NoChange();
+            }
             case WriteStatement.CreateSchema create -> new DefinitionPlanner(getResolver()).planSchemaCreation(create);
             case WriteStatement.CreateView create ->
                 new DefinitionPlanner(getResolver()).planViewCreation(create, planner, statement);

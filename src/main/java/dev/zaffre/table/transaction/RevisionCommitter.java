@@ -9,9 +9,11 @@ import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableVersion;
 import dev.zaffre.table.write.WorkerCalls;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -97,17 +99,22 @@ public final class RevisionCommitter {
 
     /** Blocks until an update of the table {@code tableName}, and of any other entries, is confirmed. */
     public void commitUpdate(CatalogChange change, String tableName, UpdateSource source) throws IOException {
-        Semaphore lock = getLock(tableName);
+        commitUpdate(change, Set.of(tableName), source);
+    }
+
+    /** Blocks until an update of {@code tableNames}, and of any other entries, is confirmed. */
+    void commitUpdate(CatalogChange change, Set<String> tableNames, UpdateSource source) throws IOException {
+        List<Semaphore> locks = tableNames.stream().sorted().map(this::getLock).toList();
         AtomicBoolean isLocked = new AtomicBoolean();
         Runnable releaseLock = () -> {
             if (isLocked.getAndSet(false)) {
-                lock.release();
+                locks.forEach(Semaphore::release);
             }
         };
         try {
             while (true) {
                 if (!isLocked.get()) {
-                    lock.acquireUninterruptibly();
+                    locks.forEach(Semaphore::acquireUninterruptibly);
                     isLocked.set(true);
                 }
                 CatalogUpdate update = source.deriveUpdate(change.readLatestTables());

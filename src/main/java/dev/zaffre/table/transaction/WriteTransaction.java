@@ -3,6 +3,7 @@ package dev.zaffre.table.transaction;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -15,8 +16,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,10 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
 
     @GuardedBy("this")
     private final List<Operation> operations = new ArrayList<>();
+
+    /** The tables that the operations change, including some that were rolled back. */
+    @GuardedBy("this")
+    private final Set<String> lockNames = new HashSet<>();
 
     /** See {@link RewriteHolds}. */
     @GuardedBy("this")
@@ -91,6 +98,10 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     /** Returns a value for {@link #rollBackTo}, which is 0 if there is nothing to commit. */
     public synchronized int getOperationCount() {
         return operations.size();
+    }
+
+    public synchronized boolean hasOpenChange() {
+        return change != null;
     }
 
     /** Returns the name for the session's temporary relations. The first of them creates the schema. */
@@ -164,38 +175,45 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     }
 
     /** Throws, and stages nothing, if {@code operation} refuses the latest tables. */
-    public synchronized void stageOperation(Ticket ticket, Operation operation) {
+    public synchronized void stageOperation(Ticket ticket, Operation operation, Set<String> tableNames) {
         requireValid(ticket);
         draft = rebaseDraft(pins.getCurrent()).applyOperation(operation);
         operations.add(operation);
+        lockNames.addAll(tableNames);
     }
 
     /**
      * Commits the staged operations and then {@code last}, and blocks until every later statement on every coordinator sees them. If
      * it throws before the attempt to commit, the transaction is as it was.
      *
-     * @param lockName the commits of this coordinator with one such name wait for each other instead of conflicting
+     * @param tableNames those of {@code last}. This coordinator's commits to one table wait for each other instead of conflicting.
+     *     Absent if the caller holds a lock, and so must wait for none
      * @param prepareChange adds the precondition and the extensions
      */
     public void commitOperations(
-            Ticket ticket, Operation last, String lockName, Consumer<CatalogChange> prepareChange) {
+            Ticket ticket, Operation last, @Nullable Set<String> tableNames, Consumer<CatalogChange> prepareChange) {
         List<Operation> staged;
         CatalogChange open;
+        Set<String> allNames;
         synchronized (this) {
             requireValid(ticket);
             staged = List.copyOf(operations);
+            allNames = tableNames == null ? Set.of() : Set.copyOf(Sets.union(lockNames, tableNames));
             open = requireNonNull(change);
         }
         prepareChange.accept(open);
         try {
             committer.commitUpdate(
                     open,
-                    lockName,
+                    allNames,
                     latest -> replayOperations(latest, staged)
                             .applyOperation(last)
                             .createUpdate());
         } catch (IOException e) {
             throw CatalogDraft.createManifestError(e);
+        } finally {
+            // A refusal may depend on a commit that other coordinators do not use yet.
+            open.awaitConfirmation();
         }
         synchronized (this) {
             isTemporarySchemaCommitted |= temporarySchema != null
@@ -221,6 +239,7 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         draft = null;
         holdsByTableId.values().forEach(CatalogChange::endChange);
         holdsByTableId.clear();
+        lockNames.clear();
         if (change != null) {
             change.endChange();
             change = null;

@@ -1,6 +1,7 @@
 package dev.zaffre.table.write;
 
 import dev.zaffre.table.transaction.Operation;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -12,5 +13,9 @@ import java.util.function.LongSupplier;
 record PreparedWrite(Operation operation, String lockName, LongSupplier rowCount) {
     PreparedWrite(Operation operation) {
         this(operation, "", () -> 0);
+    }
+
+    Set<String> listLockNames() {
+        return lockName.isEmpty() ? Set.of() : Set.of(lockName);
     }
 }

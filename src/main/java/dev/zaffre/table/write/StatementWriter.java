@@ -17,7 +17,6 @@ import dev.zaffre.table.transaction.SchemaEntry;
 import dev.zaffre.table.transaction.UpdateExtension;
 import dev.zaffre.table.transaction.WriteTransaction;
 import dev.zaffre.table.view.ViewCreator;
-import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -156,15 +155,14 @@ public final class StatementWriter {
             Operation operation = addTemporarySchema(plan.findNewRelation(), write.operation());
             if (ticket.commitsStatement()) {
                 // A repeated statement has the lock of its table already.
-                transaction.commitOperations(
-                        ticket, operation, isRepeated ? UUID.randomUUID().toString() : write.lockName(), change -> {
-                            change.setAuthor(context.getAuthor());
-                            change.setPrecondition(context.getJob()::beginCommit);
-                            change.addUpdateExtension(viewUpdater);
-                        });
+                transaction.commitOperations(ticket, operation, isRepeated ? null : write.listLockNames(), change -> {
+                    change.setAuthor(context.getAuthor());
+                    change.setPrecondition(context.getJob()::beginCommit);
+                    change.addUpdateExtension(viewUpdater);
+                });
             } else {
                 context.getJob().checkCancellation();
-                transaction.stageOperation(ticket, operation);
+                transaction.stageOperation(ticket, operation, write.listLockNames());
             }
             return write.rowCount().getAsLong();
         }

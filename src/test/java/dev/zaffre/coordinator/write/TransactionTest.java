@@ -168,6 +168,34 @@ final class TransactionTest {
     }
 
     @Test
+    void aBatchOfParametersIsOneFileUnlessARowFails() throws SQLException {
+        execute(
+                first,
+                "BEGIN; CREATE TABLE other (id int NOT NULL, day date, name text); CREATE INDEX by_day ON other (day)");
+        try (PreparedStatement insert =
+                first.prepareStatement("INSERT INTO other VALUES (?, ?::date, 'a'), (0, NULL, ?)")) {
+            for (int id = 1; id <= 100; id++) {
+                insert.setObject(1, id % 2 == 0 ? (Object) id : (Object) (long) id);
+                insert.setString(2, "2026-01-" + (1 + id % 28));
+                insert.setString(3, id % 10 == 0 ? null : "b");
+                insert.addBatch();
+            }
+            assertThat(insert.executeBatch()).hasSize(100).containsOnly(2);
+            execute(first, "SAVEPOINT s");
+            insert.addBatch();
+            insert.setObject(1, null);
+            insert.addBatch();
+
+            assertThatThrownBy(insert::executeBatch).hasMessageContaining("NOT NULL");
+        }
+        execute(first, "ROLLBACK TO s; COMMIT");
+
+        assertThat(cluster.countFiles("other")).isOne();
+        assertThat(fetchText(second, "SELECT count(*), sum(id), count(DISTINCT day), count(name) FROM other"))
+                .isEqualTo("200 5050 28 190");
+    }
+
+    @Test
     void parametersOfUpdateAndDeleteGetTheirTypes() throws SQLException {
         try (PreparedStatement update =
                         first.prepareStatement("UPDATE t SET amount = ? FROM list WHERE t.id = list.id + ?");

@@ -30,7 +30,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,9 +73,10 @@ final class WriteDifferentialTest {
     }
 
     /** A line may start with the name of its session, as in {@code b: SELECT 1}. */
-    @Test
-    void theScriptHasTheOutcomesOfPostgres() throws IOException, SQLException {
-        for (String line : PostgresServer.readCases("writes.sql").toList()) {
+    @ParameterizedTest
+    @ValueSource(strings = {"writes.sql"})
+    void aScriptHasTheOutcomesOfPostgres(String fileName) throws IOException, SQLException {
+        for (String line : PostgresServer.readCases(fileName).toList()) {
             boolean hasName = line.matches("[a-z]: .*");
             runInBoth(hasName ? line.substring(0, 1) : "a", hasName ? line.substring(3) : line);
         }

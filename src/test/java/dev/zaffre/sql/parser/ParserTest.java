@@ -104,7 +104,7 @@ class ParserTest {
             SELECT 'a => Unterminated string
             SELECT E'\\ud800' => invalid escape
             CREATE TABLE t (a int PRIMARY KEY) => PRIMARY KEY is not supported
-            CREATE INDEX i ON t (a) => CREATE INDEX is not supported
+            CREATE UNIQUE INDEX i ON t (a) => CREATE UNIQUE is not supported
             DELETE FROM t RETURNING a => RETURNING is not supported
             VACUUM => VACUUM is not supported
             """)
