@@ -1,14 +1,17 @@
 package dev.zaffre.protocol.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.VectorBuilder;
+import dev.zaffre.columnar.ZoneOffsets;
 import dev.zaffre.common.TimeZones;
 import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.execution.expression.function.TimeText;
 import dev.zaffre.plan.Expression;
-import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.system.PostgresType;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -30,6 +33,7 @@ final class BinaryCopyDecoder implements CopyDecoder {
     private final List<Column> targets;
     private final List<Type> types;
     private final ByteBuf input = Unpooled.buffer();
+    private final ZoneOffsets utc = new ZoneOffsets(TimeZones.UTC);
     private long rowNumber = 1;
     private boolean hasHeader;
     private boolean hasEnded;
@@ -151,8 +155,11 @@ final class BinaryCopyDecoder implements CopyDecoder {
                     case Float number -> number.doubleValue();
                     case Object other when !column.getType().equals(Type.VARCHAR) -> other;
                     case BigDecimal number -> number.toPlainString();
-                    case Expression.Literal literal ->
-                        ((Expression.Literal) Scalars.cast(literal, Type.VARCHAR)).text();
+                    case Expression.Literal literal
+                    when literal.type().equals(Type.INTERVAL) -> String.valueOf(literal.getValue());
+                    case Expression.Literal time ->
+                        TimeText.format(
+                                JavaValues.toLong(time.type(), requireNonNull(time.getValue())), time.type(), utc);
                     default -> value.toString();
                 });
     }
