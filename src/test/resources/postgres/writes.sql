@@ -64,6 +64,20 @@ SELECT count(*) FROM d
 TRUNCATE TABLE d, d
 DELETE FROM d
 
+-- MERGE
+CREATE TABLE m (k int NOT NULL, v decimal(5, 1), note text)
+MERGE INTO m USING u ON m.k = u.k WHEN NOT MATCHED THEN INSERT VALUES (k, v / 3.0)
+INSERT INTO m VALUES (3, 1, 'twin'), (3, 1, 'twin'), (4, NULL, 'old'), (5, 5, 'kept')
+MERGE INTO m t USING (VALUES (1, 7), (2, 0), (3, 8), (4, 1), (6, 6), (6, 6), (7, 0)) s(k, v) ON t.k = s.k WHEN MATCHED AND s.v = 0 THEN DELETE WHEN MATCHED AND t.v IS NULL THEN DO NOTHING WHEN MATCHED THEN UPDATE SET v = t.v + s.v WHEN NOT MATCHED AND v > 0 THEN INSERT (note, k) VALUES (CASE WHEN v > 1 THEN 'new' END, 60 / v)
+SELECT * FROM m
+MERGE INTO m USING (VALUES (1), (1)) s(k) ON m.k = s.k WHEN MATCHED THEN DELETE
+MERGE INTO m USING (VALUES (1, true), (1, false)) s(k, flag) ON m.k = s.k WHEN MATCHED AND flag THEN UPDATE SET note = 'once', v = DEFAULT
+MERGE INTO m USING u ON false WHEN NOT MATCHED THEN INSERT (v) VALUES (1)
+MERGE INTO m USING u ON m.k > u.k + 7 WHEN MATCHED THEN UPDATE SET k = u.k
+MERGE INTO m USING m o ON m.k = o.k AND o.note = 'kept' WHEN MATCHED THEN UPDATE SET k = 0 WHEN NOT MATCHED THEN DO NOTHING
+MERGE INTO m USING u ON m.k = u.k WHEN NOT MATCHED THEN UPDATE SET k = 1
+SELECT * FROM m
+
 -- Views
 CREATE VIEW v (number) AS SELECT id, name FROM t WHERE id < 100
 CREATE VIEW public.w AS SELECT a.number, count(*) AS n FROM v a JOIN v b USING (number) GROUP BY 1

@@ -107,7 +107,8 @@ public final class PredicatePlanner {
             default ->
                 throw new ZaffreException(
                         ErrorCode.UNSUPPORTED,
-                        "expected a condition on the columns of " + tableName + ", without a subquery");
+                        "expected a condition on the columns of " + tableName
+                                + ", without a subquery. The SQL statement DELETE accepts one");
         };
     }
 }

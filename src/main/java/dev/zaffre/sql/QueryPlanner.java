@@ -138,9 +138,12 @@ public final class QueryPlanner {
 
     /** Returns the plan of {@code statement} for after one of its build sides has proved too large to broadcast. */
     public QueryPlan planWithPartitionedJoins(SqlStatement statement) {
+        return avoidBroadcasts().plan(statement);
+    }
+
+    public QueryPlanner avoidBroadcasts() {
         return new QueryPlanner(
-                        catalog, fragmenterOptions.avoidBroadcasts(), sharedImageRowLimit, 0, inlinesWithQueries, -1)
-                .plan(statement);
+                catalog, fragmenterOptions.avoidBroadcasts(), sharedImageRowLimit, 0, inlinesWithQueries, -1);
     }
 
     /** Returns a planner that stores the result of no WITH query, for after computing such a result has failed. */

@@ -72,6 +72,8 @@ class LargeJoinTest {
                 WHERE coalesce(left(b.payload, 3), '') = right(a.payload, 3)""";
         assertThat(QueryRows.fetchAll(client, "EXPLAIN " + sql)).noneMatch(line -> line.contains("PartitionedJoin"));
         assertSameRows(sql);
+        assertThat(QueryRows.fetchCount(client, "CREATE TABLE joined AS " + sql))
+                .isEqualTo(QueryRows.fetchAll(client, sql).size());
     }
 
     @ParameterizedTest

@@ -9,6 +9,7 @@ import dev.zaffre.coordinator.query.QueryCatalog;
 import dev.zaffre.coordinator.query.QueryEngine;
 import dev.zaffre.coordinator.stage.DistributedEngine;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.sql.QueryPlanner;
 import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.StatementDescription;
 import dev.zaffre.sql.write.WritePlanner;
@@ -17,7 +18,7 @@ import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.transaction.WriteTransaction;
 import dev.zaffre.table.write.StatementContext;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** Runs the write statements of SQL, and passes every other statement on to {@code engine}. */
 public record WriteEngine(
@@ -33,7 +34,7 @@ public record WriteEngine(
                 this,
                 user,
                 statement,
-                planStatement(user, statement),
+                planStatement(user, statement, UnaryOperator.identity()),
                 new ClusterWriteExecutor(engine, storage, membership, owner),
                 submittedNanos);
     }
@@ -43,11 +44,17 @@ public record WriteEngine(
     }
 
     /** The caller closes the tables. */
-    StatementContext.Attempt planStatement(User user, SqlStatement statement) {
+    StatementContext.Attempt planStatement(
+            User user, SqlStatement statement, UnaryOperator<QueryPlanner> adaptPlanner) {
         TableSnapshot tables = storage.pinTables(statement);
         try {
             return new StatementContext.Attempt(
-                    runPlanner(user, statement, tables, WritePlanner::planStatement), tables);
+                    engine.planWith(
+                            user,
+                            tables,
+                            (planner, catalog) ->
+                                    new WritePlanner(adaptPlanner.apply(planner), catalog, statement).planStatement()),
+                    tables);
         } catch (RuntimeException | Error e) {
             tables.close();
             throw e;
@@ -70,13 +77,10 @@ public record WriteEngine(
             return engine.describeStatement(user, statement);
         }
         try (TableSnapshot tables = storage.pinTables(statement)) {
-            return runPlanner(user, statement, tables, WritePlanner::describeStatement);
+            return engine.planWith(
+                    user,
+                    tables,
+                    (planner, catalog) -> new WritePlanner(planner, catalog, statement).describeStatement());
         }
-    }
-
-    private <T> T runPlanner(
-            User user, SqlStatement statement, TableSnapshot tables, Function<WritePlanner, T> planning) {
-        return engine.planWith(
-                user, tables, (planner, catalog) -> planning.apply(new WritePlanner(planner, catalog, statement)));
     }
 }

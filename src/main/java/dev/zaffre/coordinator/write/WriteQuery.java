@@ -26,6 +26,7 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.WriteSpec;
 import dev.zaffre.spool.ResultWriter;
+import dev.zaffre.sql.QueryPlanner;
 import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.write.WritePlan;
@@ -77,6 +78,9 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
 
     /** Whoever sets it, the start or an earlier cancellation, releases {@link #tables}. */
     private final AtomicBoolean isClaimed = new AtomicBoolean();
+
+    /** Set once a plan has exceeded a memory limit, because a build side may be far larger than its estimate. */
+    private volatile boolean avoidsBroadcasts;
 
     private volatile @Nullable Double releasedAfterMillis;
 
@@ -201,7 +205,7 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
 
     @Override
     public Attempt planAgain() {
-        return engine.planStatement(user, statement);
+        return engine.planStatement(user, statement, this::adaptPlanner);
     }
 
     @Override
@@ -213,8 +217,9 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
                 .planWith(
                         user,
                         snapshot,
-                        (planner, _) ->
-                                planner.createInternalPlanner(tablesByName).plan(internal));
+                        (planner, _) -> adaptPlanner(planner)
+                                .createInternalPlanner(tablesByName)
+                                .plan(internal));
     }
 
     @Override
@@ -241,23 +246,30 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
         }
     }
 
-    /** Repeats a write whose query has lost the states of a materialized view. */
+    /** Repeats a write whose query has lost the states of a materialized view, or whose joins have exceeded a memory limit. */
     private long writeRows() {
         StatementWriter statements = executor.storage().getStatementWriter();
         try {
             return statements.runStatement(new Attempt(plan, tables), this, transaction, ticket);
         } catch (ZaffreException e) {
-            if (job.mayHaveCommitted()
-                    || (e.getCode() != ErrorCode.DATA_UNAVAILABLE && e.getCode() != ErrorCode.DATA_CORRUPT)
-                    || !LostViewFailure.hasOutdatedStates(
-                            resultPlan, tables, executor.storage().getReplicaLocations())) {
+            avoidsBroadcasts = e.getCode() == ErrorCode.MEMORY_LIMIT_EXCEEDED
+                    && (!resultPlan.images().isEmpty() || plan instanceof WritePlan.RowChange);
+            boolean hasLostView = (e.getCode() == ErrorCode.DATA_UNAVAILABLE || e.getCode() == ErrorCode.DATA_CORRUPT)
+                    && LostViewFailure.hasOutdatedStates(
+                            resultPlan, tables, executor.storage().getReplicaLocations());
+            if (job.mayHaveCommitted() || !(avoidsBroadcasts || hasLostView)) {
                 throw e;
             }
-            Attempt attempt = engine.planStatement(user, statement.withoutViews());
+            Attempt attempt =
+                    engine.planStatement(user, hasLostView ? statement.withoutViews() : statement, this::adaptPlanner);
             try (var _ = attempt.tables()) {
                 return statements.runStatement(attempt, this, transaction, ticket);
             }
         }
+    }
+
+    private QueryPlanner adaptPlanner(QueryPlanner planner) {
+        return avoidsBroadcasts ? planner.avoidBroadcasts() : planner;
     }
 
     private void releaseResources() {

@@ -105,7 +105,7 @@ sealed interface Command {
             String name = statement.getCommandName();
             String countedTag = switch (statement) {
                 case WriteStatement.Insert _ -> "INSERT 0";
-                case WriteStatement.Update _, WriteStatement.Delete _ -> name;
+                case WriteStatement.Update _, WriteStatement.Delete _, WriteStatement.Merge _ -> name;
                 case WriteStatement.CreateTableAs _, WriteStatement.CreateMaterializedView _ -> "SELECT";
                 case WriteStatement.CopyFrom _, WriteStatement.CopyToUrl _ -> "COPY";
                 default -> null;

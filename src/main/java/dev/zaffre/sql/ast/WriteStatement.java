@@ -39,6 +39,24 @@ public sealed interface WriteStatement extends Statement {
             List<FromItem> using,
             @Nullable SqlExpression where) implements WriteStatement {}
 
+    record Merge(NamedTable table, FromItem source, SqlExpression condition, List<MergeClause> clauses)
+            implements WriteStatement {}
+
+    /** A WHEN clause. The {@code values} of an INSERT without {@code columnNames} are those of the leading columns. */
+    record MergeClause(
+            boolean isMatched,
+            SqlExpression condition,
+            MergeAction action,
+            List<Identifier> columnNames,
+            List<SqlExpression> values) {}
+
+    enum MergeAction {
+        UPDATE,
+        DELETE,
+        INSERT,
+        DO_NOTHING
+    }
+
     record Truncate(List<QualifiedName> tables) implements WriteStatement {}
 
     /** Without a {@code url}, the source is STDIN. */

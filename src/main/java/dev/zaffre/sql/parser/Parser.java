@@ -21,8 +21,8 @@ import java.util.Set;
 public final class Parser {
     public static final long STACK_BYTES = 4 << 20;
 
-    private static final Set<String> UNSUPPORTED_COMMANDS = Set.of(
-            ("analyze call checkpoint cluster comment do execute import listen load lock merge notify prepare reassign"
+    private static final Set<String> UNSUPPORTED_COMMANDS =
+            Set.of(("analyze call checkpoint cluster comment do execute import listen load lock notify prepare reassign"
                             + " reindex vacuum")
                     .split(" "));
 
@@ -66,6 +66,7 @@ public final class Parser {
                         "update",
                         "delete",
                         "truncate",
+                        "merge",
                         "refresh",
                         "copy",
                         "grant",

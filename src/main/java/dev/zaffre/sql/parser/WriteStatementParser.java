@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.sql.ast.FromItem;
 import dev.zaffre.sql.ast.FromItem.Alias;
 import dev.zaffre.sql.ast.FromItem.NamedTable;
 import dev.zaffre.sql.ast.Identifier;
@@ -11,6 +12,7 @@ import dev.zaffre.sql.ast.Option;
 import dev.zaffre.sql.ast.Position;
 import dev.zaffre.sql.ast.QualifiedName;
 import dev.zaffre.sql.ast.Query;
+import dev.zaffre.sql.ast.SqlExpression;
 import dev.zaffre.sql.ast.Statement;
 import dev.zaffre.sql.ast.Statement.CopyTo;
 import dev.zaffre.sql.ast.TypeReference;
@@ -31,6 +33,7 @@ import dev.zaffre.sql.ast.WriteStatement.Grant;
 import dev.zaffre.sql.ast.WriteStatement.GrantRole;
 import dev.zaffre.sql.ast.WriteStatement.GrantScope;
 import dev.zaffre.sql.ast.WriteStatement.Insert;
+import dev.zaffre.sql.ast.WriteStatement.MergeAction;
 import dev.zaffre.sql.ast.WriteStatement.ObjectKind;
 import dev.zaffre.sql.ast.WriteStatement.Privilege;
 import dev.zaffre.sql.ast.WriteStatement.RefreshMaterializedView;
@@ -71,6 +74,7 @@ final class WriteStatementParser {
                 tokens.expect("from");
                 yield new Delete(parseTarget(), queries.parseFromItems("using"), expressions.parseClause("where"));
             }
+            case "merge" -> parseMerge();
             case "truncate" -> parseTruncate();
             case "refresh" -> {
                 tokens.expect("materialized", "view");
@@ -249,13 +253,64 @@ final class WriteStatementParser {
 
     private Statement parseUpdate() {
         NamedTable table = parseTarget();
+        return new Update(table, parseAssignments(), queries.parseFromItems("from"), expressions.parseClause("where"));
+    }
+
+    private Statement parseMerge() {
+        tokens.expect("into");
+        NamedTable table = parseTarget();
+        List<FromItem> sources = queries.parseFromItems("using");
+        SqlExpression condition = expressions.parseClause("on");
+        if (sources.size() != 1 || condition == null) {
+            throw tokens.createSyntaxError();
+        }
+        List<WriteStatement.MergeClause> clauses = new ArrayList<>();
+        do {
+            clauses.add(parseMergeClause());
+        } while (tokens.startsWith("when"));
+        return new WriteStatement.Merge(table, sources.getFirst(), condition, List.copyOf(clauses));
+    }
+
+    private WriteStatement.MergeClause parseMergeClause() {
+        tokens.expect("when");
+        boolean isMatched = !tokens.accept("not");
+        tokens.expect("matched");
+        SqlExpression condition = requireNonNullElse(
+                expressions.parseClause("and"), new SqlExpression.BooleanLiteral(tokens.getPosition(), true));
+        tokens.expect("then");
+        MergeAction action = tokens.acceptConstant(
+                isMatched
+                        ? new MergeAction[] {MergeAction.UPDATE, MergeAction.DELETE, MergeAction.DO_NOTHING}
+                        : new MergeAction[] {MergeAction.INSERT, MergeAction.DO_NOTHING});
+        if (action == null) {
+            throw tokens.createSyntaxError();
+        }
+        if (action == MergeAction.INSERT) {
+            List<Identifier> names = tokens.readColumnNames();
+            tokens.expect("values");
+            return new WriteStatement.MergeClause(
+                    false,
+                    condition,
+                    action,
+                    names,
+                    tokens.readParenthesizedList(expressions::parseExpressionOrDefault));
+        }
+        List<Assignment> assignments = action == MergeAction.UPDATE ? parseAssignments() : List.of();
+        return new WriteStatement.MergeClause(
+                isMatched,
+                condition,
+                action,
+                assignments.stream().map(Assignment::column).toList(),
+                assignments.stream().map(Assignment::value).toList());
+    }
+
+    private List<Assignment> parseAssignments() {
         tokens.expect("set");
-        List<Assignment> assignments = tokens.readList(() -> {
+        return tokens.readList(() -> {
             Identifier column = tokens.readIdentifier();
             tokens.expect("=");
             return new Assignment(column, expressions.parseExpressionOrDefault());
         });
-        return new Update(table, assignments, queries.parseFromItems("from"), expressions.parseClause("where"));
     }
 
     private NamedTable parseTarget() {

@@ -119,7 +119,7 @@ final class RowChangePlanner {
     }
 
     private WritePlan.RowChange planKeyedChange(QueryPlanner planner, SqlStatement statement) {
-        List<Column> keys = selectKeyColumns();
+        List<Column> keys = selectKeyColumns(storedColumns, getName(target), List.of(values, condition));
         List<SqlExpression> keyValues = Lists.transform(keys, this::createColumnName);
         QueryPlanner.Planning planning =
                 planner.planQuery(createQuery(keyValues, Relations.concatenate(keyValues, values)), statement, _ -> {});
@@ -135,9 +135,8 @@ final class RowChangePlanner {
                 listReadTables(planning));
     }
 
-    /** Returns a superset of the table's columns that the statement reads, and at least one. */
-    private List<Column> selectKeyColumns() {
-        List<Object> parts = List.of(values, condition);
+    /** Returns a superset of those {@code storedColumns} of {@code targetName} that the expressions {@code parts} read, and at least one. */
+    static List<Column> selectKeyColumns(List<Column> storedColumns, Identifier targetName, Object parts) {
         if (isRandom(parts)
                 || SyntaxTrees.findNodes(parts, SqlExpression.Star.class).stream()
                         .anyMatch(star -> star.table() != null)) {
@@ -146,7 +145,7 @@ final class RowChangePlanner {
         Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         for (ColumnName column : SyntaxTrees.findNodes(parts, ColumnName.class)) {
             String qualifier = column.name().findQualifier();
-            if (qualifier == null || qualifier.equalsIgnoreCase(getTargetName().text())) {
+            if (qualifier == null || qualifier.equalsIgnoreCase(targetName.text())) {
                 names.add(column.name().getSimpleName());
             }
         }
@@ -174,16 +173,16 @@ final class RowChangePlanner {
 
     private SqlExpression createColumnName(Column column) {
         return new ColumnName(
-                new QualifiedName(List.of(getTargetName(), new Identifier(target.position(), column.name()))));
+                new QualifiedName(List.of(getName(target), new Identifier(target.position(), column.name()))));
     }
 
-    private Identifier getTargetName() {
+    static Identifier getName(NamedTable target) {
         return target.alias() == null
                 ? target.name().parts().getLast()
                 : target.alias().name();
     }
 
-    private static Set<String> listReadTables(QueryPlanner.Planning planning) {
+    static Set<String> listReadTables(QueryPlanner.Planning planning) {
         return Set.copyOf(requireNonNull(planning.bound()).relations().getStoredTableKeys());
     }
 
@@ -196,10 +195,12 @@ final class RowChangePlanner {
                 .anyMatch(call -> call.name().getSimpleName().equalsIgnoreCase("random"));
     }
 
-    private static void refuseAggregates(SqlExpression value) {
+    static void refuseAggregates(SqlExpression value) {
         if (value instanceof FunctionCall call && (call.window() != null || FunctionNames.isAggregate(call))) {
             throw call.position()
-                    .createError(ErrorCode.INVALID_SQL, "An aggregate or window function is not allowed in SET");
+                    .createError(
+                            ErrorCode.INVALID_SQL,
+                            "An aggregate or window function is not allowed in an assigned value");
         }
         Subexpressions.listChildren(value).forEach(RowChangePlanner::refuseAggregates);
     }

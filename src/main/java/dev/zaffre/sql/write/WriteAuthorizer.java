@@ -52,6 +52,18 @@ record WriteAuthorizer(TableResolver resolver, Authorizer authorizer) {
                         Lists.transform(update.assignments(), WriteStatement.Assignment::column));
             case WriteStatement.Delete delete ->
                 requirePrivilege(Privilege.DELETE, delete.table().name());
+            case WriteStatement.Merge merge ->
+                merge.clauses().forEach(clause -> {
+                    switch (clause.action()) {
+                        case INSERT ->
+                            requireColumns(Privilege.INSERT, merge.table().name(), clause.columnNames());
+                        case UPDATE ->
+                            requireColumns(Privilege.UPDATE, merge.table().name(), clause.columnNames());
+                        case DELETE ->
+                            requirePrivilege(Privilege.DELETE, merge.table().name());
+                        case DO_NOTHING -> {}
+                    }
+                });
             case WriteStatement.Truncate truncate ->
                 truncate.tables().forEach(name -> requirePrivilege(Privilege.TRUNCATE, name));
             case WriteStatement.AlterTable alter -> {

@@ -126,6 +126,14 @@ public interface WritePlan {
             Set<String> readTableNames)
             implements RowChange {}
 
+    /**
+     * Whether a row is replaced or deleted depends only on the columns {@code keyNames}.
+     *
+     * @param rows for each effect: the keys of its target row, whether it has one, whether it writes a row, and that row
+     */
+    record Merge(String tableName, List<String> keyNames, NewRows rows, Set<String> readTableNames)
+            implements RowChange {}
+
     record LayoutChange(String tableName, Map<String, String> propertyValues) implements WritePlan {}
 
     /** Drops the tables or views {@code keys}. {@code absentKeys} are those that IF EXISTS has skipped. */

@@ -68,6 +68,7 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
             case WriteStatement.Delete delete -> createPlanner(delete).planChange(planner, statement);
             case WriteStatement.CopyFrom copy -> new Upload(copy, getResolver(), statement);
             case WriteStatement.CopyToUrl copy -> UrlExport.planExport(copy, planner, statement);
+            case WriteStatement.Merge merge -> new MergePlanner(merge, getResolver()).planMerge(planner, statement);
             case WriteStatement.Truncate truncate -> planTruncation(truncate);
             case WriteStatement.AlterTable alter ->
                 switch (alter.alteration()) {
@@ -115,6 +116,7 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
             case WriteStatement.Insert insert -> new InsertPlanner(insert, getResolver()).createTypedQuery();
             case WriteStatement.Update update -> createPlanner(update).createSourceQuery();
             case WriteStatement.Delete delete -> createPlanner(delete).createSourceQuery();
+            case WriteStatement.Merge merge -> new MergePlanner(merge, getResolver()).createSourceQuery();
             default -> null;
         };
         if (query == null) {

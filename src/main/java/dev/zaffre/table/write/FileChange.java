@@ -70,6 +70,10 @@ record FileChange(
     }
 
     long countRemovedRows() {
+        return countRemovedRows(rewrites);
+    }
+
+    static long countRemovedRows(List<FileRewrites.Rewrite> rewrites) {
         return rewrites.stream()
                 .mapToLong(rewrite -> Manifest.countRows(rewrite.inputs()) - Manifest.countRows(rewrite.outputs()))
                 .sum();

@@ -32,17 +32,20 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * Runs a {@link WritePlan.KeyedChange} once its {@code matches} are stored. Each file that may have one of their keys is joined with them
+ * Changes the rows whose {@code keyNames} equal the leading columns of one of the {@code matches}. Each file that may have one of their keys is joined with them
  * by itself, so the files without a match stay as they are, and the others keep their position in the layout. Its methods block.
  */
 record KeyedRewrite(
-        WritePlan.KeyedChange plan,
+        List<String> keyNames,
         TableIdentity table,
         ScratchTable matches,
         StatementContext context,
         WriteServices services) {
     /** Returns the replacement of each file that has a matching row. */
     List<FileRewrites.Rewrite> removeRows() {
+        if (matches.getSchema().rowCount() == 0) {
+            return List.of();
+        }
         MatchingFiles candidates = MatchingFiles.find(getVersion().getManifest(), createBoundsScan());
         List<Manifest.Entry> files =
                 ImmutableList.copyOf(Iterables.concat(candidates.whollyMatching(), candidates.undecided()));
@@ -51,15 +54,15 @@ record KeyedRewrite(
                 .toList();
     }
 
-    /** Stores the new version of each matching row of {@code files}. */
-    Manifest writeUpdatedRows(List<Manifest.Entry> files) {
+    /** Stores the new version of each matching row of {@code files}. The values of {@code assignedNames} follow the distinct keys. */
+    Manifest writeUpdatedRows(List<Manifest.Entry> files, List<String> assignedNames) {
         String items = table.columns().stream()
                 .map(column -> {
-                    int index = plan.assignedNames().indexOf(column.name());
+                    int index = assignedNames.indexOf(column.name());
                     return index < 0
                             ? "t." + quoteName(column.name())
                             : "m."
-                                    + quoteName(getMatchColumn(plan.keyNames().size() + index)
+                                    + quoteName(getMatchColumn(keyNames.size() + index)
                                             .name());
                 })
                 .collect(joining(", "));
@@ -135,8 +138,8 @@ record KeyedRewrite(
     }
 
     private String formatCondition() {
-        return IntStream.range(0, plan.keyNames().size())
-                .mapToObj(index -> "t." + quoteName(plan.keyNames().get(index))
+        return IntStream.range(0, keyNames.size())
+                .mapToObj(index -> "t." + quoteName(keyNames.get(index))
                         + (mayHaveNulls(index) ? " IS NOT DISTINCT FROM " : " = ")
                         + "m." + quoteName(getMatchColumn(index).name()))
                 .collect(joining(" AND "));
@@ -146,7 +149,7 @@ record KeyedRewrite(
     private PlanNode.Scan createBoundsScan() {
         List<Column> columns = new ArrayList<>();
         List<Expression> conjuncts = new ArrayList<>();
-        for (int index = 0; index < plan.keyNames().size(); index++) {
+        for (int index = 0; index < keyNames.size(); index++) {
             TableSchema.TableColumn key = getMatchColumn(index);
             Type type = requireNonNull(key.type());
             if (type.getLayout() == Layout.LONG
@@ -154,7 +157,7 @@ record KeyedRewrite(
                     && key.maximum() != null
                     && !mayHaveNulls(index)) {
                 Expression value = new Expression.ColumnReference(columns.size(), type);
-                columns.add(new Column(plan.keyNames().get(index), type));
+                columns.add(new Column(keyNames.get(index), type));
                 conjuncts.add(new Expression.Call(
                         ScalarFunction.GREATER_THAN_OR_EQUAL, List.of(value, key.minimum()), Type.BOOLEAN));
                 conjuncts.add(new Expression.Call(

@@ -2,6 +2,7 @@ package dev.zaffre.table.write;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -11,6 +12,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.RelationName;
 import dev.zaffre.sql.write.Upload;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.load.TableAdministration;
@@ -35,6 +37,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the files of the statements that add or remove rows. All read {@code tables}. Its methods block. */
@@ -152,24 +155,75 @@ record RowWriter(
         List<FileRewrites.Rewrite> rewrites = newRows.schema().rowCount() == 0
                 ? List.of()
                 : createRemoval(table, update.filter()).rewriteFiles(tables.getTables(), getVersion(table));
-        return prepareRewrite(table, update.filter(), update.readTableNames(), rewrites, newRows);
+        return prepareRewrite(
+                table, update.filter(), update.readTableNames(), rewrites, requireSameRowCount(rewrites, newRows));
     }
 
     PreparedWrite changeRows(WritePlan.KeyedChange change) {
         TableIdentity table = TableIdentity.read(tables.getTables(), change.tableName());
-        List<Column> columns = Streams.mapWithIndex(
-                        change.rows().values().stream(), (value, index) -> new Column("c" + index, value.type()))
-                .toList();
-        Manifest matchFiles = createQueryWriter().writeRows(createScratchTarget(table), columns, change.rows());
-        if (matchFiles.schema().rowCount() == 0) {
-            return prepareRewrite(table, null, change.readTableNames(), List.of(), null);
-        }
-        try (ScratchTable matches = ScratchTable.open(tables, matchFiles, services.pins(), blobs)) {
-            KeyedRewrite rewrite = new KeyedRewrite(change, table, matches, context, services);
+        try (ScratchTable matches = writeScratchTable(table, change.rows())) {
+            KeyedRewrite rewrite = new KeyedRewrite(change.keyNames(), table, matches, context, services);
             List<FileRewrites.Rewrite> rewrites = rewrite.removeRows();
-            Manifest newRows = change.assignedNames().isEmpty() ? null : rewrite.writeUpdatedRows(listInputs(rewrites));
+            Manifest newRows = change.assignedNames().isEmpty() || rewrites.isEmpty()
+                    ? null
+                    : requireSameRowCount(
+                            rewrites, rewrite.writeUpdatedRows(listInputs(rewrites), change.assignedNames()));
             return prepareRewrite(table, null, change.readTableNames(), rewrites, newRows);
         }
+    }
+
+    PreparedWrite mergeRows(WritePlan.Merge merge) {
+        TableIdentity table = TableIdentity.read(tables.getTables(), merge.tableName());
+        int keyCount = merge.keyNames().size();
+        try (ScratchTable effects = writeScratchTable(table, merge.rows());
+                ScratchTable matches = writeScratchTable(table, selectColumns(effects, 0, keyCount, keyCount))) {
+            List<FileRewrites.Rewrite> rewrites =
+                    new KeyedRewrite(merge.keyNames(), table, matches, context, services).removeRows();
+            if (FileChange.countRemovedRows(rewrites) != matches.getSchema().rowCount()) {
+                throw new ZaffreException(
+                        ErrorCode.INVALID_VALUE,
+                        "MERGE would change a row of " + RelationName.formatKey(table.name())
+                                + " twice, because several source rows match it");
+            }
+            Manifest newRows = writeRows(
+                    table,
+                    selectColumns(effects, keyCount + 2, merge.rows().values().size(), keyCount + 1));
+            return new PreparedWrite(
+                    prepareRewrite(table, null, merge.readTableNames(), rewrites, newRows)
+                            .operation(),
+                    table.name(),
+                    effects.getSchema()::rowCount);
+        }
+    }
+
+    /** Returns the columns from {@code startIndex} to before {@code endIndex}, of the rows whose column {@code flagIndex} is true. */
+    private WritePlan.NewRows selectColumns(ScratchTable source, int startIndex, int endIndex, int flagIndex) {
+        String sql = IntStream.range(startIndex, endIndex)
+                .mapToObj(index -> "c" + index)
+                .collect(joining(", ", "SELECT ", " FROM source WHERE c" + flagIndex));
+        return WritePlan.NewRows.of(
+                context.planInternalQuery(source.tables(), Map.of("source", source.getSchema()), sql));
+    }
+
+    private ScratchTable writeScratchTable(TableIdentity table, WritePlan.NewRows rows) {
+        List<Column> columns = Streams.mapWithIndex(
+                        rows.values().stream(), (value, index) -> new Column("c" + index, value.type()))
+                .toList();
+        return ScratchTable.open(
+                tables,
+                createQueryWriter().writeRows(createScratchTarget(table), columns, rows),
+                services.pins(),
+                blobs);
+    }
+
+    private static Manifest requireSameRowCount(List<FileRewrites.Rewrite> rewrites, Manifest newRows) {
+        long removedCount = FileChange.countRemovedRows(rewrites);
+        checkState(
+                removedCount == newRows.schema().rowCount(),
+                "An UPDATE has removed %s rows, but has written %s",
+                removedCount,
+                newRows.schema().rowCount());
+        return newRows;
     }
 
     /** The operation is valid while the files of {@code table} in which {@code filter} may be true, and {@code readNames}, are unchanged. */
@@ -194,10 +248,6 @@ record RowWriter(
                         : newRows.withEntries(InputSlice.inheritLineage(
                                 InputSlice.ofEntries(listInputs(rewrites)), newRows.entries())));
         long rowCount = change.countRemovedRows();
-        checkState(
-                newRows == null || newRows.schema().rowCount() == rowCount,
-                "An UPDATE has removed %s rows, but has written another number",
-                rowCount);
         Operation operation = (latest, update) -> {
             table.requireSameRows(target, latest, update, filter);
             readTables.forEach((read, manifest) -> read.requireSameRows(manifest, latest, update, null));

@@ -184,6 +184,7 @@ public final class StatementWriter {
                 case WritePlan.Deletion deletion -> rows.deleteRows(deletion, ticket.commitsStatement());
                 case WritePlan.Truncation truncation -> rows.truncateTables(truncation, ticket.commitsStatement());
                 case WritePlan.FilteredUpdate update -> rows.updateRows(update);
+                case WritePlan.Merge merge -> rows.mergeRows(merge);
                 case WritePlan.KeyedChange change -> rows.changeRows(change);
                 case WritePlan.ViewCreation creation -> {
                     ViewCreator creator = new ViewCreator(

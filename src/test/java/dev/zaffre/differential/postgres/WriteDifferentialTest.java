@@ -74,7 +74,7 @@ final class WriteDifferentialTest {
 
     /** A line may start with the name of its session, as in {@code b: SELECT 1}. */
     @ParameterizedTest
-    @ValueSource(strings = {"writes.sql"})
+    @ValueSource(strings = {"writes.sql", "dbt.sql"})
     void aScriptHasTheOutcomesOfPostgres(String fileName) throws IOException, SQLException {
         for (String line : PostgresServer.readCases(fileName).toList()) {
             boolean hasName = line.matches("[a-z]: .*");
@@ -214,13 +214,16 @@ final class WriteDifferentialTest {
                 "g = (g + 1) % 3, s = 's' || k % 11",
                 "k = NULL",
                 "k = (SELECT max(v) FROM keys WHERE keys.k = facts.k)");
-        return switch (random.nextInt(14)) {
+        return switch (random.nextInt(15)) {
             case 0, 1 -> "INSERT INTO facts SELECT id + 1, k, g, s FROM facts WHERE " + condition;
             case 2 -> "INSERT INTO facts VALUES (%d, %d, 1, 's1'), (%1$d, %2$d, 1, 's1')".formatted(start, number);
             case 3, 4 -> "DELETE FROM facts WHERE " + condition;
             case 5, 6 -> "UPDATE facts SET " + assignments + " WHERE " + condition;
             case 7 -> "UPDATE facts f SET k = v FROM keys WHERE f.k = keys.k AND " + range;
             case 8 -> "DELETE FROM facts f USING keys a, keys b WHERE f.k = a.k AND a.v <= b.v AND " + range;
+            case 13 ->
+                "MERGE INTO facts f USING keys ON f.k = keys.k AND " + range
+                        + " WHEN MATCHED AND g = 0 THEN DELETE WHEN MATCHED THEN UPDATE SET k = v WHEN NOT MATCHED THEN INSERT VALUES (v, k, 2, 's2')";
             case 9, 10 -> "BEGIN; SAVEPOINT p";
             case 11 -> choose(random, "SAVEPOINT p", "ROLLBACK TO p");
             case 12 -> choose(random, "COMMIT", "COMMIT", "ROLLBACK");
