@@ -7,6 +7,7 @@ import dev.zaffre.testing.NodeEndpoints;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,9 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** A SeaweedFS process on loopback ports, which the tests of one JVM share. Each test uses a bucket of its own. */
+/** A SeaweedFS process on loopback ports, which the tests of one JVM share. Each test uses a prefix of its own. */
 public final class S3Server {
     public static final String IS_INSTALLED = "dev.zaffre.storage.object.S3Server#isInstalled";
     public static final String ACCESS_KEY_ID = "test-access-key";
@@ -36,7 +39,9 @@ public final class S3Server {
             Files.writeString(
                     directory.resolve("credentials"),
                     "aws_access_key_id=" + ACCESS_KEY_ID + "\naws_secret_access_key=" + SECRET_ACCESS_KEY + "\n");
-            Process process = startProcess();
+            // The server waits 15 s before it creates a second volume.
+Files.writeString(directory.resolve("master.toml"), "[master.volume_growth]\ncopy_1 = 1\n");
+Process process = startProcess();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(process)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -46,6 +51,8 @@ public final class S3Server {
         try (S3Requests requests = new S3Requests(configuration)) {
             requests.repeatRequest("create", BUCKET, client -> client.createBucket(request -> request.bucket(BUCKET)));
         }
+// The first write waits for a volume.
+store.writeObject(createPrefix(), new byte[1]);
     }
 
     public static boolean isInstalled() {
@@ -102,7 +109,7 @@ public final class S3Server {
                 "-ip.bind=127.0.0.1",
                 "-master.telemetry=false",
                 "-master.peers=none",
-                "-master.electionTimeout=100ms",
+                
                 "-master.volumeSizeLimitMB=256",
                 "-volume.max=64",
                 "-volume.preStopSeconds=0",
@@ -133,7 +140,10 @@ public final class S3Server {
     private void stopProcess(Process process) {
         process.destroyForcibly().onExit().join();
         try {
-            MoreFiles.deleteRecursively(directory);
+            // The server creates a Unix socket for each gRPC port, and is killed before it removes them.
+Matcher socket = Pattern.compile("Unix socket (\\S+)").matcher(Files.readString(directory.resolve("server.log"), StandardCharsets.ISO_8859_1));
+while (socket.find()) { Files.deleteIfExists(Path.of(socket.group(1))); }
+MoreFiles.deleteRecursively(directory);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
