@@ -64,7 +64,7 @@ final class TableCommand {
                 names = "--option",
                 paramLabel = "KEY=VALUE",
                 description =
-                        "How to read CSV files: format, delimiter, header, encoding, quote, null, skip_lines, date_order, decimal_separator or empty_rows. Repeatable. Default: inferred.")
+                        "How to read CSV files: format, delimiter, header, encoding, quote, null, skip_lines, skip_footer, date_order, decimal_separator or empty_rows. Repeatable. Default: inferred.")
         Map<String, String> options = new LinkedHashMap<>();
 
         @Option(

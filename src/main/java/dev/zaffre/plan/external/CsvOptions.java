@@ -22,6 +22,7 @@ public record CsvOptions(
         char quote,
         @Nullable Boolean hasHeader,
         @Nullable Integer skippedLineCount,
+        @Nullable Integer footerLineCount,
         String nullText,
         @Nullable CsvNotation numberNotation,
         @Nullable CsvNotation dateNotation,
@@ -37,6 +38,7 @@ public record CsvOptions(
             "header",
             "null",
             "quote",
+            "skip_footer",
             "skip_lines");
 
     /** Throws INVALID_REQUEST for an unknown key or an invalid value. */
@@ -51,10 +53,7 @@ public record CsvOptions(
         if (encoding != null && !(encoding.matches("\\w[\\w.:-]*") && Charset.isSupported(encoding))) {
             throw createError("encoding", encoding, "a charset, such as windows-1252");
         }
-        String skippedLineCount = values.get("skip_lines");
-        if (skippedLineCount != null && !skippedLineCount.matches("\\d{1,4}")) {
-            throw createError("skip_lines", skippedLineCount, "a number from 0 to 9999");
-        }
+
         String delimiter = parseCharacter(values, "delimiter");
         String quote = requireNonNullElse(parseCharacter(values, "quote"), "\"");
         if (quote.equals(delimiter)) {
@@ -65,7 +64,8 @@ public record CsvOptions(
                 delimiter,
                 quote.charAt(0),
                 parseChoice(values, "header", Map.of("true", true, "false", false)),
-                skippedLineCount == null ? null : Integer.valueOf(skippedLineCount),
+                parseLineCount(values, "skip_lines"),
+                parseLineCount(values, "skip_footer"),
                 values.getOrDefault("null", ""),
                 parseChoice(
                         values,
@@ -85,6 +85,14 @@ public record CsvOptions(
             throw createError(key, text, "one ASCII character, or tab");
         }
         return text;
+    }
+
+    private static @Nullable Integer parseLineCount(Map<String, String> values, String key) {
+        String text = values.get(key);
+        if (text != null && !text.matches("\\d{1,3}")) {
+            throw createError(key, text, "a number from 0 to 999");
+        }
+        return text == null ? null : Integer.valueOf(text);
     }
 
     private static <T> @Nullable T parseChoice(Map<String, String> values, String key, Map<String, T> choices) {

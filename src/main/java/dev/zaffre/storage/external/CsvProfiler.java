@@ -1,5 +1,8 @@
 package dev.zaffre.storage.external;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
@@ -13,15 +16,24 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Reads a whole CSV file, to find its layout, its rows and the types that all values of each column allow. Not thread-safe. */
 final class CsvProfiler {
+    /** Line ends, and the end-of-file character of DOS. */
+    private static final CharMatcher FINAL_CHARACTERS = CharMatcher.anyOf("\r\n\u001a");
+
+    private static final Pattern TOTAL_LINE = Pattern.compile(
+            "(?i)[,;|\t\" ]*((?:grand )?totals?|sum|summe|gesamt|totale):?\"?[,;|\t][\\P{Alpha}]*\\d[\\P{Alpha}]*");
+
     private record BlockProfile(FileSummary.Part part, List<ValueProfile> profiles) {}
 
     private final StoredObject object;
@@ -58,7 +70,7 @@ final class CsvProfiler {
             List<CsvText.Block> blocks = new ArrayList<>();
             for (CsvText.Block block = text.readBlock(); block != null; ) {
                 CsvText.Block next = text.readBlock();
-                blocks.add(next == null && !layout.keepsEmptyRows() ? removeFinalBlankLines(block) : block);
+                blocks.add(next == null && !options.isStrict() ? removeFooter(block, layout) : block);
                 endOffset = block.offset() + blocks.getLast().length();
                 if (next == null || blocks.size() == threadCount) {
                     for (BlockProfile result :
@@ -90,13 +102,30 @@ final class CsvProfiler {
                 .toList();
     }
 
-    /** It also removes the end-of-file character of DOS. */
-    private static CsvText.Block removeFinalBlankLines(CsvText.Block block) {
-        int length = block.length();
-        while (length > 0 && "\r\n\u001a".indexOf(block.bytes()[length - 1]) >= 0) {
-            length--;
+    /** Removes the declared footer and the final blank lines, and refuses an undeclared line of totals. */
+    private CsvText.Block removeFooter(CsvText.Block block, CsvLayout layout) {
+        // Latin-1 has one character for each byte.
+        String text = new String(block.bytes(), 0, block.length(), StandardCharsets.ISO_8859_1);
+        Integer footerLineCount = format.options().footerLineCount();
+        for (int line = 0; line < requireNonNullElse(footerLineCount, 0); line++) {
+            text = FINAL_CHARACTERS.trimTrailingFrom(text);
+            if (text.isEmpty() && block.length() > 0) {
+                throw CsvText.createError(block.firstLine(), "skip_footer exceeds the rows of the file");
+            }
+            text = text.substring(0, FINAL_CHARACTERS.lastIndexIn(text) + 1);
         }
-        return new CsvText.Block(block.bytes(), length, block.offset(), block.firstLine());
+        String trimmed = FINAL_CHARACTERS.trimTrailingFrom(text);
+        String lastLine = trimmed.substring(FINAL_CHARACTERS.lastIndexIn(trimmed) + 1);
+        Matcher total = TOTAL_LINE.matcher(lastLine);
+        if (footerLineCount == null
+                && total.matches()
+                && trimmed.indexOf(total.group(1)) >= trimmed.length() - lastLine.length()) {
+            throw CsvText.createError(
+                    block.firstLine() - 1 + trimmed.lines().count(),
+                    "it may be a row or the totals of the others. Pass the option skip_footer=0 to load it, or skip_footer=1 to skip it");
+        }
+        return new CsvText.Block(
+                block.bytes(), (layout.keepsEmptyRows() ? text : trimmed).length(), block.offset(), block.firstLine());
     }
 
     private BlockProfile profileBlock(CsvText.Block block, CsvLayout layout) {

@@ -103,6 +103,9 @@ final class CsvSniffer {
         if (!hasHeader(first, lines.subList(firstIndex + 1, lines.size()))) {
             return createStart(reading, nameByPosition(first), first.number(), Set.of());
         }
+        if (options.hasHeader() == null && firstIndex + 1 < lines.size()) {
+            refuseSecondHeader(lines.get(firstIndex + 1), lines.subList(firstIndex + 2, lines.size()));
+        }
         Set<Integer> unnamedIndexes = new HashSet<>();
         List<String> names = readNames(first, unnamedIndexes);
         return createStart(reading, names, findLineAfter(lines, firstIndex), unnamedIndexes);
@@ -284,6 +287,20 @@ final class CsvSniffer {
         }
         throw CsvText.createError(
                 first.number(), "it may be a header or a row. Pass the option header=true or header=false");
+    }
+
+    /** Loading a line of names or units would make text of every column of numbers. */
+    private void refuseSecondHeader(Line second, List<Line> rest) {
+        if (rest.size() > 1
+                && second.fields().stream()
+                        .map(String::strip)
+                        .noneMatch(field -> !field.isEmpty() && CsvValues.isTyped(field))
+                && Boolean.TRUE.equals(compareTypes(second, rest))) {
+            throw CsvText.createError(
+                    second.number(),
+                    "it may be a row or a second line of the header. Pass the option header=true to load it, or skip_lines="
+                            + (second.number() - 1) + " to take the names from it");
+        }
     }
 
     /** Returns whether {@code first} has text in a column of numbers, dates or booleans; null if it has no value in such a column. */

@@ -22,6 +22,7 @@ final class CsvValues {
             Set.of("", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "None", "\\N");
 
     private static final Pattern SPECIAL_NUMBER = Pattern.compile("(?i)nan|[+-]?inf(inity)?");
+    private static final Pattern ACCOUNTING_NEGATIVE = Pattern.compile("\\(([\\d.,]+[.,]\\d+)\\)|([\\d.,]+[.,]\\d+)-");
     private static final Pattern POINT_NUMBER = compileNumber("\\.", ",");
     private static final Pattern COMMA_NUMBER = compileNumber(",", ".");
     private static final String TIME =
@@ -92,6 +93,11 @@ final class CsvValues {
         }
         if (SPECIAL_NUMBER.matcher(value).matches()) {
             return value.equalsIgnoreCase("nan") ? "NaN" : value.startsWith("-") ? "-Infinity" : "Infinity";
+        }
+        Matcher negative = ACCOUNTING_NEGATIVE.matcher(value);
+        if (negative.matches()) {
+            return normalizeNumber(
+                    "-" + requireNonNullElse(negative.group(1), negative.group(2)), decimalSeparator, pattern);
         }
         Matcher number = pattern.matcher(value);
         if (!number.matches()

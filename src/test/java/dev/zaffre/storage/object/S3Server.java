@@ -40,8 +40,8 @@ public final class S3Server {
                     directory.resolve("credentials"),
                     "aws_access_key_id=" + ACCESS_KEY_ID + "\naws_secret_access_key=" + SECRET_ACCESS_KEY + "\n");
             // The server waits 15 s before it creates a second volume.
-Files.writeString(directory.resolve("master.toml"), "[master.volume_growth]\ncopy_1 = 1\n");
-Process process = startProcess();
+            Files.writeString(directory.resolve("master.toml"), "[master.volume_growth]\ncopy_1 = 1\n");
+            Process process = startProcess();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(process)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -51,8 +51,8 @@ Process process = startProcess();
         try (S3Requests requests = new S3Requests(configuration)) {
             requests.repeatRequest("create", BUCKET, client -> client.createBucket(request -> request.bucket(BUCKET)));
         }
-// The first write waits for a volume.
-store.writeObject(createPrefix(), new byte[1]);
+        // The first write waits for a volume.
+        store.writeObject(createPrefix(), new byte[1]);
     }
 
     public static boolean isInstalled() {
@@ -109,7 +109,6 @@ store.writeObject(createPrefix(), new byte[1]);
                 "-ip.bind=127.0.0.1",
                 "-master.telemetry=false",
                 "-master.peers=none",
-                
                 "-master.volumeSizeLimitMB=256",
                 "-volume.max=64",
                 "-volume.preStopSeconds=0",
@@ -141,9 +140,12 @@ store.writeObject(createPrefix(), new byte[1]);
         process.destroyForcibly().onExit().join();
         try {
             // The server creates a Unix socket for each gRPC port, and is killed before it removes them.
-Matcher socket = Pattern.compile("Unix socket (\\S+)").matcher(Files.readString(directory.resolve("server.log"), StandardCharsets.ISO_8859_1));
-while (socket.find()) { Files.deleteIfExists(Path.of(socket.group(1))); }
-MoreFiles.deleteRecursively(directory);
+            Matcher socket = Pattern.compile("Unix socket (\\S+)")
+                    .matcher(Files.readString(directory.resolve("server.log"), StandardCharsets.ISO_8859_1));
+            while (socket.find()) {
+                Files.deleteIfExists(Path.of(socket.group(1)));
+            }
+            MoreFiles.deleteRecursively(directory);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

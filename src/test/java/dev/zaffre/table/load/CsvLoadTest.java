@@ -124,6 +124,8 @@ class CsvLoadTest {
                 Arguments.of("id,ID\n1,2\n", "line 1: the header has two columns named ID"),
                 Arguments.of("1,5;2\n2,5;3\n", "line 1: the delimiter may be ',' or ';'"),
                 Arguments.of("a@example.com\nb@example.com\n", "line 1: it may be a header or a row"),
+                Arguments.of("name,price\na,1\nb,2\nTotal,3\n", "line 4: it may be a row or the totals"),
+                Arguments.of("name,price\n,EUR\na,1\nb,2\n", "line 2: it may be a row or a second line of the header"),
                 Arguments.of("", "is empty"));
     }
 
@@ -137,13 +139,13 @@ class CsvLoadTest {
 
     @Test
     void optionsAndDeclaredTypesReplaceTheInference() throws IOException {
-        Path file = writeFile("a.csv", "007|01/02/2026|1.234|-\n");
-        Map<String, String> options =
-                Map.of("header", "false", "date_order", "mdy", "decimal_separator", ",", "null", "-");
+        Path file = writeFile("a.csv", "007|01/02/2026|(1.234)|-\nTotal|||1\n\n");
+        Map<String, String> options = Map.of(
+                "header", "false", "date_order", "mdy", "decimal_separator", ",", "null", "-", "skip_footer", "1");
 
         loadFile(Action.ADD, file, options, Map.of("_c0", "smallint"));
 
-        assertThat(cluster.fetchRows("SELECT * FROM " + table)).containsExactly("[7,\"2026-01-02\",1234,null]");
+        assertThat(cluster.fetchRows("SELECT * FROM " + table)).containsExactly("[7,\"2026-01-02\",-1234,null]");
         assertThatThrownBy(() -> loadFile(Action.REPLACE, file, options, Map.of("_c1", "integer")))
                 .hasMessageContaining("line 1: the value '01/02/2026' of column _c1 is not a INTEGER");
         assertThatThrownBy(() -> loadFile(Action.REPLACE, file, options, Map.of("absent", "text")))

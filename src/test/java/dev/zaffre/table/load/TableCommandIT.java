@@ -37,6 +37,32 @@ class TableCommandIT {
         ZaffreCommand.run("table", "drop", "bad", getStateOption()).assertSuccess();
         assertThat(runSql("SELECT sum(t.x) FROM t JOIN u ON t.x = u.x").assertSuccess())
                 .contains("5050");
+        Path export = root.resolve("export.parquet");
+        ZaffreCommand.run(
+                        "sql",
+                        "--url",
+                        ClusterState.read(root.resolve("data/state"))
+                                .getCoordinatorUrls()
+                                .getFirst(),
+                        "--output",
+                        export,
+                        "-e",
+                        "SELECT x, x / 3.0 AS ratio, 'a' AS name, current_date AS day FROM u")
+                .assertSuccess();
+        ZaffreCommand.run("table", "add", "exported", "--data", export, getStateOption())
+                .assertSuccess();
+        ZaffreCommand.run(
+                        "table",
+                        "append",
+                        "exported",
+                        "--data",
+                        Files.writeString(root.resolve("rows.txt"), "x;name\n7;b\n"),
+                        "--option",
+                        "format=csv",
+                        getStateOption())
+                .assertSuccess();
+        assertThat(runSql("SELECT sum(x) FROM exported").assertSuccess()).contains("5057");
+        ZaffreCommand.run("table", "drop", "exported", getStateOption()).assertSuccess();
         assertThat(ZaffreCommand.run("table", "drop", "v", getStateOption()).errorOutput())
                 .contains("Table v does not exist");
 

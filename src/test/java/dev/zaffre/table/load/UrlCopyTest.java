@@ -1,0 +1,162 @@
+package dev.zaffre.table.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.StoredObject;
+import dev.zaffre.storage.object.FaultyProxy;
+import dev.zaffre.storage.object.FaultyProxy.Fault;
+import dev.zaffre.storage.object.Locations;
+import dev.zaffre.storage.object.S3Server;
+import dev.zaffre.testing.QueryRows;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@EnabledIf(S3Server.IS_INSTALLED)
+class UrlCopyTest {
+    private static final String COLUMNS =
+            "(id BIGINT NOT NULL, name TEXT, price DECIMAL(20, 2), at TIMESTAMPTZ, flag BOOLEAN, tags JSONB)";
+
+    /** Its estimate is large enough for a writer in each task. */
+    private static final String LARGE_QUERY = "SELECT id FROM numbers";
+
+    @TempDir
+    static Path root;
+
+    private static S3Server server;
+    private static FaultyProxy proxy;
+    private static LoadCluster cluster;
+
+    private final String prefix = server.createPrefix();
+    private final String table = Locations.getFileName(prefix).replace('-', '_');
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        server = S3Server.getShared();
+        proxy = new FaultyProxy(server.getPort());
+        Map<String, String> settings = new HashMap<>(server.getSettings());
+        settings.putAll(Map.of("s3.endpoint", proxy.getUrl(), "s3.retry_timeout", "300ms"));
+        cluster = new LoadCluster(root, settings);
+        cluster.fetchRows("CREATE TABLE items " + COLUMNS);
+        cluster.fetchRows("""
+                INSERT INTO items VALUES (1, e'ü,"x"\\n', -1.25, '2026-01-02 03:04:05.5+02', true, '{"a": [1]}'),
+                    (2, '', NULL, NULL, false, NULL), (3, NULL, 0, NULL, NULL, NULL), (4, 'NA', 1, NULL, NULL, NULL)""");
+        cluster.fetchRows(
+                "CREATE TABLE numbers WITH (file_rows = 300000) AS SELECT a::BIGINT * 10000 + b AS id FROM generate_series(1, 1100) AS a, generate_series(1, 1100) AS b");
+    }
+
+    @AfterEach
+    void removeFaults() {
+        proxy.setPolicy(_ -> Fault.NONE);
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+        proxy.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "(FORMAT csv)", "WITH (FORMAT csv, HEADER, DELIMITER '|', NULL 'NA')"})
+    void anExportIsCopiedBackUnchanged(String options) {
+        cluster.fetchRows("CREATE TABLE " + table + " " + COLUMNS);
+
+        assertThat(cluster.fetchRows("COPY items TO '%s' %s".formatted(prefix, options)))
+                .containsExactly("[4]");
+        assertThat(cluster.fetchRows("COPY %s FROM '%s' %s".formatted(table, prefix, options)))
+                .containsExactly("[4]");
+
+        assertThat(cluster.fetchRows("SELECT * FROM " + table + " ORDER BY id"))
+                .isEqualTo(cluster.fetchRows("SELECT * FROM items ORDER BY id"));
+        assertThatThrownBy(() -> cluster.fetchRows("COPY items TO '" + prefix + "'"))
+                .hasMessageContaining("already has objects");
+    }
+
+    @Test
+    void anEmptyResultKeepsItsColumns() {
+        cluster.fetchRows("COPY (SELECT id, price FROM items WHERE id < 0) TO '" + prefix + "'");
+        cluster.addTable(table, prefix);
+
+        assertThat(cluster.describeTable(table)).containsExactly("id BIGINT", "price DECIMAL(20,2)");
+    }
+
+    @Test
+    void theFilesOfALostAttemptNeverAppear() {
+        AtomicInteger partCount = new AtomicInteger();
+        proxy.setPolicy(request -> {
+            if (request.contains("partNumber=") && partCount.incrementAndGet() == 1) {
+                cluster.nodes.stopNode("worker-1");
+            }
+            return Fault.NONE;
+        });
+
+        cluster.fetchRows("COPY (%s) TO '%s'".formatted(LARGE_QUERY, prefix));
+        cluster.nodes.startWorker("worker-1");
+
+        cluster.addTable(table, prefix);
+        assertThat(cluster.fetchRows("SELECT count(*), count(DISTINCT id) FROM " + table))
+                .containsExactly("[1210000,1210000]");
+        List<StoredObject> objects = server.getStore().listObjects(prefix);
+        assertThat(objects).hasSizeGreaterThan(2);
+        assertThat(new String(
+                        server.getStore().readRange(objects.getFirst(), 0, (int)
+                                objects.getFirst().size()),
+                        UTF_8))
+                .contains("1210000")
+                .contains(objects.stream()
+                        .skip(1)
+                        .map(object -> Locations.getFileName(object.location()))
+                        .toList());
+    }
+
+    @Test
+    void aFailedQueryLeavesNoObject() {
+        assertThatThrownBy(
+                        () -> cluster.fetchRows("COPY (SELECT 1 / (id - 3) AS ratio FROM items) TO '" + prefix + "'"))
+                .hasMessageContaining("ivision by zero");
+
+        assertThat(server.getStore().listObjects(prefix)).isEmpty();
+    }
+
+    @Test
+    void anExportWithoutItsManifestIsNotLoaded() {
+        proxy.setPolicy(request -> request.contains("_manifest.json") ? Fault.THROTTLE : Fault.NONE);
+
+        QueryRows.assertFailure(ErrorCode.COMMIT_UNKNOWN, () -> cluster.fetchRows("COPY items TO '" + prefix + "'"));
+
+        assertThatThrownBy(() -> cluster.addTable(table, prefix)).hasMessageContaining("is incomplete");
+    }
+
+    @Test
+    void aRefusedCopyChangesNothing() {
+        cluster.fetchRows("CREATE TABLE " + table + " (id INTEGER NOT NULL)");
+        server.getStore().writeObject(prefix + "/text.csv", "1\nx\n".getBytes(UTF_8));
+        server.getStore().writeObject(prefix + "/null.csv", "1\n\n".getBytes(UTF_8));
+        cluster.fetchRows("COPY (SELECT 1 AS other) TO '" + prefix + "/other'");
+
+        Map.of(
+                        "'%s/text.csv'", "text.csv: line 2: the value 'x' of column id",
+                        "'%s/null.csv'", "is NOT NULL",
+                        "'%s/other'", "has the column other",
+                        "'%s/other' (FORMAT binary)", "is parquet or csv",
+                        "'/data/rows.csv'", "COPY needs STDIN, STDOUT or s3://")
+                .forEach((source, message) -> assertThatThrownBy(
+                                () -> cluster.fetchRows("COPY " + table + " FROM " + source.formatted(prefix)))
+                        .hasMessageContaining(message));
+        assertThat(cluster.fetchRows("SELECT * FROM " + table)).isEmpty();
+    }
+}
