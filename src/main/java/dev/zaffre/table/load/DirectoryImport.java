@@ -302,7 +302,12 @@ public final class DirectoryImport {
                 return;
             }
             Source files = new Source(
-                    source.toString(), false, request.replicaCount(), clusteringKeys.getOrDefault(name, List.of()));
+                    source.toString(),
+                    false,
+                    request.replicaCount(),
+                    clusteringKeys.getOrDefault(name, List.of()),
+                    Map.of(),
+                    SourceOptions.PARQUET);
             try (CatalogChange change = beginImport(name, new ImportEntry(fingerprint, true))) {
                 command.applyChange(
                         new TableChange(findManifest(name).isEmpty() ? Action.ADD : Action.REPLACE, name, files),

@@ -31,6 +31,8 @@ public record SourceOptions(
         @Nullable List<Column> copyColumns) {
     public static final SourceOptions NONE = new SourceOptions(Map.of(), Map.of(), null, null);
 
+    static final SourceOptions PARQUET = new SourceOptions(Map.of("format", "parquet"), Map.of(), null, null);
+
     private static final Pattern CSV_NAME = Pattern.compile("(?is).*\\.(csv|tsv|psv|tab)(\\.gz)?");
 
     /** Returns whether the files at {@code locations} are CSV: by the option {@code format}, or else by all their names. */
