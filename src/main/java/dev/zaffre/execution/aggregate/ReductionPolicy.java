@@ -22,9 +22,6 @@ final class ReductionPolicy {
     private static final double MIN_GROWTH_HIT_RATE = 0.3;
     private static final double MIN_GROUPING_HIT_RATE = 0.1;
     private static final double MIN_HIT_RATE_RISE = 1.5;
-
-    /** Between the recent rows and all those of the table, as a fraction of the misses. */
-    private static final double MAX_LOCAL_HIT_RATE_CHANGE = 0.01;
     /** The rows that pass through before grouping is tried again, for each group that was not worth it. */
     private static final int PASS_THROUGH_FACTOR = 16;
 
@@ -36,7 +33,6 @@ final class ReductionPolicy {
     private final long minGroupCount;
     private boolean isTablePacked;
     private long totalRowCount;
-    private long tableStartRowCount;
     private long windowStartRowCount;
     private int windowStartGroupCount;
     private double previousHitRate;
@@ -68,7 +64,6 @@ final class ReductionPolicy {
     /** Starts to observe an empty table. */
     void startTable(boolean isPacked) {
         isTablePacked = isPacked;
-        tableStartRowCount = totalRowCount;
         windowStartRowCount = totalRowCount;
         windowStartGroupCount = 0;
     }
@@ -82,19 +77,12 @@ final class ReductionPolicy {
         // Uniform keys have about groupCount / hitRate values. Assume that as many rows follow as have been seen.
         // Their hit rate doubles with the table, whereas that of a few busy keys among rare ones hardly rises.
         boolean expectsRepeats = groupCount < hitRate * totalRowCount && hitRate >= MIN_HIT_RATE_RISE * previousHitRate;
-        // Keys that recur only in nearby rows are found as often in a table that has just started.
-        double tableHitRate = 1 - (double) groupCount / Math.max(1, totalRowCount - tableStartRowCount);
-        boolean isLocal = !combinesStreams
-                && !isTablePacked
-                && Math.abs(hitRate - tableHitRate) < MAX_LOCAL_HIT_RATE_CHANGE * (1 - hitRate);
         previousHitRate = hitRate;
         double minHitRate = isTablePacked
                 ? MIN_PACKED_HIT_RATE
                 : groupCount < MEDIUM_GROUP_COUNT ? MIN_MEDIUM_HIT_RATE : MIN_GROWTH_HIT_RATE;
         if (groupCount < minGroupCount
-                || (!isLocal
-                        && (hitRate >= minHitRate || expectsRepeats)
-                        && (combinesStreams || !isAscending(nextKeys)))) {
+                || ((hitRate >= minHitRate || expectsRepeats) && (combinesStreams || !isAscending(nextKeys)))) {
             return true;
         }
         if (hitRate < MIN_GROUPING_HIT_RATE) {
