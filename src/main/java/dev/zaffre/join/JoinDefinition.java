@@ -1,5 +1,6 @@
 package dev.zaffre.join;
 
+import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.join.image.KeyIndex;
 import dev.zaffre.plan.Expression;
@@ -12,6 +13,7 @@ import dev.zaffre.plan.ScalarFunction;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A join node with the key of its image, as indexes into the image's columns. */
@@ -38,6 +40,30 @@ public record JoinDefinition(BroadcastJoin node, List<Integer> imageKeys) {
                     .get(probeColumnCount, probeColumnCount + node.imageTypes().size()));
         }
         return columnIndexes;
+    }
+
+    /** Returns the conjuncts of the residual that compare two columns of integers, such as dates. They raise no error. */
+    public List<Expression> listComparisons() {
+        return Expressions.splitConjuncts(node.residual()).stream()
+                .filter(conjunct -> conjunct instanceof Call call
+                        && call.function().isComparison()
+                        && call.arguments().stream()
+                                .allMatch(operand -> operand instanceof ColumnReference
+                                        && operand.type().getLayout() == Layout.LONG))
+                .toList();
+    }
+
+    /** Returns the probe columns of the keys and of {@link #listComparisons}. */
+    public List<Integer> listMatchedColumns() {
+        int probeColumnCount = node.input().getOutputTypes().size();
+        return Stream.concat(
+                        node.probeKeys().stream(),
+                        listComparisons().stream()
+                                .flatMap(comparison -> Expressions.findColumns(comparison).stream()
+                                        .boxed())
+                                .filter(column -> column < probeColumnCount))
+                .distinct()
+                .toList();
     }
 
     /** Returns whether an image column has the bits of the only probe key in every match. */

@@ -77,6 +77,11 @@ public final class JoinIndex implements AutoCloseable {
                 : new HashedKeyMapper(getImage(), join, columnIds, context);
     }
 
+    /** Returns a mapper from probe rows to {@link StoredMatches}. It is the only one for an image with duplicate keys. */
+    public ColumnMapper createStoredMatchMapper(OperatorContext context) {
+        return new StoredMatches(getImage(), join, columnIds, context);
+    }
+
     /** Returns a mapper from image rows to FALSE, whose stored form takes one bit for each row. */
     public ColumnMapper createMatchMapper(OperatorContext context) {
         ScratchVector scratch = new ScratchVector(Type.BOOLEAN, context.getMemory());

@@ -16,6 +16,7 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode.BroadcastJoin;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +34,16 @@ final class MatchFinder {
     private final PairFilter keyComparison;
     private final PairFilter imageFilter;
     private final PairFilter residual;
+
+    /** The part of the residual that {@link StoredMatches} have not passed. */
+    private final PairFilter remainingResidual;
+
+    private final int probeColumnCount;
     private final int maxPairCount;
     private final boolean ignoresDuplicates;
     private RowSelection selection = RowSelection.NONE;
     private @Nullable RowGroups groups;
+    private boolean usesStoredMatches;
     private int matchCount;
     private int completedRowCount;
 
@@ -60,11 +67,20 @@ final class MatchFinder {
                 new PairFilter(join.createKeyComparison(), probeTypes, node.imageTypes(), image, context.getMemory());
         imageFilter = new PairFilter(shiftedFilter, probeTypes, node.imageTypes(), image, context.getMemory());
         residual = new PairFilter(node.residual(), probeTypes, node.imageTypes(), image, context.getMemory());
+        List<Expression> remaining = new ArrayList<>(Expressions.splitConjuncts(node.residual()));
+        remaining.removeAll(join.listComparisons());
+        remainingResidual = new PairFilter(
+                Expressions.combineConjuncts(remaining), probeTypes, node.imageTypes(), image, context.getMemory());
+        probeColumnCount = probeTypes.size();
     }
 
     /** Looks {@code batch} up. If it returns a future, the caller waits for it and starts the batch again. */
     @Nullable
     CompletableFuture<?> startBatch(Batch batch) {
+        usesStoredMatches = batch.columns().size() > probeColumnCount && tryLoadStoredMatches(batch);
+        if (usesStoredMatches) {
+            return null;
+        }
         boolean isSelectionPending =
                 buildFilter != null && !buildFilter.whenSelected().isDone();
         selection = buildFilter == null || isSelectionPending ? RowSelection.NONE : buildFilter.getSelection();
@@ -88,7 +104,7 @@ final class MatchFinder {
 
     /** Returns whether each probe row has at most one match. */
     boolean isUnique() {
-        return ignoresDuplicates || index.getGroups() == null;
+        return usesStoredMatches || ignoresDuplicates || index.getGroups() == null;
     }
 
     /** Returns the number of leading rows of the batch whose pairs have all been found. */
@@ -125,10 +141,35 @@ final class MatchFinder {
         }
     }
 
+    /** Returns false if a row of {@code batch} may have several matches. */
+    private boolean tryLoadStoredMatches(Batch batch) {
+        Buffer matches = batch.getColumn(probeColumnCount).values();
+        int[] probeRows = getProbeRows();
+        int[] imageRows = getImageRows();
+        int count = 0;
+        for (int row = 0; row < batch.rowCount(); row++) {
+            int match = (int) matches.getLong(row);
+            if (match == StoredMatches.UNKNOWN) {
+                return false;
+            }
+            probeRows[count] = row;
+            imageRows[count] = match;
+            count += ~match >>> 31;
+        }
+        groups = null;
+        matchCount = count;
+        completedRowCount = 0;
+        return true;
+    }
+
     private int filterPairs(Batch batch, int candidateCount) {
         completedRowCount = groups == null ? batch.rowCount() : cursors.getCompletedRowCount();
         int[] probeRows = getProbeRows();
         int[] imageRows = getImageRows();
+        if (usesStoredMatches) {
+            return remainingResidual.retainPairs(
+                    batch, probeRows, imageRows, imageFilter.retainPairs(batch, probeRows, imageRows, candidateCount));
+        }
         Buffer rowBitmap = selection.rowBitmap();
         int count =
                 rowBitmap == null ? candidateCount : retainSelected(rowBitmap, probeRows, imageRows, candidateCount);

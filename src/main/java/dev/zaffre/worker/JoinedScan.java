@@ -121,6 +121,25 @@ final class JoinedScan {
         outputs = joinOutputs;
     }
 
+    /** Returns whether {@code join}, which follows the scan, compares columns to choose among the rows of a key in a stored table. */
+    boolean canStoreMatches(BroadcastJoin join, ImageDescriptor image) {
+        JoinDefinition definition = new JoinDefinition(join, image.keys());
+        return image.index().id().shared()
+                && !image.keys().isEmpty()
+                && !image.hasSharedUniqueKey()
+                && (join.joinType() == JoinType.INNER || join.joinType() == JoinType.LEFT)
+                && !definition.listComparisons().isEmpty()
+                && definition.listMatchedColumns().stream().map(outputs::get).noneMatch(this::isJoinedString);
+    }
+
+    /** Adds the match of each row in {@code join} as the last output, which that join reads in place of probing. */
+    void addStoredMatches(BroadcastJoin join, ImageDescriptor image, JoinIndex index) {
+        List<Integer> inputs = new JoinDefinition(join, image.keys())
+                .listMatchedColumns().stream().map(outputs::get).toList();
+        outputs = new ArrayList<>(outputs);
+        outputs.add(addColumn(Type.INTEGER, inputs, index::createStoredMatchMapper));
+    }
+
     /** Precedes each search for strings in a column that {@code isWide} by one for their fingerprints. Call it before any join. */
     void addFingerprintTests(Predicate<Column> isWide, MemoryContext memory) {
         List<Expression> tests = new ArrayList<>();

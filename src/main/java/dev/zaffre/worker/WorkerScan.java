@@ -29,6 +29,7 @@ final class WorkerScan implements ScanStep {
     private final List<Long> imageHashes = new ArrayList<>();
     private final ScanFactory factory;
     private @Nullable SplitAggregates aggregates;
+    private int absorbedJoinCount;
 
     WorkerScan(TaskGroup group, IntFunction<ImageDescriptor> images, DataServices services, FragmentContext fragment) {
         try {
@@ -64,7 +65,7 @@ final class WorkerScan implements ScanStep {
 
     @Override
     public int getStepCount() {
-        return 1 + indexes.size();
+        return 1 + absorbedJoinCount;
     }
 
     @Override
@@ -104,6 +105,14 @@ final class WorkerScan implements ScanStep {
             indexes.add(services.images().openJoinIndex(join, imageFilter, image, fragment));
             image.listSections().forEach(section -> imageHashes.add(section.id().contentHash()));
             scan.absorb(join, image, indexes.getLast());
+            absorbedJoinCount++;
+        }
+        if (steps.size() > getStepCount()
+                && steps.get(getStepCount()) instanceof PlanNode.BroadcastJoin join
+                && scan.canStoreMatches(join, images.apply(join.imageId()))) {
+            ImageDescriptor image = images.apply(join.imageId());
+            indexes.add(services.images().openJoinIndex(join, null, image, fragment));
+            scan.addStoredMatches(join, image, indexes.getLast());
         }
     }
 

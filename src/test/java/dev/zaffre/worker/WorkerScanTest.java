@@ -56,6 +56,9 @@ final class WorkerScanTest {
             "SELECT count(d.high), count(kind) FROM f LEFT JOIN d ON f.high = d.low AND f.low = d.high",
             "SELECT count(*), sum(amount) FROM f WHERE NOT EXISTS (SELECT 1 FROM d WHERE name = label)",
             "SELECT count(*), sum(e.cost) FROM f JOIN d USING (code) JOIN d e ON d.name = e.name",
+            "SELECT count(*), sum(cost) FROM f JOIN d ON f.high = d.high AND f.low >= d.low AND f.low <= d.low AND amount + cost > 99 GROUP BY kind",
+            "SELECT count(*), sum(cost) FROM f LEFT JOIN d ON f.high = d.high AND f.low >= d.low AND f.low <= d.low AND cost > 9",
+            "SELECT count(*), sum(cost * amount) FROM f JOIN d ON f.high = d.high AND d.low < day",
             "SELECT day, amount FROM f WHERE note = md5('12345')",
             "SELECT day, amount FROM f WHERE note IN (md5('5'), md5('44000'), 'absent', NULL) AND amount < 900",
             "SELECT count(*), sum(amount) FROM f GROUP BY code");
