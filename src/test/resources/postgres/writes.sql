@@ -78,6 +78,18 @@ MERGE INTO m USING m o ON m.k = o.k AND o.note = 'kept' WHEN MATCHED THEN UPDATE
 MERGE INTO m USING u ON m.k = u.k WHEN NOT MATCHED THEN UPDATE SET k = 1
 SELECT * FROM m
 
+-- ADD COLUMN
+CREATE VIEW narrow AS SELECT * FROM m
+ALTER TABLE m ADD COLUMN code varchar(2), ADD share numeric, ADD price decimal(5, 2)
+ALTER TABLE m ADD COLUMN code int
+ALTER TABLE m ADD COLUMN required int NOT NULL
+INSERT INTO m (k, code) VALUES (9, 'abc')
+INSERT INTO m (k, code, share) VALUES (9, 'ab', 0.5)
+UPDATE m SET price = 1.005 WHERE code IS NULL AND k = 3
+DELETE FROM m WHERE code IS NULL AND k IN (SELECT k FROM u)
+SELECT * FROM m
+SELECT * FROM narrow
+
 -- Views
 CREATE VIEW v (number) AS SELECT id, name FROM t WHERE id < 100
 CREATE VIEW public.w AS SELECT a.number, count(*) AS n FROM v a JOIN v b USING (number) GROUP BY 1

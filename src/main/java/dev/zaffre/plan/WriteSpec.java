@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  * @param plannedSplitRowCounts the rows of the first splits; the source of a batch does not end these
  * @param minSplitRowCount any other split ends where the source of the batches changes, once it has this many rows
  * @param samplingRate the share of the splits whose statistics the manifest gets
+ * @param maxByteCount a task whose files take more fails with STORAGE_LIMIT_EXCEEDED
  */
 public record WriteSpec(
         String fileName,
@@ -22,7 +23,21 @@ public record WriteSpec(
         long maxFileRowCount,
         List<Integer> plannedSplitRowCounts,
         int minSplitRowCount,
-        double samplingRate) {
+        double samplingRate,
+        long maxByteCount) {
+    public WriteSpec withMaxByteCount(long newCount) {
+        return new WriteSpec(
+                fileName,
+                columns,
+                rangeColumnIndexes,
+                fileKeys,
+                maxFileRowCount,
+                plannedSplitRowCounts,
+                minSplitRowCount,
+                samplingRate,
+                newCount);
+    }
+
     public static final int NO_COLUMN = -1;
     public static final int MAX_SPLIT_ROW_COUNT = 1 << 17;
 

@@ -132,6 +132,8 @@ public sealed interface WriteStatement extends Statement {
 
     record SetProperties(List<Option> properties) implements Alteration {}
 
+    record AddColumns(List<ColumnDefinition> columns) implements Alteration {}
+
     record RenameTo(Identifier newName) implements Alteration {}
 
     enum ObjectKind {

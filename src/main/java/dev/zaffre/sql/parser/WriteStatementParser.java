@@ -226,6 +226,14 @@ final class WriteStatementParser {
         if (tokens.peek(1).is("(") && tokens.accept("set")) {
             return new AlterTable(name, ifExists, new SetProperties(tokens.readParenthesizedList(this::parseOption)));
         }
+        if (tokens.startsWith("add")) {
+            return new AlterTable(name, ifExists, new WriteStatement.AddColumns(tokens.readList(() -> {
+                tokens.expect("add");
+                tokens.accept("column");
+                tokens.rejectUnsupported("if", "not", "exists");
+                return parseColumnDefinition();
+            })));
+        }
         if (tokens.accept("reset")) {
             List<Option> emptyValues = tokens.readParenthesizedList(tokens::readLabel).stream()
                     .map(key -> new Option(key.position(), key.text(), ""))

@@ -134,6 +134,8 @@ public interface WritePlan {
     record Merge(String tableName, List<String> keyNames, NewRows rows, Set<String> readTableNames)
             implements RowChange {}
 
+    record ColumnAddition(String tableName, List<NewColumn> columns) implements WritePlan {}
+
     record LayoutChange(String tableName, Map<String, String> propertyValues) implements WritePlan {}
 
     /** Drops the tables or views {@code keys}. {@code absentKeys} are those that IF EXISTS has skipped. */

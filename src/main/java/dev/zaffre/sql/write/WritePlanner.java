@@ -74,6 +74,7 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
                 switch (alter.alteration()) {
                     case WriteStatement.SetProperties change ->
                         planLayoutChange(alter.name(), alter.ifExists(), change.properties());
+                    case WriteStatement.AddColumns addition -> planColumnAddition(alter, addition.columns());
                     case WriteStatement.RenameTo rename ->
                         new DefinitionPlanner(getResolver()).planRenaming(alter, rename.newName());
                 };
@@ -200,6 +201,21 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
                                     + "' is a lookup table or a view");
         }
         return new WritePlan.LayoutChange(table.name(), collectProperties(properties));
+    }
+
+    private WritePlan planColumnAddition(WriteStatement.AlterTable alter, List<ColumnDefinition> definitions) {
+        if (alter.ifExists() && getResolver().findTable(alter.name()) == null) {
+            return new WritePlan.NoChange();
+        }
+        if (definitions.stream().anyMatch(ColumnDefinition::isNotNull)) {
+            throw alter.name()
+                    .position()
+                    .createError(
+                            ErrorCode.UNSUPPORTED, "An added column is NULL in all rows, so it cannot be NOT NULL");
+        }
+        return new WritePlan.ColumnAddition(
+                TargetColumns.resolveTable(getResolver(), alter.name()).name(),
+                definitions.stream().map(WritePlanner::planColumn).toList());
     }
 
     private WritePlan planRefresh(QualifiedName name) {

@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.consensus.CatalogCommand;
+import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.access.Securable;
 import dev.zaffre.storage.file.ContentHash;
@@ -188,7 +189,8 @@ public final class CatalogUpdate {
 
     private void removeTableEntry(String tableName) {
         putEntry(EntryKind.TABLE, tableName, null);
-        if (base.findEntry(EntryKind.IMPORT, tableName) == null
+        if (RelationName.parseKey(tableName).isPublic()
+                && base.findEntry(EntryKind.IMPORT, tableName) == null
                 && base.findEntry(EntryKind.IMPORT, ImportEntry.DATA_DIRECTORY_NAME) != null) {
             putEntry(EntryKind.IMPORT, tableName, ImportEntry.NONE);
         }

@@ -3,6 +3,7 @@ package dev.zaffre.table.write;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.WriteSpec;
 import dev.zaffre.storage.conversion.SegmentFileWriter;
@@ -39,6 +40,7 @@ final class FileOutput {
     private final FileStore store;
     private final WriteSpec spec;
     private final List<WriteResult.WrittenFile> files = new ArrayList<>();
+    private long byteCount;
     private @Nullable StagingDirectory staging;
     private @Nullable SegmentFileWriter writer;
 
@@ -70,6 +72,13 @@ final class FileOutput {
         try (SegmentFileWriter completed = requireNonNull(writer)) {
             writer = null;
             FileIndex index = completed.finishFile(FILE_IDS.nextLong(), spec.fileName());
+            byteCount += index.file().size();
+            if (byteCount > spec.maxByteCount()) {
+                throw new ZaffreException(
+                        ErrorCode.STORAGE_LIMIT_EXCEEDED,
+                        "One task of the write has stored " + Units.formatSize(byteCount)
+                                + ", which exceeds the storage_limit of the user's resource group");
+            }
             store.adoptFile(index, completed.getPath());
             Manifest.Entry entry = FileSample.addSample(
                     ManifestEntries.createEntry(index, spec.columns()),

@@ -97,7 +97,7 @@ record KeyedRewrite(
     private List<Manifest.Entry> writeFile(Manifest.Entry input, QueryPlan query) {
         WriteSteps steps = new WriteSteps(createTarget(), RowFilter.keepAllRows(table.columns()), 0);
         QueryPlan write = QueryWritePlanner.planWrite(
-                query.moveRootToWorker(), WritePlan.NewRows.of(query).values(), steps);
+                query.moveRootToWorker(), WritePlan.NewRows.of(query).values(), steps, Long.MAX_VALUE);
         UnitRunner runner =
                 new UnitRunner(context.getJob(), steps.target(), services, new ColumnEstimates(table.columns()));
         UnitRetries retries = runner.createRetries();

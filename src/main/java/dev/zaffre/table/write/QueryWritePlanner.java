@@ -22,12 +22,12 @@ final class QueryWritePlanner {
      *
      * @param values computes the stored columns from the query's result
      */
-    static QueryPlan planWrite(QueryPlan query, List<Expression> values, WriteSteps steps) {
-        return addWriters(
-                query,
-                values,
-                steps.target().properties().fileRowCount() / 4,
-                rows -> steps.writeRows(steps.rows().createStep(rows, List.of()), WriteSpec.FileKeys.NONE));
+    static QueryPlan planWrite(QueryPlan query, List<Expression> values, WriteSteps steps, long maxTaskByteCount) {
+        return addWriters(query, values, steps.target().properties().fileRowCount() / 4, rows -> {
+            PlanNode.TableWrite write = (PlanNode.TableWrite)
+                    steps.writeRows(steps.rows().createStep(rows, List.of()), WriteSpec.FileKeys.NONE);
+            return new PlanNode.TableWrite(write.input(), write.spec().withMaxByteCount(maxTaskByteCount));
+        });
     }
 
     /** Like {@link #planWrite}, with any writer that emits one VARBINARY. Up to {@code minParallelRowCount} rows are few. */

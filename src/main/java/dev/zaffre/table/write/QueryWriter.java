@@ -9,8 +9,12 @@ import dev.zaffre.table.metadata.Manifest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Stores the rows of a query. Its methods block. */
-record QueryWriter(WriteJob job, WriteServices services) {
+/** Stores the rows of a query, of which no task may write more than {@code maxTaskByteCount}. Its methods block. */
+record QueryWriter(WriteJob job, WriteServices services, long maxTaskByteCount) {
+    QueryWriter(WriteJob job, WriteServices services) {
+        this(job, services, Long.MAX_VALUE);
+    }
+
     /**
      * Returns the manifest of the new files. A query may give other rows each time, so it cannot be sampled or cut into units. Its
      * rows are therefore stored as they arrive, and a layout is made from those files.
@@ -28,7 +32,7 @@ record QueryWriter(WriteJob job, WriteServices services) {
         DistributedWrite write = new DistributedWrite(job, steps, services);
         List<Manifest.Entry> files = rows == null
                 ? List.of()
-                : write.writeQuery(QueryWritePlanner.planWrite(rows.query(), rows.values(), steps));
+                : write.writeQuery(QueryWritePlanner.planWrite(rows.query(), rows.values(), steps, maxTaskByteCount));
         long rowCount = Manifest.countRows(files);
         DistributedWrite layout = new DistributedWrite(job, new WriteSteps(target, allRows, rowCount), services);
         if (rowCount > 0 && target.requiresShuffle(rowCount)) {

@@ -56,7 +56,8 @@ record RowWriter(
             return new PreparedWrite((_, update) -> update.requireUnchanged(EntryKind.TABLE, name));
         }
         List<Column> columns = Lists.transform(creation.columns(), WritePlan.NewColumn::column);
-        Manifest files = createQueryWriter().writeRows(createTarget(creation, columns), columns, creation.rows());
+        Manifest files = createQueryWriter(context.getUserName())
+                .writeRows(createTarget(creation, columns), columns, creation.rows());
         long tableId = ThreadLocalRandom.current().nextLong();
         AtomicLong rowCount = new AtomicLong();
         StorageQuota quota = getQuota();
@@ -211,7 +212,7 @@ record RowWriter(
                 .toList();
         return ScratchTable.open(
                 tables,
-                createQueryWriter().writeRows(createScratchTarget(table), columns, rows),
+                createQueryWriter(getOwner(table)).writeRows(createScratchTarget(table), columns, rows),
                 services.pins(),
                 blobs);
     }
@@ -276,7 +277,7 @@ record RowWriter(
     }
 
     private Manifest writeRows(TableIdentity table, WritePlan.NewRows rows) {
-        return createQueryWriter()
+        return createQueryWriter(getOwner(table))
                 .writeRows(WriteTarget.forExistingTable(getVersion(table), getDrainedIds()), table.columns(), rows);
     }
 
@@ -310,8 +311,12 @@ record RowWriter(
         return services.pins().getCurrent().getState().drainedWorkerIds();
     }
 
-    private QueryWriter createQueryWriter() {
-        return new QueryWriter(context.getJob(), services);
+    private QueryWriter createQueryWriter(@Nullable String owner) {
+        return new QueryWriter(context.getJob(), services, getQuota().getMaxTaskByteCount(owner));
+    }
+
+    private @Nullable String getOwner(TableIdentity table) {
+        return getVersion(table).getManifest().properties().owner();
     }
 
     private StorageQuota getQuota() {

@@ -185,8 +185,18 @@ public final class StatementWriter {
                 case WritePlan.Truncation truncation -> rows.truncateTables(truncation, ticket.commitsStatement());
                 case WritePlan.FilteredUpdate update -> rows.updateRows(update);
                 case WritePlan.Merge merge -> rows.mergeRows(merge);
+                case WritePlan.ColumnAddition addition ->
+                    new PreparedWrite(
+                            new ColumnAddition(
+                                    TableIdentity.read(tables.getTables(), addition.tableName()),
+                                    addition.columns(),
+                                    committer),
+                            addition.tableName(),
+                            () -> 0);
                 case WritePlan.KeyedChange change -> rows.changeRows(change);
                 case WritePlan.ViewCreation creation -> {
+                    // Its size is known only at the commit, and counts from then on.
+                    context.getStorageQuota().requireSpace(tables.getTables(), context.getUserName(), 1);
                     ViewCreator creator = new ViewCreator(
                             creation, context.getUserName(), new StateWriter(context.getJob(), services));
                     yield new PreparedWrite(

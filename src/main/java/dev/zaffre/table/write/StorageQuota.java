@@ -1,5 +1,6 @@
 package dev.zaffre.table.write;
 
+import com.google.common.math.LongMath;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
@@ -14,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 public record StorageQuota(ToLongFunction<String> getLimit) {
     static long countBytes(List<Manifest.Entry> files) {
         return files.stream().mapToLong(Manifest.Entry::size).sum();
+    }
+
+    /** Ends a runaway query before it fills the disks. Its files may still shrink when they are sorted for a layout. */
+    long getMaxTaskByteCount(@Nullable String owner) {
+        return owner == null ? Long.MAX_VALUE : LongMath.saturatedMultiply(2, getLimit.applyAsLong(owner));
     }
 
     /** A table without an {@code owner} has no limit. */

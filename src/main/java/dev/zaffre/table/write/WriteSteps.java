@@ -50,7 +50,8 @@ record WriteSteps(
                 removesRows ? Long.MAX_VALUE : divideEvenly(InputSlice.sumRowCounts(slices)),
                 removesRows ? List.of() : planSplits(slices, minSplitRowCount),
                 minSplitRowCount,
-                computeSamplingRate(slices.getFirst().splitRowCounts().getFirst()));
+                computeSamplingRate(slices.getFirst().splitRowCounts().getFirst()),
+                Long.MAX_VALUE);
         PlanNode input = rows.createStep(InputSlice.createScan(slices, rows.readColumns()), List.of());
         // The remaining rows of a stored file are in order already.
         return removesRows ? new PlanNode.TableWrite(input, spec) : sortAndWrite(input, spec);
@@ -71,7 +72,8 @@ record WriteSteps(
                         maxFileRowCount,
                         List.of(),
                         MIN_SPLIT_ROW_COUNT,
-                        computeSamplingRate(target.properties().fileRowCount())));
+                        computeSamplingRate(target.properties().fileRowCount()),
+                        Long.MAX_VALUE));
     }
 
     private PlanNode sortAndWrite(PlanNode input, WriteSpec spec) {

@@ -62,7 +62,7 @@ final class ForegroundWriteTest {
                     .isInstanceOf(SQLException.class)
                     .hasMessageContaining("absent");
 
-            assertThatThrownBy(() -> statement.executeUpdate("ALTER TABLE " + protocol + " ADD COLUMN added int"))
+            assertThatThrownBy(() -> statement.executeUpdate("ALTER TABLE " + protocol + " DROP COLUMN id"))
                     .hasMessageContaining("is not supported");
 
             assertThat(prepared.executeUpdate()).isZero();

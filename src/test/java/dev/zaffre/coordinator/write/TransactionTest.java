@@ -91,6 +91,7 @@ final class TransactionTest {
             INSERT INTO t VALUES (3, 1)          | DELETE FROM t                        | 1
             DELETE FROM t WHERE id < 5           | INSERT INTO t VALUES (1, 7)          | 57
             TRUNCATE t                           | INSERT INTO t VALUES (1, 7)          | 7
+            INSERT INTO t VALUES (3, 1)          | ALTER TABLE t ADD note text          | 81
             UPDATE t SET amount = 0 WHERE id = 1 | UPDATE t SET amount = 1 WHERE id = 5 | 21
             ALTER TABLE t RENAME TO other; ALTER TABLE other RENAME TO t | INSERT INTO t VALUES (1, 7) | 87
             """)
@@ -217,6 +218,10 @@ final class TransactionTest {
 
         assertFailure("53100", first, "INSERT INTO other " + rows);
         assertFailure("53100", first, "CREATE TEMP TABLE more AS " + rows);
+        assertFailure(
+                "53100",
+                first,
+                "CREATE TABLE endless WITH (file_rows = 50000) AS SELECT a.digest || b.digest FROM other a, other b");
 
         execute(first, "UPDATE other SET digest = upper(digest); TRUNCATE other; INSERT INTO other " + rows);
     }
