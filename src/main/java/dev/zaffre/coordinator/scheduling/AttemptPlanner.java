@@ -139,7 +139,7 @@ public final class AttemptPlanner {
     }
 
     /** Returns the average cost of a scanned row, where that of a row which passes the filter is 1. */
-    private static double estimateRowCost(Fragment fragment, PlanNode.Scan scan, TableSnapshot tables) {
+    public static double estimateRowCost(Fragment fragment, PlanNode.Scan scan, TableSnapshot tables) {
         List<Expression> conjuncts = Expressions.splitConjuncts(scan.filter());
         if (conjuncts.isEmpty() || !conjuncts.stream().allMatch(Expressions::comparesColumnWithLiteral)) {
             return 1;

@@ -9,6 +9,7 @@ import dev.zaffre.coordinator.admission.InteractiveLoad;
 import dev.zaffre.coordinator.admission.QueryClassifier;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.routing.LimitTrials;
+import dev.zaffre.coordinator.scheduling.AttemptPlanner;
 import dev.zaffre.coordinator.scheduling.SchedulingSettings;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.PlanNode;
@@ -53,7 +54,9 @@ final class AdmissionController {
         long scannedRowCount = 0;
         for (Fragment fragment : plan.fragments()) {
             if (fragment.getSource() instanceof PlanNode.Scan scan) {
-                scannedRowCount += tables.countCandidateRows(scan);
+                // A filter on the files' order leaves a split of every file, but only a few blocks of each.
+                scannedRowCount += Math.round((double) tables.countCandidateRows(scan)
+                        * AttemptPlanner.estimateRowCost(fragment, scan, tables));
             }
         }
         // A write holds its workers as long as a large result does, whatever it returns.

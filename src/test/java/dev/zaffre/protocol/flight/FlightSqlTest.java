@@ -161,7 +161,10 @@ class FlightSqlTest {
         assertThatThrownBy(() -> client.execute("SELECT missing FROM sales"))
                 .hasMessageStartingWith("INVALID_SQL: At line 1, column 8: Column 'missing' not found");
         assertFailure(FlightStatusCode.INVALID_ARGUMENT, ErrorCode.INVALID_SQL, () -> client.prepare("SELECT ? +"));
-        assertFailure(FlightStatusCode.UNIMPLEMENTED, ErrorCode.UNSUPPORTED, () -> client.execute("TRUNCATE sales"));
+        assertFailure(
+                FlightStatusCode.UNIMPLEMENTED,
+                ErrorCode.UNSUPPORTED,
+                () -> client.execute("CREATE TABLE keyed (id int PRIMARY KEY)"));
         assertFailure(
                 FlightStatusCode.INVALID_ARGUMENT,
                 ErrorCode.INVALID_SQL,
