@@ -26,6 +26,7 @@ import dev.zaffre.execution.RandomColumnOperator;
 import dev.zaffre.execution.SampleOperator;
 import dev.zaffre.execution.ValuesOperator;
 import dev.zaffre.execution.aggregate.AggregateFactory;
+import dev.zaffre.execution.aggregate.WorkingTable;
 import dev.zaffre.execution.expression.ExpandOperatorFactory;
 import dev.zaffre.execution.expression.ProjectOperatorFactory;
 import dev.zaffre.execution.expression.UnnestOperator;
@@ -105,6 +106,7 @@ final class PipelineAssembler {
                     bindings.openSinks(group, taskIndex, exchanges, context)));
         }
         List<OperatorFactory> factories = new ArrayList<>(sharedFactories);
+        WorkingTable.linkSteps(factories);
         TaskCoverage task = new TaskCoverage(group);
         task.trackLimits(factories);
         Supplier<SplitCoverage> coverage = () -> task.computeCoverage(hasScanEnded(), takeScanCoverage());
@@ -155,6 +157,7 @@ final class PipelineAssembler {
             case PlanNode.Values values -> context -> new ValuesOperator(values, context);
             case PlanNode.Project project -> new ProjectOperatorFactory(project);
             case PlanNode.Unnest unnest -> context -> new UnnestOperator(unnest, context);
+            case PlanNode.RecursionStart _, PlanNode.RecursionEnd _ -> new WorkingTable.Step(step);
             case PlanNode.RandomColumn _ -> RandomColumnOperator::new;
             case PlanNode.Expand expand -> new ExpandOperatorFactory(expand);
             case PlanNode.Aggregate aggregate -> new AggregateFactory(aggregate);

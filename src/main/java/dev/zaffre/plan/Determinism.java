@@ -117,8 +117,12 @@ public record Determinism(boolean hasSameRows, Order order, Set<Integer> volatil
             case PlanNode.Limit _ -> new Determinism(hasSameRows && isSorted(), order, volatileColumns);
             case PlanNode.Aggregate aggregate ->
                 reorderRows(aggregate.calls().stream().allMatch(Determinism::ignoresRowOrder));
-            case PlanNode.Expand _, PlanNode.Unnest _, PlanNode.ImageRows _, PlanNode.PartitionedJoin _ ->
-                reorderRows(/* isDeterministic= */ true);
+            case PlanNode.Expand _,
+                    PlanNode.Unnest _,
+                    PlanNode.RecursionStart _,
+                    PlanNode.RecursionEnd _,
+                    PlanNode.ImageRows _,
+                    PlanNode.PartitionedJoin _ -> reorderRows(/* isDeterministic= */ true);
             default -> reorderRows(/* isDeterministic= */ false);
         };
     }

@@ -117,6 +117,22 @@ public sealed interface PlanNode {
         }
     }
 
+    /** Emits its input and that of the next {@link RecursionEnd}. The steps between them hold no rows back, and keep the types. */
+    record RecursionStart(PlanNode input, boolean distinct) implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            return input.getOutputTypes();
+        }
+    }
+
+    /** Emits the same rows as the previous {@link RecursionStart}. */
+    record RecursionEnd(PlanNode input) implements PlanNode {
+        @Override
+        public List<Type> getOutputTypes() {
+            return input.getOutputTypes();
+        }
+    }
+
     /** Emits each input row once for each list of projections, for grouping sets and DISTINCT aggregates. */
     record Expand(PlanNode input, List<List<Expression>> projectionLists) implements PlanNode {
         @Override

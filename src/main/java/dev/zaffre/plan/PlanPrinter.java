@@ -79,6 +79,8 @@ public final class PlanPrinter {
             case PlanNode.Project project ->
                 "Project " + formatAll(project.projections()) + formatOption("filter", project.filter());
             case PlanNode.Unnest _ -> "Unnest";
+            case PlanNode.RecursionStart start -> start.distinct() ? "RecursionStart distinct" : "RecursionStart";
+            case PlanNode.RecursionEnd _ -> "RecursionEnd";
             case PlanNode.RandomColumn _ -> "RandomColumn";
             case PlanNode.Expand expand -> "Expand " + format(expand.projectionLists(), PlanPrinter::formatAll);
             case PlanNode.BroadcastJoin join ->

@@ -46,6 +46,9 @@ class RefusalTest {
             SELECT extract(eon FROM sale_date) FROM sales        | Unknown date or time field 'eon'
             SELECT (SELECT 1, 2)                                 | must return one column, not 2
             SELECT 1 LIMIT 1.5                                   | LIMIT and OFFSET require a BIGINT constant
+            WITH RECURSIVE r(n) AS (SELECT n FROM r) SELECT * FROM r | must have the form
+            WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT a.n FROM r a, r b) SELECT * FROM r | may refer to it, once
+            WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n, n FROM r) SELECT * FROM r | has 2 columns, expected 1
             """)
     void invalidSqlNamesTheCause(String sql, String expectedMessage) {
         assertRefused(sql, ErrorCode.INVALID_SQL, expectedMessage);
@@ -55,7 +58,10 @@ class RefusalTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             DELETE FROM sales                                    | DELETE statements
             SELECT count(*) OVER (ORDER BY amount GROUPS 1 PRECEDING) FROM sales | GROUPS frames
-            WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r       | WITH RECURSIVE
+            WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT max(n) FROM r) SELECT * FROM r | It cannot group
+            WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n FROM store LEFT JOIN r ON n = store_id) SELECT * FROM r | nullable side
+            WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT n FROM r JOIN customer_profile ON n = customer_id) SELECT * FROM r | a lookup table
+            SELECT (WITH RECURSIVE r(n) AS (SELECT store_id UNION SELECT n FROM r) SELECT max(n) FROM r) FROM store | an enclosing query
             SELECT string_agg(store_name, ',') OVER () FROM store | string_agg is not supported with OVER
             SELECT (SELECT max(amount) FROM store) FROM sales    | only columns of an enclosing query
             SELECT 'xa' ILIKE 'xa' ESCAPE 'X'                    | the letter 'X' as its ESCAPE

@@ -104,13 +104,12 @@ final class GroupTable implements AggregateTable {
 
     @Override
     public SpillableOutput createOutput(List<ScratchVector> columns, SpillFile file) {
-        return new SpillableOutput(
-                createCursor(rows.createIterator(), false),
-                memory.getUsedBytes(),
-                this::close,
-                columns,
-                batchSize,
-                file);
+        return new SpillableOutput(createCursor(), memory.getUsedBytes(), this::close, columns, batchSize, file);
+    }
+
+    /** Returns the groups in the order of their creation, including those that are added later. */
+    RowCursor createCursor() {
+        return createCursor(rows.createIterator(), false);
     }
 
     /** Returns the groups of one of {@code 1 << partitionBits} hash partitions, of which there are at most 64. */

@@ -53,11 +53,21 @@ record QueryBinder(BindContext context) {
 
     /** Binds one reference. Each derives its random values from the outer row of the definition, however deeply it is nested. */
     QueryResult bindWithQuery(WithDefinition definition) {
+        if (definition.isBeingBound) {
+            return RecursionBinder.takeSelfReference(definition);
+        }
         definition.isReferenced = true;
         Query.WithQuery syntax = definition.syntax;
-        QueryResult result = context.randomSeeds
-                .withOuterRowSeed(definition.outerRowSeed, () -> bind(syntax.query(), definition.scope))
-                .renameColumns(syntax.columnNames());
+        definition.isBeingBound = true;
+        QueryResult result;
+        try {
+            result = context.randomSeeds
+                    .withOuterRowSeed(
+                            definition.outerRowSeed, () -> new RecursionBinder(context, definition).bindQuery())
+                    .renameColumns(syntax.columnNames());
+        } finally {
+            definition.isBeingBound = false;
+        }
         BoundRelation rows = context.makeCopiesAgree(
                 context.withSnapshots.replaceReference(context, result.rows(), syntax), syntax.query());
         return result.withRows(
@@ -82,9 +92,8 @@ record QueryBinder(BindContext context) {
     }
 
     private QueryResult bindClauses(Query query, Scope enclosingScope) {
-        if (query.isRecursive() || query.withTies()) {
-            throw createUnsupportedError(
-                    query.position(), (query.withTies() ? "WITH TIES" : "WITH RECURSIVE") + " is not supported");
+        if (query.withTies()) {
+            throw createUnsupportedError(query.position(), "WITH TIES is not supported");
         }
         Scope scope = enclosingScope;
         SequencedMap<String, WithDefinition> definitions = new LinkedHashMap<>();
@@ -95,11 +104,16 @@ record QueryBinder(BindContext context) {
                 throw createInvalidError(
                         withQuery.name().position(), "Duplicate WITH query name '" + withQuery.name() + "'");
             }
-            if (context.parameters.mayInferMoreTypes() && context.typedWithQueries.add(withQuery)) {
+            scope = scope.createChild(definition);
+        }
+        for (WithDefinition definition : definitions.values()) {
+            definition.scope = query.isRecursive() ? scope : definition.scope;
+        }
+        for (WithDefinition definition : definitions.values()) {
+            if (context.parameters.mayInferMoreTypes() && context.typedWithQueries.add(definition.syntax)) {
                 // As in PostgreSQL, the definition decides the type of a parameter before the body does.
                 context.bindAndDiscard(() -> bindWithQuery(definition));
             }
-            scope = scope.createChild(definition);
         }
         QueryResult result = bindOrderAndLimit(query, scope);
         definitions.sequencedValues().reversed().forEach(this::checkIfUnreferenced);

@@ -78,6 +78,22 @@ public sealed interface Relation {
     /** The rows of {@code input}. No condition that can fail moves below it, and the optimizer removes it once they are placed. */
     record Barrier(Relation input) implements Relation {}
 
+    /**
+     * The {@code anchorColumns} of {@code anchor}, and the {@code stepColumns} that {@code step} computes from each of these rows, repeatedly.
+     * Both relations are optimized, and the probe chain of {@code step} starts with a {@link RecursiveReference}. It has no input.
+     */
+    record Recursion(
+            Relation anchor,
+            List<ColumnReference> anchorColumns,
+            Relation step,
+            List<ColumnReference> stepColumns,
+            List<ColumnReference> columns,
+            boolean isDistinct)
+            implements Relation {}
+
+    /** The rows of the enclosing {@link Recursion}, which has the same {@code columns}. */
+    record RecursiveReference(List<ColumnReference> columns) implements Relation {}
+
     /** Constant rows. */
     record Values(List<ColumnReference> columns, List<List<Literal>> rows) implements Relation {}
 

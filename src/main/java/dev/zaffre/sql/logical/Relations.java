@@ -93,7 +93,7 @@ public final class Relations {
 
     public static List<Relation> listInputs(Relation relation) {
         return switch (relation) {
-            case Scan _, Values _, Snapshot _ -> List.of();
+            case Scan _, Values _, Snapshot _, Relation.Recursion _, Relation.RecursiveReference _ -> List.of();
             case Filter filter -> List.of(filter.input());
             case Barrier barrier -> List.of(barrier.input());
             case Extend extend -> List.of(extend.input());
@@ -111,7 +111,7 @@ public final class Relations {
     /** Returns a copy of {@code relation} whose inputs have passed through {@code mapper}. */
     public static Relation mapInputs(Relation relation, UnaryOperator<Relation> mapper) {
         return switch (relation) {
-            case Scan _, Values _, Snapshot _ -> relation;
+            case Scan _, Values _, Snapshot _, Relation.Recursion _, Relation.RecursiveReference _ -> relation;
             case Barrier barrier -> new Barrier(mapper.apply(barrier.input()));
             case Filter filter -> new Filter(mapper.apply(filter.input()), filter.conjuncts());
             case Extend extend -> new Extend(mapper.apply(extend.input()), extend.assignments());
@@ -145,11 +145,16 @@ public final class Relations {
                 || listInputs(relation).stream().anyMatch(input -> containsNode(input, predicate));
     }
 
+    public static boolean hasRecursiveReference(Relation relation) {
+        return containsNode(relation, Relation.RecursiveReference.class::isInstance);
+    }
+
     /** Returns whether two evaluations of {@code relation} are certain to give the same rows. */
     public static boolean isRepeatable(Relation relation) {
         return !containsNode(relation, node -> switch (node) {
             case Sort sort -> sort.dropsRows();
             case Window _, RandomColumn _ -> true;
+            case Relation.Recursion recursion -> !isRepeatable(recursion.anchor()) || !isRepeatable(recursion.step());
             case Scan scan -> scan.table().lookupKey() != null;
             case Aggregate aggregate -> aggregate.hasApproximateSum();
             default -> false;
@@ -162,6 +167,8 @@ public final class Relations {
             case Scan scan -> findIds(scan.columns().keySet());
             case Values values -> findIds(values.columns());
             case Snapshot snapshot -> findIds(snapshot.columns());
+            case Relation.Recursion recursion -> findIds(recursion.columns());
+            case Relation.RecursiveReference reference -> findIds(reference.columns());
             case Barrier barrier -> findOutputs(barrier.input());
             case Filter filter -> findOutputs(filter.input());
             case RandomColumn random -> unite(findOutputs(random.input()), findColumns(random.column()));
@@ -193,7 +200,8 @@ public final class Relations {
     public static List<? extends Expression> listExpressions(Relation relation) {
         return switch (relation) {
             case Scan scan -> scan.filters();
-            case Values _, RandomColumn _, Snapshot _, Barrier _ -> List.of();
+            case Values _, RandomColumn _, Snapshot _, Barrier _, Relation.Recursion _, Relation.RecursiveReference _ ->
+                List.of();
             case Filter filter -> filter.conjuncts();
             case Relation.Unnest unnest -> List.of(unnest.source());
             case Extend extend -> List.copyOf(extend.assignments().values());

@@ -54,7 +54,12 @@ public record UniqueKeys(Catalog catalog) {
             case Aggregate aggregate -> columns.containsAll(aggregate.keys());
             case Sort sort -> sort.limit() <= 1 || isUnique(sort.input(), columns);
             case Join join -> !join.kind().emitsRightColumns() && isUnique(join.left(), columns);
-            case Expand _, Relation.Unnest _, Union _, Snapshot _ -> false;
+            case Expand _,
+                    Relation.Unnest _,
+                    Union _,
+                    Snapshot _,
+                    Relation.Recursion _,
+                    Relation.RecursiveReference _ -> false;
         };
     }
 }

@@ -58,6 +58,9 @@ import org.jspecify.annotations.Nullable;
 /** Estimates row counts from the statistics of tables, assuming uniform and independent columns. */
 public final class Estimator {
     private static final double ELEMENTS_PER_ARRAY = 10;
+    private static final double ROWS_PER_ANCHOR_ROW = 100;
+    /** It cannot be a build side, and the join order avoids large ones. */
+    private static final double RECURSIVE_REFERENCE_ROW_COUNT = 1e15;
 
     private static final double UNKNOWN_EQUALITY_SELECTIVITY = 0.05;
     private static final double UNKNOWN_SELECTIVITY = 0.33;
@@ -166,7 +169,7 @@ public final class Estimator {
         return switch (relation) {
             case Scan scan
             when scan.table().lookupKey() == null -> describeScan(scan).workerCount();
-            case Scan _, Values _, Snapshot _ -> 1;
+            case Scan _, Values _, Snapshot _, Relation.Recursion _, Relation.RecursiveReference _ -> 1;
             case Aggregate _, Sort _, Window _ -> clusterSize;
             case Union union ->
                 Math.clamp(
@@ -234,6 +237,8 @@ public final class Estimator {
             case Scan scan -> estimateScan(scan);
             case Values values -> values.rows().size();
             case Snapshot snapshot -> estimateRowCount(snapshot.rows());
+            case Relation.Recursion recursion -> ROWS_PER_ANCHOR_ROW * estimateRowCount(recursion.anchor());
+            case Relation.RecursiveReference _ -> RECURSIVE_REFERENCE_ROW_COUNT;
             case Filter filter -> estimateRowCount(filter.input()) * estimateSelectivity(filter.conjuncts());
             case Barrier barrier -> estimateRowCount(barrier.input());
             case Extend extend -> estimateRowCount(extend.input());

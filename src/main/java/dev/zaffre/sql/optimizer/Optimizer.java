@@ -20,8 +20,7 @@ public final class Optimizer {
     /** Optimizes {@code root}, except for the rows of its snapshots. */
     public static Relation applyRewrites(
             Relation root, ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
-        Relation filtered = pushPredicates(root, columns, estimator);
-        Relation ordered = removeBarriers(new JoinOrderer(columns, estimator, uniqueKeys).order(filtered));
+        Relation ordered = orderJoins(root, columns, estimator, uniqueKeys);
         Relation expanded = new AggregationBelowExpand(columns, estimator).rewrite(ordered);
         Relation aggregated = new EagerAggregation(columns, estimator).rewrite(expanded);
         Relation narrowed = new LateMaterialization(columns, estimator, uniqueKeys).rewrite(aggregated);
@@ -34,6 +33,13 @@ public final class Optimizer {
         Relation reversed =
                 estimator.avoidsBroadcasts() ? grouped : new ReversedExistenceJoins(estimator).rewrite(grouped);
         return new PartitionTotals(columns, estimator).rewrite(reversed);
+    }
+
+    /** Applies the first rewrites, which place the conjuncts and the joins of {@code root} and repeat no relation. */
+    public static Relation orderJoins(
+            Relation root, ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
+        return removeBarriers(
+                new JoinOrderer(columns, estimator, uniqueKeys).order(pushPredicates(root, columns, estimator)));
     }
 
     /** Moves each conjunct of {@code root} to the lowest node that can evaluate it. */

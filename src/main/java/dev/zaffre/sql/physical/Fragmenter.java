@@ -127,6 +127,9 @@ public final class Fragmenter {
             case Values values -> planValues(values, required);
             case Relation.Barrier barrier -> planNode(barrier.input(), required);
             case Snapshot snapshot -> planSnapshot(snapshot, required);
+            case Relation.Recursion recursion -> planRecursion(recursion).select(required);
+            case Relation.RecursiveReference reference ->
+                builder.takeRecursionStart(reference.columns()).select(required);
             case Filter filter ->
                 plan(filter.input(), listColumns(concatenate(required, filter.conjuncts())))
                         .project(filter.conjuncts(), required, Map.of());
@@ -182,6 +185,26 @@ public final class Fragmenter {
     private RowStream planSnapshot(Snapshot snapshot, List<ColumnReference> required) {
         int imageId = builder.addSnapshot(snapshot, () -> createNestedPlan(snapshot.rows(), snapshot.columns()));
         return RowStream.readImage(imageId, snapshot.columns(), estimator.estimateRowCount(snapshot), required);
+    }
+
+    /** Each task expands its own anchor rows. Only one task can remove duplicates. */
+    private RowStream planRecursion(Relation.Recursion recursion) {
+        RowStream anchor = plan(
+                        recursion.anchor(),
+                        recursion.anchorColumns().stream().distinct().toList())
+                .select(recursion.anchorColumns())
+                .withOrdered(false);
+        RowStream placed = recursion.isDistinct() && !anchor.hasOneTask()
+                ? builder.gather(anchor, null, estimator.estimateRowCount(recursion.anchor()))
+                : anchor;
+        builder.putRecursionStart(placed.moveToWorkers()
+                .append(node -> new PlanNode.RecursionStart(node, recursion.isDistinct()), recursion.columns())
+                .withPartitionKeys(List.of()));
+        return plan(
+                        recursion.step(),
+                        recursion.stepColumns().stream().distinct().toList())
+                .select(recursion.stepColumns())
+                .append(PlanNode.RecursionEnd::new, recursion.columns());
     }
 
     private RowStream planExtend(Extend extend, List<ColumnReference> required) {

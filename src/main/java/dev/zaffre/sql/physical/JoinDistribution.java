@@ -43,7 +43,9 @@ record JoinDistribution(Fragmenter fragmenter, Join join, List<ColumnReference> 
     private static final int MAX_SIZE_ERROR_FACTOR = 4;
 
     boolean shouldPartition() {
-        if (!PARTITIONABLE_KINDS.contains(join.kind()) || JoinKey.list(join).isEmpty()) {
+        if (!PARTITIONABLE_KINDS.contains(join.kind())
+                || JoinKey.list(join).isEmpty()
+                || Relations.hasRecursiveReference(join.left())) {
             return false;
         }
         Fragmenter.Options options = fragmenter.options;

@@ -1,6 +1,7 @@
 package dev.zaffre.sql.physical;
 
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -12,8 +13,10 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.sql.logical.Relation.Snapshot;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -21,9 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the fragments and images of one {@link QueryPlan}. */
 final class PlanBuilder {
+
     private static final int MAX_FRAGMENT_COUNT = 1_000;
 
     private final List<Fragment> fragments = new ArrayList<>();
+    private final Map<List<ColumnReference>, RowStream> recursionStartsByLayout = new HashMap<>();
     private final List<ImageSpec> images = new ArrayList<>();
     /** Shared with nested plans. */
     private final PartCounts counts;
@@ -48,6 +53,14 @@ final class PlanBuilder {
         counts = outermost.counts;
 
         this.outermost = outermost;
+    }
+
+    void putRecursionStart(RowStream rows) {
+        recursionStartsByLayout.put(rows.layout(), rows);
+    }
+
+    RowStream takeRecursionStart(List<ColumnReference> layout) {
+        return requireNonNull(recursionStartsByLayout.remove(layout));
     }
 
     /** Returns a builder for the plan of a query image. */

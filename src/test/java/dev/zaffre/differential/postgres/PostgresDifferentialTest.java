@@ -125,7 +125,8 @@ class PostgresDifferentialTest {
         return Streams.concat(
                 PostgresServer.readCases("queries.sql"),
                 PostgresServer.readCases("scopes-and-coercions.sql"),
-                PostgresServer.readCases("arrays-and-json.sql"));
+                PostgresServer.readCases("arrays-and-json.sql"),
+                PostgresServer.readCases("recursion.sql"));
     }
 
     static List<String> generateAggregations() {
