@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.access.Securable;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.Source;
@@ -21,6 +22,7 @@ import dev.zaffre.table.placement.CopySets;
 import dev.zaffre.table.transaction.AccessEntries;
 import dev.zaffre.table.transaction.CatalogChange;
 import dev.zaffre.table.transaction.CatalogState;
+import dev.zaffre.table.transaction.Definitions;
 import dev.zaffre.table.write.WorkerCalls;
 import java.io.IOException;
 import java.util.List;
@@ -81,8 +83,9 @@ public final class TableLoader {
 
     /** Returns the name in the spelling of the existing table, because SQL ignores the case of names. */
     private static String resolveName(TableChange change, CatalogState state) {
-        String name = change.tableName();
-        requireValidName(name);
+        RelationName parts = RelationName.parseKey(change.tableName());
+        requireValidName(parts.simpleName());
+        String name = change.action() == Action.ADD ? Definitions.resolveNewKey(state, parts) : parts.getKey();
         Optional<String> storedName = state.findTableName(name);
         if (storedName.isEmpty() != (change.action() == Action.ADD)) {
             throw new ZaffreException(

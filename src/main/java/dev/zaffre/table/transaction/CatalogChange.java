@@ -1,6 +1,7 @@
 package dev.zaffre.table.transaction;
 
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.RelationName;
 import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TablePins;
@@ -78,6 +79,9 @@ public final class CatalogChange implements AutoCloseable {
         if (manifest == null) {
             update.dropTable(tableName);
         } else {
+            if (!RelationName.parseKey(tableName).isPublic()) {
+                var _ = new Definitions(update).reserveKey(tableName, /* ifNotExists= */ true);
+            }
             update.createTable(tableName, manifest);
         }
         return commitUpdate(update);

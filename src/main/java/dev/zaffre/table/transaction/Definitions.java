@@ -38,6 +38,29 @@ public record Definitions(CatalogUpdate update) {
                         .or(() -> state.findNames(EntryKind.VIEW, key).stream().findFirst());
     }
 
+    /** Returns the key of the table that a command adds, with the catalog's spelling of its schema. */
+    public static String resolveNewKey(CatalogState state, RelationName name) {
+        if (name.isPublic()) {
+            String prefix =
+                    name.simpleName().substring(0, Math.max(0, name.simpleName().indexOf('.')));
+            if (!state.findNames(EntryKind.SCHEMA, prefix).isEmpty()) {
+                throw new ZaffreException(
+                        ErrorCode.INVALID_REQUEST,
+                        "For a table in the schema " + prefix + ", write "
+                                + name.simpleName().replaceFirst("\\.", "/"));
+            }
+            return name.getKey();
+        }
+        List<String> schemaNames = state.findNames(EntryKind.SCHEMA, name.schemaName());
+        if (schemaNames.isEmpty() || name.isTemporary()) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "Invalid table name '" + name.getKey()
+                            + "': a slash must follow the name of a schema that CREATE SCHEMA has created");
+        }
+        return new RelationName(schemaNames.getFirst(), name.simpleName()).getKey();
+    }
+
     public void createSchema(String name, SchemaEntry schema, boolean ifNotExists) {
         update.requireUnchanged(EntryKind.SCHEMA, name);
         if (!name.equalsIgnoreCase(RelationName.PUBLIC_SCHEMA)

@@ -131,6 +131,22 @@ final class TransactionTest {
     }
 
     @Test
+    void aTableCommandNamesASchemaWithASlash(@TempDir Path directory) throws SQLException {
+        Path file = directory.resolve("rows.parquet");
+        DuckDb.writeParquet(file, "SELECT 7 AS id");
+        execute(first, "CREATE SCHEMA raw");
+
+        cluster.addTable("RAW/events", file, Map.of());
+
+        assertThat(fetchLong(first, "SELECT id FROM raw.events")).isEqualTo(7);
+        assertThatThrownBy(() -> cluster.addTable("raw.clicks", file, Map.of()))
+                .hasMessageContaining("write raw/clicks");
+        assertThatThrownBy(() -> cluster.addTable("absent/clicks", file, Map.of()))
+                .hasMessageContaining("CREATE SCHEMA");
+        execute(first, "DROP SCHEMA raw CASCADE");
+    }
+
+    @Test
     void theEndOfASessionDeletesItsTemporaryAndUncommittedFiles() throws SQLException {
         execute(
                 first,
