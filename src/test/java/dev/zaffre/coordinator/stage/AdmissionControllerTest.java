@@ -6,6 +6,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.admission.ResourceGroup;
+import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
@@ -13,10 +14,12 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TablePins;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.metadata.TestManifests;
+import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.transaction.CatalogUpdate;
 import java.io.IOException;
 import java.util.List;
@@ -42,20 +45,26 @@ class AdmissionControllerTest {
         QueryPlan plan = new QueryPlan(scan.columns(), List.of(), fragments, false, 48, 8);
         QueryOwner owner = new QueryOwner("ann", ResourceGroup.DEFAULT, 0, 0, 0);
 
-        try (TableSnapshot tables = createTables()) {
-            PlanAdmission admission = new AdmissionController(new Configuration(Map.of()), null)
-                    .admitPlan(plan, StageKind.QUERY, tables, owner, WORKER_COUNT);
+        PlanAdmission admission = new AdmissionController(new Configuration(Map.of()), null)
+                .admitPlan(plan, StageKind.QUERY, createTables(), owner, WORKER_COUNT);
 
-            assertThat(admission.getWorkload().interactive()).isEqualTo(isInteractive);
-        }
+        assertThat(admission.getWorkload().interactive()).isEqualTo(isInteractive);
     }
 
     private static TableSnapshot createTables() throws IOException {
         List<Manifest.Entry> files = IntStream.range(0, FILE_COUNT)
-                .mapToObj(id -> new Manifest.Entry(id, "t/" + id, 1, List.of("w"), List.of(SPLIT_ROW_COUNT), Map.of()))
+                .mapToObj(id -> new Manifest.Entry(
+                        id,
+                        "t/" + id,
+                        1,
+                        List.of("w"),
+                        List.of(SPLIT_ROW_COUNT),
+                        Map.of("x", ChunkStatistics.ofConstant(Literal.of(Type.BIGINT, 7)))))
                 .toList();
         TableColumn column = new TableColumn("x", Type.BIGINT, 1000, 8, null, null);
         TablePins pins = new TablePins();
+        // It registers itself as the listener that the pins require.
+        var _ = new ReplicaLocations(pins);
         CatalogUpdate update = new CatalogUpdate(pins.getCurrent().getState());
         update.createTable(
                 "t",
