@@ -1,6 +1,5 @@
 package dev.zaffre.dispatch;
 
-import com.google.common.collect.Iterables;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
@@ -224,15 +223,6 @@ public final class ControlMessages {
                     && fragments.stream()
                             .anyMatch(fragment -> fragment.root() instanceof PlanNode.TableWrite
                                     || fragment.getSource() instanceof PlanNode.FileScan);
-        }
-
-        public boolean hasLookups() {
-            for (Fragment fragment : layout.fragments()) {
-                if (Iterables.any(fragment.root().listSteps(), PlanNode.LookupJoin.class::isInstance)) {
-                    return true;
-                }
-            }
-            return false;
         }
 
         public WorkClass getWorkClass() {

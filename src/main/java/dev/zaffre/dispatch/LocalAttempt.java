@@ -84,11 +84,6 @@ public final class LocalAttempt {
         }
     }
 
-    /** See {@link dev.zaffre.execution.CpuAccount#markLookups}. */
-    public void markLookups() {
-        fragment.cpuAccount().markLookups();
-    }
-
     public void cancel() {
         tasks.forEach(Task::cancel);
     }

@@ -21,7 +21,6 @@ public final class CpuAccount {
     private final WorkClass workClass;
     private final LookupWaits lookupWaits = new LookupWaits(System::nanoTime);
     private volatile boolean isStreaming;
-    private volatile boolean hasLookups;
 
     @GuardedBy("this")
     private int runningSliceCount;
@@ -83,15 +82,6 @@ public final class CpuAccount {
      */
     public void markStreaming() {
         isStreaming = true;
-    }
-
-    /** Records that the query will wait for a lookup store. As interactive work, it then runs first, so that others run meanwhile. */
-    public void markLookups() {
-        hasLookups = true;
-    }
-
-    boolean hasLookups() {
-        return hasLookups;
     }
 
     /** Returns whether the query is still short enough to go ahead of bulk traffic. */

@@ -31,9 +31,6 @@ public final class TaskScheduler implements AutoCloseable {
     /** Of batch work whose rows leave as they are scanned, against 1 for the user's other applications. */
     private static final double STREAMING_WEIGHT = 0.25;
 
-    /** Of interactive work that will wait for a lookup store, against 1 for the user's other applications. */
-    private static final double LOOKUP_WEIGHT = Integer.getInteger("zaffre.lookupWeight", 8);
-
     private record Entry(
             Task task,
             CpuAccount account,
@@ -154,7 +151,7 @@ public final class TaskScheduler implements AutoCloseable {
         }
         FairQueue<Entry> leaf = queue.getChild(workClass, getWeight(workClass))
                 .getChild(workload.user(), workload.weight())
-                .getChild(workload.application(), getApplicationWeight(account, interactive))
+                .getChild(workload.application(), !interactive && account.isStreaming() ? STREAMING_WEIGHT : 1)
                 .getChild(new FairQueue.Priority(urgent ? 0 : computeLevel(account.getUsedNanos())));
         long rank = urgent ? Long.MIN_VALUE : account.getTurnStartNanos();
         leaf.add(new Entry(task, account, leaf, rank, nextSequence++, workClass, System.nanoTime()));
@@ -167,13 +164,6 @@ public final class TaskScheduler implements AutoCloseable {
             case BATCH -> 1;
             case SHARED_BUILD -> PRIORITY_WEIGHT;
         };
-    }
-
-    private static double getApplicationWeight(CpuAccount account, boolean isInteractive) {
-        if (isInteractive) {
-            return account.hasLookups() ? LOOKUP_WEIGHT : 1;
-        }
-        return account.isStreaming() ? STREAMING_WEIGHT : 1;
     }
 
     /** Level 0 lasts for four short slices on each thread. */

@@ -246,9 +246,6 @@ final class WorkerAttempt {
                         spec.getWorkClass(),
                         spec.timed(),
                         memory);
-        if (spec.hasLookups()) {
-            attempt.markLookups();
-        }
         SpanEvent.recordSpan("preparation", start.attemptId(), arrivalNanos);
         if (start.batched() && groups.stream().allMatch(group -> group.input().streamCount() == 0)) {
             var _ = attempt.getEnd().thenRun(() -> services.scanTimer().recordScan(arrivalNanos));
