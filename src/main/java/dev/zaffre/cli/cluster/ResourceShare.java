@@ -10,7 +10,7 @@ record ResourceShare(int cpuCount, long memoryBytes) {
         CpuList pinnedCpus = options.getCpus(role);
         int cpuCount = pinnedCpus == null ? machine.cpuCount : pinnedCpus.cpuCount();
         int roleCpuCount = switch (role) {
-            case COORDINATOR -> cpuCount / 4;
+            case COORDINATOR -> cpuCount / 2;
             case WORKER -> cpuCount - options.coordinatorCount();
             case LOOKUP_SIMULATOR -> pinnedCpus == null ? cpuCount / 8 : cpuCount;
         };

@@ -1,5 +1,8 @@
 package dev.zaffre.coordinator.admission;
 
+import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ThreadPoolExecutor;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -14,7 +17,9 @@ public final class FairExecutor implements AutoCloseable {
     private final FairQueue<Runnable> tasks = new FairQueue<>();
 
     public FairExecutor(int threadCount, ThreadFactory threadFactory) {
-        threads = Executors.newFixedThreadPool(threadCount, threadFactory);
+        // With a LinkedBlockingQueue, each thread of a burst would wake the next one, and so add its wake-up latency.
+        threads = new ThreadPoolExecutor(
+                threadCount, threadCount, 0, TimeUnit.SECONDS, new LinkedTransferQueue<>(), threadFactory);
     }
 
     /** Returns a view that charges {@code owner} a positive {@code cost} for each task. */
