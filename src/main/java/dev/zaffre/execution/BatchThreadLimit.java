@@ -16,7 +16,6 @@ final class BatchThreadLimit {
 
     private static final int THREADS_PER_RESERVED_THREAD = 5;
     private static final int THREADS_PER_BURST_THREAD = 4;
-    private static final int MODE = Integer.getInteger("zaffre.batchLimit", 2);
 
     private final int threadCount;
     private final BacklogMeter bursts;
@@ -39,10 +38,10 @@ final class BatchThreadLimit {
     /** Returns the limit, which is at least 1. */
     int computeLimit(long nowNanos) {
         long idleNanos = nowNanos - lastInteractiveNanos;
-        if (idleNanos >= RESERVE_NANOS || MODE == 0) {
+        if (idleNanos >= RESERVE_NANOS) {
             return threadCount;
         }
-        return idleNanos < BURST_NANOS && bursts.getFraction() < MAX_BURST_FRACTION && MODE == 2
+        return idleNanos < BURST_NANOS && bursts.getFraction() < MAX_BURST_FRACTION
                 ? Math.max(1, threadCount / THREADS_PER_BURST_THREAD)
                 : threadCount - threadCount / THREADS_PER_RESERVED_THREAD;
     }
