@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +45,6 @@ public final class TaskScheduler implements AutoCloseable {
     }
 
     private final ReentrantLock lock = new ReentrantLock();
-    private final Condition workAvailable = lock.newCondition();
     private final int threadCount;
     private final AllocationMeter allocations = new AllocationMeter();
     private final AtomicInteger queuedInteractiveCount = new AtomicInteger();
@@ -60,6 +59,10 @@ public final class TaskScheduler implements AutoCloseable {
 
     @GuardedBy("lock")
     private final ArrayDeque<Runnable> preparations = new ArrayDeque<>();
+
+    /** The last to become idle is first. A Condition would wake the threads of a burst one after another. */
+    @GuardedBy("lock")
+    private final ArrayDeque<Thread> idleThreads = new ArrayDeque<>();
 
     @GuardedBy("lock")
     private final BatchThreadLimit batchLimit;
@@ -97,6 +100,7 @@ public final class TaskScheduler implements AutoCloseable {
      * The starts of a burst are so prepared on all cores, each on a thread that can go on with its tasks.
      */
     public void executePreparation(Runnable preparation) {
+        Thread idleThread;
         lock.lock();
         try {
             if (closed) {
@@ -104,10 +108,11 @@ public final class TaskScheduler implements AutoCloseable {
             }
             preparations.add(preparation);
             addQueuedInteractiveCount(1);
-            workAvailable.signal();
+            idleThread = idleThreads.poll();
         } finally {
             lock.unlock();
         }
+        LockSupport.unpark(idleThread);
     }
 
     /** Lets the threads end once no task is queued. */
@@ -116,7 +121,7 @@ public final class TaskScheduler implements AutoCloseable {
         lock.lock();
         try {
             closed = true;
-            workAvailable.signalAll();
+            idleThreads.forEach(LockSupport::unpark);
         } finally {
             lock.unlock();
         }
@@ -131,13 +136,15 @@ public final class TaskScheduler implements AutoCloseable {
     }
 
     private void submit(Task task, CpuAccount account, boolean urgent) {
+        Thread idleThread;
         lock.lock();
         try {
             addEntry(task, account, urgent);
-            workAvailable.signal();
+            idleThread = idleThreads.poll();
         } finally {
             lock.unlock();
         }
+        LockSupport.unpark(idleThread);
     }
 
     @GuardedBy("lock")
@@ -219,13 +226,14 @@ public final class TaskScheduler implements AutoCloseable {
     }
 
     @GuardedBy("lock")
-    @SuppressWarnings("WaitNotInLoop") // The loop is the caller's.
-    private void awaitHigherBatchLimit() {
-        try {
-            var _ = workAvailable.awaitNanos(BatchThreadLimit.BURST_NANOS / 2);
-        } catch (InterruptedException _) {
-            // Only close ends an execution thread.
-        }
+    private void awaitWork(long timeoutNanos) {
+        idleThreads.push(Thread.currentThread());
+        lock.unlock();
+        // An operator may have left the flag set, with which parking returns at once.
+        var _ = Thread.interrupted();
+        LockSupport.parkNanos(this, timeoutNanos);
+        lock.lock();
+        idleThreads.remove(Thread.currentThread());
     }
 
     private long getSliceNanos() {
@@ -256,15 +264,16 @@ public final class TaskScheduler implements AutoCloseable {
                     Entry entry = queue.removeExcept(heldClass);
                     runningBatchCount += entry.workClass() == WorkClass.BATCH ? 1 : 0;
                     addQueuedInteractiveCount(entry.isInteractive() ? -1 : 0);
+                    if (entry.workClass() == WorkClass.BATCH && queue.hasElementExcept(updateBatchLimit())) {
+                        // No thread may be waiting for the tasks that the limit has held.
+                        LockSupport.unpark(idleThreads.poll());
+                    }
                     return entry;
                 }
-                if (!queue.isEmpty()) {
-                    awaitHigherBatchLimit();
-                } else if (closed) {
+                if (closed && queue.isEmpty()) {
                     return null;
-                } else {
-                    workAvailable.awaitUninterruptibly();
                 }
+                awaitWork(queue.isEmpty() ? Long.MAX_VALUE : BatchThreadLimit.BURST_NANOS / 2);
             }
         } finally {
             lock.unlock();

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -124,6 +125,27 @@ class TaskSchedulerTest {
     }
 
     @Test
+    void batchTasksThatABurstHasHeldGetAllThreads() {
+        int threadCount = 4;
+        Phaser allRunning = new Phaser(threadCount);
+        try (TaskScheduler wideScheduler = new TaskScheduler(threadCount)) {
+            assertThat(startTask(wideScheduler, new CpuAccount(), _ -> createWaiter(() -> null))
+                            .getCompletion())
+                    .succeedsWithin(TIMEOUT);
+
+            List<Task> tasks = Stream.generate(
+                            () -> startTask(wideScheduler, new CpuAccount(Workload.SYSTEM, WorkClass.BATCH), _ -> {
+                                allRunning.arriveAndAwaitAdvance();
+                                return createWaiter(() -> null);
+                            }))
+                    .limit(threadCount)
+                    .toList();
+
+            tasks.forEach(task -> assertThat(task.getCompletion()).succeedsWithin(TIMEOUT));
+        }
+    }
+
+    @Test
     void aFailureEndsTheTaskAndFreesItsMemory() {
         Task task = startTask(context -> {
             context.getMemory().allocate(1_000);
@@ -141,9 +163,14 @@ class TaskSchedulerTest {
     }
 
     private Task startTask(CpuAccount account, Function<OperatorContext, Operator> factory) {
+        return startTask(scheduler, account, factory);
+    }
+
+    private Task startTask(
+            TaskScheduler taskScheduler, CpuAccount account, Function<OperatorContext, Operator> factory) {
         FragmentContext fragment =
                 OperatorHarness.createFragment(pool, 1, account, Thread::startVirtualThread, Path.of("."));
-        Task task = new Task(scheduler, fragment, List.of(factory::apply));
+        Task task = new Task(taskScheduler, fragment, List.of(factory::apply));
         task.wake();
         return task;
     }
