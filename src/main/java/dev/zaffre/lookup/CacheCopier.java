@@ -80,6 +80,11 @@ final class CacheCopier {
         return isComplete;
     }
 
+    /** Returns whether the cache has all rows of the cluster that fit. */
+    boolean isComplete() {
+        return isComplete;
+    }
+
     private void startPolling() {
         lastDemandNanos = System.nanoTime();
         if (cache.getFeed() != null && isPolling.compareAndSet(false, true)) {

@@ -19,6 +19,9 @@ final class KeyRouter {
 
     private static final int MIN_REFILL_HIT_DIVISOR = 10;
 
+    /** The owners rarely have what a complete copy lacks, so a dashboard reads this many keys without waiting for the slowest of them. */
+    private static final int MAX_DIRECT_KEY_COUNT = 256;
+
     private final StoreClient client;
     private final OwnerLinks owners;
     private final RowCache cache;
@@ -111,6 +114,9 @@ final class KeyRouter {
         if (feed == null
                 || !feed.isAvailable()
                 || group.getRoute() == ProbeOptions.Route.STORE
+                || (group.getPriority().isInteractive()
+                        && keyCount <= MAX_DIRECT_KEY_COUNT
+                        && cache.getCopier().isComplete())
                 || addresses.size() < (topology.getOwnIndex() == 0 ? 2 : 1)
                 || cache.estimateRowBytes() > OwnerProtocol.MAX_ROW_BYTES) {
             packer.addKeys(group, RequestPacker.listIndexes(keyCount));

@@ -59,6 +59,23 @@ class CacheCopyTest {
     }
 
     @Test
+    void aDashboardReadsTheFewKeysThatACompleteCopyLacksFromTheStore() {
+        try (LookupWorkers workers = new LookupWorkers(store, 2, Map.of("lookup.owner_count", "1"))) {
+            checkJoin(workers.getWorker(1), 0, CacheCopier.MIN_MISS_COUNT);
+            RowCache cache = acquireCache(workers.getWorker(1));
+            Polling.waitUntil("the copy is complete", cache.getCopier()::isComplete);
+            cache.release();
+
+            checkJoin(workers.getWorker(1), 100_000, 100_100);
+            assertThat(workers.getWorker(1).readCounter("zaffre_lookup_sent_keys_total"))
+                    .isEqualTo(100);
+            checkJoin(workers.getWorker(1), 200_000, 201_000);
+            assertThat(workers.getWorker(1).readCounter("zaffre_lookup_sent_keys_total"))
+                    .isEqualTo(100);
+        }
+    }
+
+    @Test
     void aCopyNeverRestoresASupersededRow() {
         store.pushesRows = true;
         try (LookupWorkers workers = new LookupWorkers(store, 3, Map.of("lookup.owner_count", "1"))) {

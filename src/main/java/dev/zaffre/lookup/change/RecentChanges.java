@@ -8,7 +8,8 @@ import dev.zaffre.lookup.table.PartitionedKeys;
  * answer is wrongly true only if two other keys of the slot have changed. One thread writes, and any may read.
  */
 public final class RecentChanges {
-    private static final int SLOT_COUNT = 1 << 14;
+    /** A copy of a cache loses the keys with a wrong answer: one in 8,000 if 1,000 keys change during its request. */
+    private static final int SLOT_COUNT = 1 << 16;
 
     private final long[] sequences = new long[SLOT_COUNT];
     private final long[] hashes = new long[SLOT_COUNT];
