@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,9 +31,11 @@ public final class ArrayText {
     }
 
     public static String formatArray(List<? extends @Nullable String> elements) {
-        StringJoiner text = new StringJoiner(",", "{", "}");
-        elements.forEach(element -> text.add(element == null ? "NULL" : quoteElement(element)));
-        return text.toString();
+        StringBuilder text = new StringBuilder("{");
+        for (String element : elements) {
+            text.append(text.length() == 1 ? "" : ",").append(element == null ? "NULL" : quoteElement(element));
+        }
+        return text.append('}').toString();
     }
 
     /** Returns {@code element} as it appears in the text of an array. */

@@ -1,6 +1,7 @@
 package dev.zaffre.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.TestCluster;
@@ -57,6 +58,21 @@ class AnalystFunctionsTest {
                 ResultSet rows = statement.executeQuery("SELECT " + query)) {
             assertThat(rows.next()).isTrue();
             assertThat(rows.getObject(1)).hasToString(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            array_to_string(string_to_array(repeat('a', n), NULL), repeat('x', n))               | exceeds the maximum of 1GB
+            concat('[', repeat('1e400,', n), '1]')::jsonb                                       | expands to over 8 times
+            concat('{', repeat('1e400,', n), '1}')::numeric[]                                    | expands to over 8 times
+            """)
+    void smallInputWithAHugeResultIsRefused(String expression, String expectedMessage) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            assertThatThrownBy(() -> statement
+                            .executeQuery("SELECT " + expression + " FROM generate_series(60000, 60001) n")
+                            .next())
+                    .hasMessageContaining(expectedMessage);
         }
     }
 

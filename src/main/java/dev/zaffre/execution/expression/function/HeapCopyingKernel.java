@@ -27,7 +27,7 @@ record HeapCopyingKernel(Kernel kernel, boolean parsesArguments) implements Kern
     private static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(100);
 
     /** The objects of an array's elements or of JSON's members take up to this many times the heap of a text. */
-    private static final int PARSED_WEIGHT = 4;
+    private static final int PARSED_WEIGHT = 8;
 
     HeapCopyingKernel(Kernel kernel) {
         this(kernel, /* parsesArguments= */ false);

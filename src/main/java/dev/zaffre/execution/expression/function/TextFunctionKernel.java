@@ -9,6 +9,7 @@ import dev.zaffre.common.UserText;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.expression.text.TextFunction;
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.plan.Expression.Call;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +29,9 @@ record TextFunctionKernel(TextFunction function) implements Kernel {
         for (int row = 0; row < invocation.rowCount(); row++) {
             Object result = invocation.isNull(row) ? null : computeResult(invocation, row);
             nulls.setByte(row, (byte) (result == null ? 1 : 0));
-            if (invocation.scratch().getType().getLayout() == Layout.STRING) {
+            if (result instanceof TextFunction.JoinedText text) {
+                writeJoinedText(text, invocation, row);
+            } else if (invocation.scratch().getType().getLayout() == Layout.STRING) {
                 invocation.setString(row, Objects.toString(result, "").getBytes(UTF_8));
             } else {
                 invocation
@@ -41,6 +44,21 @@ record TextFunctionKernel(TextFunction function) implements Kernel {
     @Override
     public Buffer getResultNulls(Invocation invocation) {
         return invocation.scratch().prepareNulls(invocation.rowCount());
+    }
+
+    private static void writeJoinedText(TextFunction.JoinedText text, Invocation invocation, int row) {
+        byte[] delimiter = text.delimiter().getBytes(UTF_8);
+        long length = (long) delimiter.length * Math.max(0, text.parts().size() - 1);
+        for (String part : text.parts()) {
+            length += part.getBytes(UTF_8).length;
+            Invocation.checkStringLength(length);
+        }
+        long address = invocation.allocateString(row, length);
+        for (int index = 0; index < 2 * text.parts().size() - 1; index++) {
+            byte[] bytes = index % 2 == 0 ? text.parts().get(index / 2).getBytes(UTF_8) : delimiter;
+            NativeMemory.copyFromArray(bytes, 0, address, bytes.length);
+            address += bytes.length;
+        }
     }
 
     private @Nullable Object computeResult(Invocation invocation, int row) {

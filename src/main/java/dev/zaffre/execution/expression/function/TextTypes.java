@@ -12,6 +12,7 @@ import dev.zaffre.columnar.ZoneOffsets;
 import dev.zaffre.common.ArrayText;
 import dev.zaffre.common.TimeZones;
 import dev.zaffre.execution.expression.ConstantFolder;
+import dev.zaffre.execution.expression.text.ExpansionLimit;
 import dev.zaffre.execution.expression.text.JsonText;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.Literal;
@@ -37,8 +38,9 @@ public final class TextTypes {
     static String normalizeText(String text, Type type, ZoneOffsets zone) {
         if (type.isArray()) {
             List<@Nullable String> elements = ArrayText.listElements(text.strip());
-            elements.replaceAll(
-                    element -> element == null ? null : normalizeElement(element, type.getElementType(), zone));
+            ExpansionLimit limit = new ExpansionLimit(text);
+            elements.replaceAll(element ->
+                    element == null ? null : limit.countPart(normalizeElement(element, type.getElementType(), zone)));
             return ArrayText.formatArray(elements);
         }
         if (type.isJson()) {

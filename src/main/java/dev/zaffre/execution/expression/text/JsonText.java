@@ -8,6 +8,9 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.primitives.Longs;
 import dev.zaffre.columnar.Numeric;
 import dev.zaffre.common.Cancellation;
@@ -34,6 +37,9 @@ public final class JsonText {
             .streamReadConstraints(
                     StreamReadConstraints.builder().maxNestingDepth(200).build())
             .build();
+
+    private static final ObjectMapper MAPPER =
+            new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
     /** PostgreSQL puts shorter keys first. */
     private static final Comparator<String> KEY_ORDER = Comparator.comparing(
@@ -62,7 +68,7 @@ public final class JsonText {
 
     /** Returns the text of {@code json} as a JSONB. */
     public static String normalizeText(String json) {
-        return parseText(json, JsonText::normalizeValue);
+        return parseText(json, parser -> normalizeValue(parser, new ExpansionLimit(json)));
     }
 
     static String quoteString(String text) {
@@ -170,36 +176,35 @@ public final class JsonText {
     /** The operator {@code @>} of two JSONB values. */
     static boolean containsValue(String json, String part) {
         boolean isScalarOfArray = getTypeName(json).equals("array") && "[{".indexOf(part.charAt(0)) < 0;
-        return containsNested(json, isScalarOfArray ? "[" + part + "]" : part);
+        return containsNode(
+                parseText(json, MAPPER::readTree),
+                parseText(isScalarOfArray ? "[" + part + "]" : part, MAPPER::readTree));
     }
 
-    private static boolean containsNested(String json, String part) {
+    private static boolean containsNode(JsonNode node, JsonNode part) {
         Cancellation.throwIfCancelled();
-        String typeName = getTypeName(json);
-        if (!typeName.equals(getTypeName(part))) {
-            return false;
-        }
-        return switch (typeName) {
-            case "object", "array" -> {
-                List<Member> members = listMembers(json, typeName);
-                yield listMembers(part, typeName).stream()
-                        .allMatch(expected -> members.stream()
-                                .anyMatch(member -> member.key().equals(expected.key())
-                                        && containsNested(member.json(), expected.json())));
-            }
-            case "number" -> new BigDecimal(json).compareTo(new BigDecimal(part)) == 0;
-            default -> json.equals(part);
-        };
+        return node.getNodeType() == part.getNodeType()
+                && switch (node.getNodeType()) {
+                    case OBJECT ->
+                        part.propertyStream()
+                                .allMatch(field -> containsNode(node.path(field.getKey()), field.getValue()));
+                    case ARRAY ->
+                        part.valueStream()
+                                .allMatch(expected ->
+                                        node.valueStream().anyMatch(element -> containsNode(element, expected)));
+                    case NUMBER -> node.decimalValue().compareTo(part.decimalValue()) == 0;
+                    default -> node.equals(part);
+                };
     }
 
-    private static String normalizeValue(JsonParser parser) throws IOException {
+    private static String normalizeValue(JsonParser parser, ExpansionLimit limit) throws IOException {
         return switch (parser.currentToken()) {
             case START_OBJECT -> {
                 Map<String, String> valuesByKey = new TreeMap<>(KEY_ORDER);
                 while (parser.nextToken() != JsonToken.END_OBJECT) {
                     String key = parser.currentName();
                     parser.nextToken();
-                    valuesByKey.put(key, normalizeValue(parser));
+                    valuesByKey.put(key, normalizeValue(parser, limit));
                 }
                 yield valuesByKey.entrySet().stream()
                         .map(field -> quoteString(field.getKey()) + ": " + field.getValue())
@@ -208,7 +213,7 @@ public final class JsonText {
             case START_ARRAY -> {
                 StringJoiner elements = new StringJoiner(", ", "[", "]");
                 while (parser.nextToken() != JsonToken.END_ARRAY) {
-                    elements.add(normalizeValue(parser));
+                    elements.add(normalizeValue(parser, limit));
                 }
                 yield elements.toString();
             }
@@ -219,7 +224,7 @@ public final class JsonText {
                         Math.abs((long) number.scale()) <= Numeric.MAX_EXPONENT,
                         "The number %s is out of range",
                         number);
-                yield number.toPlainString();
+                yield limit.countPart(number.toPlainString());
             }
             default -> parser.getText();
         };

@@ -4,7 +4,6 @@ import static dev.zaffre.common.ArrayText.formatArray;
 import static dev.zaffre.common.ArrayText.listElements;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +67,9 @@ public enum TextFunction {
 
     private static final Pattern WHOLE_HOUR_OFFSET = Pattern.compile("(?<=:\\d\\d(\\.\\d{1,6})?)[+-]\\d\\d$");
 
+    /** A result that can be far longer than the arguments, and so is not built on the heap. */
+    public record JoinedText(List<String> parts, String delimiter) {}
+
     /** Returns null for SQL's NULL, and throws IllegalArgumentException for an invalid argument. */
     public @Nullable Object apply(List<String> arguments) {
         String first = arguments.getFirst();
@@ -81,14 +84,19 @@ public enum TextFunction {
                         .toList());
             case ARRAY_REMOVE -> {
                 List<@Nullable String> elements = listElements(first);
-                elements.removeAll(listElements(last));
+                elements.removeAll(new HashSet<>(listElements(last)));
                 yield formatArray(elements);
             }
             case ARRAY_CONTAINS -> collectValues(first).containsAll(listElements(last));
             case ARRAYS_OVERLAP -> !Collections.disjoint(collectValues(first), collectValues(last));
             case ARRAY_TO_STRING -> {
-                Joiner joiner = Joiner.on(arguments.get(1));
-                yield (arguments.size() > 2 ? joiner.useForNull(last) : joiner.skipNulls()).join(listElements(first));
+                List<@Nullable String> elements = listElements(first);
+                String nullText = arguments.size() > 2 ? last : null;
+                yield new JoinedText(
+                        elements.stream()
+                                .flatMap(element -> Stream.ofNullable(element == null ? nullText : element))
+                                .toList(),
+                        arguments.get(1));
             }
             case STRING_TO_ARRAY -> formatArray(splitText(first, arguments.size() > 1 ? last : null));
             case TO_JSON -> convertToJson(first, last);
