@@ -20,6 +20,11 @@ rewritten. `DISTINCT ON` makes a row with several partners in `FROM` change once
 An UPDATE is that delete and an insert of the new rows, so a changed partition or bucket needs no special case. The statement fails unless both have
 the same row count. A condition on the row alone skips the stored keys, and uses the rewrite of `table delete`.
 
+The first version compared the keys with `=`. That made 0 and -0 one key, and 1 day and 24 hours, so `SET f = f FROM ...` turned a 0 into -0, and a
+condition on an interval's text deleted both. The key of a floating-point number or an interval is now its text.
+
+MERGE stores the effect of each pair of a left join, so its source runs once too. It changes a row twice exactly if it removes fewer rows than it has matches.
+
 The price: with `random()` the key is the whole row, so exact duplicates share their fate; and a key column with wide bounds is read in every file.
 
 ## Figures

@@ -64,6 +64,15 @@ SELECT count(*) FROM d
 TRUNCATE TABLE d, d
 DELETE FROM d
 
+-- Values that are equal, but not the same
+CREATE TABLE e (id int, f float8, span interval, note text)
+INSERT INTO e VALUES (1, '0', '1 day'), (2, '-0', '1 day'), (3, '0', '24 hours'), (4, 'NaN', NULL), (5, NULL, '1 mon')
+UPDATE e SET note = f::text || span::text FROM u WHERE k = 1
+SELECT * FROM e
+MERGE INTO e USING u ON k = 1 AND f::text = '-0' WHEN MATCHED THEN UPDATE SET id = 20
+DELETE FROM e USING u WHERE span::text = '24:00:00'
+SELECT * FROM e
+
 -- MERGE
 CREATE TABLE m (k int NOT NULL, v decimal(5, 1), note text)
 MERGE INTO m USING u ON m.k = u.k WHEN NOT MATCHED THEN INSERT VALUES (k, v / 3.0)

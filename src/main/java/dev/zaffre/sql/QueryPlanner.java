@@ -125,6 +125,12 @@ public final class QueryPlanner {
         return planning;
     }
 
+    /** Resolves and authorizes {@code query} without planning it, because it may be executable only inside another one. */
+    public BoundQuery bindQuery(Query query, SqlStatement statement) {
+        BindInputs inputs = createInputs(statement, new RecordingCatalog(catalog), /* isDescribed= */ false);
+        return refuseDeepNesting(() -> Binder.bindQuery(query, inputs, /* inlinesWithQueries= */ true));
+    }
+
     /** Returns a planner that checks no privilege, and for which each key of {@code tablesByName} names that table version. */
     public QueryPlanner createInternalPlanner(Map<String, TableSchema> tablesByName) {
         return new QueryPlanner(

@@ -2,7 +2,6 @@ package dev.zaffre.sql.write;
 
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Streams;
@@ -19,6 +18,7 @@ import dev.zaffre.sql.ast.SqlExpression;
 import dev.zaffre.sql.ast.SyntaxTrees;
 import dev.zaffre.sql.ast.WriteStatement;
 import dev.zaffre.sql.ast.WriteStatement.ObjectKind;
+import dev.zaffre.sql.binder.BoundQuery;
 import dev.zaffre.sql.binder.TableResolver;
 import dev.zaffre.sql.binder.UnknownTableException;
 import java.util.ArrayList;
@@ -44,9 +44,8 @@ record DefinitionPlanner(TableResolver resolver) {
                 .isEmpty()) {
             throw createUnsupportedError(create.query().position(), "A view cannot have a parameter");
         }
-        QueryPlanner.Planning planning = planner.planQuery(create.query(), statement, _ -> {});
-        Map<String, String> keysByName =
-                Map.copyOf(requireNonNull(planning.bound()).relations().getKeysByName());
+        BoundQuery bound = planner.bindQuery(create.query(), statement);
+        Map<String, String> keysByName = Map.copyOf(bound.relations().getKeysByName());
         RelationName name = resolver.resolveNewName(create.name(), create.isTemporary());
         if (!name.isTemporary()
                 && keysByName.values().stream()
@@ -55,7 +54,11 @@ record DefinitionPlanner(TableResolver resolver) {
                     create.name().position(),
                     "A view that reads a temporary table must be temporary; use CREATE TEMP VIEW");
         }
-        List<Column> sources = planning.plan().columns();
+        List<Column> sources = Streams.zip(
+                        bound.query().names().stream(),
+                        bound.query().outputs().stream(),
+                        (label, output) -> new Column(label, output.type()))
+                .toList();
         List<PlainView.ViewColumn> columns = Streams.zip(
                         nameColumns(create.name(), sources, create.columnNames()).stream(),
                         sources.stream(),

@@ -64,12 +64,13 @@ final class MergePlanner {
 
     WritePlan planMerge(QueryPlanner planner, SqlStatement statement) {
         // It checks the privileges. The other query also reads the columns that the statement only copies.
-        var _ = planner.planQuery(createSourceQuery(), statement);
+        var _ = planner.bindQuery(createSourceQuery(), statement);
         List<Column> keys = RowChangePlanner.selectKeyColumns(
                 storedColumns,
                 targetName,
                 List.of(merge.condition(), Lists.transform(clauses, MergeClause::condition)));
-        List<SqlExpression> items = new ArrayList<>(Lists.transform(keys, key -> createTargetValue(key.name())));
+        List<SqlExpression> items = new ArrayList<>(
+                Lists.transform(keys, key -> RowChangePlanner.createKeyValue(createTargetValue(key.name()), key)));
         items.add(createMatchTest(/* isMatched= */ true));
         items.add(chooseByClause(clause -> createFlag(clause.action() != MergeAction.DELETE)));
         storedColumns.forEach(column -> items.add(chooseByClause(clause -> getValue(clause, column))));
@@ -93,7 +94,8 @@ final class MergePlanner {
                         statement,
                         _ -> {});
         Column flag = new Column("flag", Type.BOOLEAN);
-        List<Column> columns = ImmutableList.copyOf(Iterables.concat(keys, List.of(flag, flag), storedColumns));
+        List<Column> columns = ImmutableList.copyOf(Iterables.concat(
+                Lists.transform(keys, RowChangePlanner::getKeyColumn), List.of(flag, flag), storedColumns));
         return new WritePlan.Merge(
                 table.name(),
                 Lists.transform(keys, Column::name),

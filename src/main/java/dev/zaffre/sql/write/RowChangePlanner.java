@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
@@ -81,7 +82,7 @@ final class RowChangePlanner {
                 || !SyntaxTrees.findNodes(parts, ColumnName.class).isEmpty()
                 || hasSubquery(parts)) {
             // It checks the privileges. The other queries also read the columns that the statement only copies.
-            var _ = planner.planQuery(createSourceQuery(), statement);
+            var _ = planner.bindQuery(createSourceQuery(), statement);
         }
         QueryPlanner internal = planner.createInternalPlanner(Map.of());
         if (!sources.isEmpty() || hasSubquery(condition) || isRandom(condition)) {
@@ -120,7 +121,7 @@ final class RowChangePlanner {
 
     private WritePlan.RowChange planKeyedChange(QueryPlanner planner, SqlStatement statement) {
         List<Column> keys = selectKeyColumns(storedColumns, getName(target), List.of(values, condition));
-        List<SqlExpression> keyValues = Lists.transform(keys, this::createColumnName);
+        List<SqlExpression> keyValues = Lists.transform(keys, key -> createKeyValue(createColumnName(key), key));
         QueryPlanner.Planning planning =
                 planner.planQuery(createQuery(keyValues, Relations.concatenate(keyValues, values)), statement, _ -> {});
         QueryPlan query = planning.plan();
@@ -131,7 +132,10 @@ final class RowChangePlanner {
                 new WritePlan.NewRows(
                         query,
                         TargetColumns.convertValues(
-                                query, Relations.concatenate(keys, assignedColumns), statement.session())),
+                                query,
+                                Relations.concatenate(
+                                        Lists.transform(keys, RowChangePlanner::getKeyColumn), assignedColumns),
+                                statement.session())),
                 listReadTables(planning));
     }
 
@@ -169,6 +173,17 @@ final class RowChangePlanner {
                 null,
                 List.of(),
                 null));
+    }
+
+    /** Equal values may differ, as 0 and -0 or 1 day and 24 hours do. The key of such a type is its text. */
+    static Column getKeyColumn(Column column) {
+        return List.of(Type.REAL, Type.DOUBLE, Type.INTERVAL).contains(column.type())
+                ? new Column(column.name(), Type.VARCHAR)
+                : column;
+    }
+
+    static SqlExpression createKeyValue(SqlExpression value, Column column) {
+        return getKeyColumn(column).equals(column) ? value : TargetColumns.castValue(value, Type.VARCHAR);
     }
 
     private SqlExpression createColumnName(Column column) {

@@ -116,7 +116,7 @@ public interface WritePlan {
     /**
      * Any other UPDATE, or a DELETE without {@code assignedNames}. What it does to a row depends only on the columns {@code keyNames}.
      *
-     * @param rows each distinct key of the matching rows, followed by the values of {@code assignedNames}
+     * @param rows each distinct key of the matching rows, some of whose columns may be cast to text, followed by the values of {@code assignedNames}
      */
     record KeyedChange(
             String tableName,

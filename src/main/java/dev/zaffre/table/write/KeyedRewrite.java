@@ -139,10 +139,17 @@ record KeyedRewrite(
 
     private String formatCondition() {
         return IntStream.range(0, keyNames.size())
-                .mapToObj(index -> "t." + quoteName(keyNames.get(index))
+                .mapToObj(index -> formatKey(index)
                         + (mayHaveNulls(index) ? " IS NOT DISTINCT FROM " : " = ")
                         + "m." + quoteName(getMatchColumn(index).name()))
                 .collect(joining(" AND "));
+    }
+
+    private String formatKey(int index) {
+        String name = keyNames.get(index);
+        boolean isCastToText = !table.columns()
+                .contains(new Column(name, requireNonNull(getMatchColumn(index).type())));
+        return "t." + quoteName(name) + (isCastToText ? "::text" : "");
     }
 
     /** Returns a scan whose filter is true for the rows that lie within the bounds of the matching keys. */
