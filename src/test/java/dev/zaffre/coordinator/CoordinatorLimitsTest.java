@@ -132,11 +132,10 @@ class CoordinatorLimitsTest {
             for (int index = 0; index < 10; index++) {
                 queries.register(client.submit(QueryRequest.of(sql))::close);
             }
-            waitUntil(
-                    "all queries wait for their subqueries",
-                    () -> countThreadsIn("DistributedQuery", "QueryScope") >= 10);
+            waitUntil("a subquery is being computed", () -> countThreadsIn("RegexReplaceKernel") > 0);
 
-            assertThat(countThreadsIn("BuildRunner")).isLessThan(250);
+            assertThat(countThreadsIn("DistributedQuery") + countThreadsIn("BuildRunner"))
+                    .isLessThan(10);
         }
 
         assertThat(QueryRows.fetchCount(
