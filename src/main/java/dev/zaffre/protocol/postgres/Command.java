@@ -20,12 +20,15 @@ sealed interface Command {
 
         QueryText text = new QueryText(statement.text(), statement);
         return switch (statement.syntax()) {
-            case Query query -> SettingCalls.findCommand(text, query).orElseGet(() -> new Select(text, List.of()));
+            case Query query ->
+                SettingCalls.findCommand(text, query)
+                        .or(() -> BackendSignal.findCommand(text, query))
+                        .orElseGet(() -> new Select(text));
             case Statement.Explain explain
             when explain.statement() instanceof WriteStatement ->
                 throw SqlState.FEATURE_NOT_SUPPORTED.createError(
                         "EXPLAIN of " + explain.statement().getCommandName() + " is not supported");
-            case Statement.Explain _, Statement.ShowTables _, Statement.Describe _ -> new Select(text, List.of());
+            case Statement.Explain _, Statement.ShowTables _, Statement.Describe _ -> new Select(text);
 
             case Statement.CopyTo copy ->
                 new Copy(
@@ -69,10 +72,21 @@ sealed interface Command {
         QueryText(String sql, ParsedStatement statement) {
             this(sql, statement.parameterCount(), statement.tableNames(), null);
         }
+
+        QueryText withSyntax(Statement newSyntax) {
+            return new QueryText(sql, parameterCount, tableNames, newSyntax);
+        }
     }
 
     /** A statement that returns rows. The session applies the {@code settingCalls} before it starts the query. */
-    record Select(QueryText query, List<SqlExpression.FunctionCall> settingCalls) implements Command {}
+    record Select(
+            QueryText query,
+            List<SqlExpression.FunctionCall> settingCalls,
+            @Nullable BackendSignal signal) implements Command {
+        Select(QueryText query) {
+            this(query, List.of(), null);
+        }
+    }
 
     /**
      * A statement whose result is its row count, which follows the {@code tag} if it {@code reportsRowCount}.

@@ -79,7 +79,7 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
         HandshakeHandler handshake = new HandshakeHandler(
                 authenticator, sslContext, cancelKeys, writer, handshakeTimeout, (user, startup) -> {
                     Cancellation cancellation = new Cancellation();
-                    long cancelKey = cancelKeys.registerSession(channel, cancellation);
+                    long cancelKey = cancelKeys.registerSession(channel, user, cancellation);
                     int pid = (int) (cancelKey >>> Integer.SIZE);
                     SessionParameters parameters =
                             new SessionParameters(user, startup.parameters(), InstantSource.system(), pid);
@@ -98,6 +98,7 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
                                     uploadDirectory,
                                     parameters,
                                     cancellation,
+                                    cancelKeys,
                                     steps,
                                     sendLimiter),
                             parameters,

@@ -49,7 +49,7 @@ final class PreparedStatement {
     /** Returns a statement for {@code query}, which has the parameters of this one. */
     PreparedStatement copyWithQuery(QueryText query) {
         return new PreparedStatement(
-                new Command.Select(query, List.of()), parameterOids, query.sql().length(), literalZone);
+                new Command.Select(query), parameterOids, query.sql().length(), literalZone);
     }
 
     Command getCommand() {

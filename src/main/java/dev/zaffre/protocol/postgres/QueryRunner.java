@@ -46,6 +46,7 @@ final class QueryRunner {
     private final Path uploadDirectory;
     private final SessionParameters parameters;
     private final Cancellation cancellation;
+    private final CancelKeys cancelKeys;
     private final Steps steps;
     private final SendLimiter sendLimiter;
 
@@ -57,6 +58,7 @@ final class QueryRunner {
             Path uploadDirectory,
             SessionParameters parameters,
             Cancellation cancellation,
+            CancelKeys cancelKeys,
             Steps steps,
             SendLimiter sendLimiter) {
         this.sendLimiter = sendLimiter;
@@ -68,6 +70,7 @@ final class QueryRunner {
         this.uploadDirectory = uploadDirectory;
         this.parameters = parameters;
         this.cancellation = cancellation;
+        this.cancelKeys = cancelKeys;
     }
 
     List<Command> parseCommands(ByteBuffer text) {
@@ -120,7 +123,25 @@ final class QueryRunner {
         if (command instanceof Select select) {
             select.settingCalls().forEach(call -> SettingCalls.applyCall(call, values, parameters));
         }
-        SqlStatement statement = bindValues(command.findQuery().orElseThrow(), values, literalZone);
+        BackendSignal signal = command instanceof Select select ? select.signal() : null;
+        if (signal == null) {
+            submitQuery(bindValues(command.findQuery().orElseThrow(), values, literalZone), resultConsumer);
+            return;
+        }
+        submitQuery(
+                bindValues(signal.pidQuery(), values, literalZone),
+                pidRows -> pidRows.readFirstColumn(BackendSignal.MAX_SESSION_COUNT, pids -> {
+                    List<@Nullable String> outcomes = new ArrayList<>();
+                    pids.forEach(pid -> outcomes.add(
+                            pid instanceof Number number
+                                    ? String.valueOf(
+                                            cancelKeys.signalSessions(number.intValue(), user, signal.terminates()))
+                                    : null));
+                    submitQuery(bindValues(signal.createResultQuery(outcomes), values, literalZone), resultConsumer);
+                }));
+    }
+
+    private void submitQuery(SqlStatement statement, Consumer<ResultCursor> resultConsumer) {
         CompletableFuture<Query> submission = cancellation.watchFuture(
                 registry.submitQuery(user, /* connection= */ hashCode(), statement, /* retainsRows= */ false));
         steps.addStepAfter(submission, () -> {

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a query's result forward from the spool. It deletes the query after the last row, or when a read fails. */
@@ -109,6 +110,27 @@ final class ResultCursor implements AutoCloseable {
 
     void skipRows(long maxRowCount, LongConsumer rowCountConsumer) {
         readPages(maxRowCount, _ -> {}, rowCountConsumer);
+    }
+
+    /** Adds the steps that read the whole result, and pass the values of its first column on. */
+    void readFirstColumn(int maxRowCount, Consumer<List<@Nullable Object>> valuesConsumer) {
+        List<@Nullable Object> values = new ArrayList<>();
+        readPages(
+                Long.MAX_VALUE,
+                page -> {
+                    if (page.getNextOffset() > maxRowCount) {
+                        throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
+                                "The result has more than " + maxRowCount + " rows");
+                    }
+                    try (PageCursor cursor = query.openCursor(page)) {
+                        while (values.size() < page.getNextOffset()) {
+                            Batch rows = cursor.readBatch();
+                            IntStream.range(0, rows.rowCount())
+                                    .forEach(row -> values.add(JavaValues.get(rows.getColumn(0), row)));
+                        }
+                    }
+                },
+                _ -> valuesConsumer.accept(values));
     }
 
     void sendColumnNames(RowEncoder encoder, MessageWriter writer) {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Calls of {@code set_config}. A worker cannot change a session, so the session applies them and the query reads the new values. */
 final class SettingCalls {
     /** Bounds the syntax tree that a prepared statement retains. */
-    private static final int MAX_SQL_LENGTH = 8 << 10;
+    static final int MAX_SQL_LENGTH = 8 << 10;
 
     private SettingCalls() {}
 
@@ -46,8 +46,7 @@ final class SettingCalls {
                     Parser.parseExpression("current_setting($1, $3 OR true)", call.arguments()),
                     requireNonNullElse(item.alias(), call.name().parts().getLast())));
         }
-        return Optional.of(new Command.Select(
-                new QueryText(text.sql(), text.parameterCount(), text.tableNames(), createQuery(query, items)), calls));
+        return Optional.of(new Command.Select(text.withSyntax(createQuery(query, items)), calls, null));
     }
 
     static void applyCall(FunctionCall call, List<@Nullable Object> values, SessionParameters parameters) {
