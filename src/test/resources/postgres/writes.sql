@@ -33,7 +33,8 @@ UPDATE t SET id = 0 WHERE false
 UPDATE t SET id = 0 WHERE count(*) > 0
 UPDATE u SET k = v, v = k
 SELECT * FROM u
-UPDATE u SET k = v, v = k
+UPDATE u SET (k, v) = (v)
+UPDATE u SET (k, v) = (v, k)
 UPDATE t SET price = v FROM u WHERE k = id
 UPDATE t SET name = 'many' FROM u, u w WHERE id = 3
 UPDATE t SET price = (SELECT v + 1 FROM u WHERE k = id)

@@ -148,6 +148,10 @@ final class BinaryCopyDecoder implements CopyDecoder {
                             .formatted(rowNumber, target.name(), type.getStandardName()),
                     e);
         }
+        if (value instanceof String text && text.indexOf('\0') >= 0) {
+            throw SqlState.CHARACTER_NOT_IN_REPERTOIRE.createError(
+                    "COPY, row %d: the value of column %s has the byte 0x00".formatted(rowNumber, target.name()));
+        }
         JavaValues.append(
                 column,
                 switch (value) {

@@ -12,6 +12,7 @@ import dev.zaffre.common.Units;
 import dev.zaffre.coordinator.query.ClientHeap;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.sql.write.Upload;
 import dev.zaffre.storage.parquet.ParquetOutput;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +48,8 @@ final class CopyUpload implements AutoCloseable {
     private final List<VectorBuilder> columns = new ArrayList<>();
     private @Nullable CountingOutputStream file;
     private @Nullable ParquetOutput parquet;
+    private final VectorBuilder rowNumbers = new VectorBuilder(Type.BIGINT, memory);
+    private long writtenRowCount;
     private long checkedByteCount = -SPACE_CHECK_INTERVAL;
 
     /** Takes ownership of {@code heap}. */
@@ -72,6 +76,7 @@ final class CopyUpload implements AutoCloseable {
                     fields.add(new Column("c" + fields.size(), type));
                     columns.add(new VectorBuilder(type, memory));
                 }
+                fields.add(new Column(Upload.ROW_NUMBER_NAME, Type.BIGINT));
                 parquet = new ParquetOutput(fields, file, WRITER_COUNT);
             }
         });
@@ -125,10 +130,17 @@ final class CopyUpload implements AutoCloseable {
     private void writeBatch() throws IOException {
         int rowCount = columns.getFirst().getRowCount();
         if (rowCount > 0) {
+            for (int row = 0; row < rowCount; row++) {
+                rowNumbers.appendLong(++writtenRowCount);
+            }
             requireNonNull(parquet)
                     .writeBatch(new Batch(
-                            rowCount, columns.stream().map(VectorBuilder::build).toList()));
+                            rowCount,
+                            Stream.concat(columns.stream(), Stream.of(rowNumbers))
+                                    .map(VectorBuilder::build)
+                                    .toList()));
             columns.forEach(VectorBuilder::reset);
+            rowNumbers.reset();
         }
     }
 

@@ -5,6 +5,8 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.query.CoordinatorStoppedException;
 import dev.zaffre.sql.binder.UnknownTableException;
 import dev.zaffre.sql.system.SettingException;
+import java.util.Map;
+import java.util.regex.Pattern;
 
 /** The SQLSTATE codes that clients see. */
 enum SqlState {
@@ -18,6 +20,12 @@ enum SqlState {
     INVALID_TEXT_REPRESENTATION("22P02"),
     INVALID_BINARY_REPRESENTATION("22P03"),
     BAD_COPY_FILE_FORMAT("22P04"),
+    STRING_TOO_LONG("22001"),
+    NOT_NULL_VIOLATION("23502"),
+    DEPENDENT_OBJECTS_EXIST("2BP01"),
+    DUPLICATE_SCHEMA("42P06"),
+    DUPLICATE_TABLE("42P07"),
+    WRONG_OBJECT_TYPE("42809"),
     ACTIVE_TRANSACTION("25001"),
     READ_ONLY_TRANSACTION("25006"),
     NO_ACTIVE_TRANSACTION("25P01"),
@@ -47,6 +55,15 @@ enum SqlState {
     INTERNAL_ERROR("XX000"),
     DATA_CORRUPTED("XX001");
 
+    /** An error that has crossed the network has only its code and its message, so some states follow from the latter. */
+    private static final Map<Pattern, SqlState> STATES_BY_MESSAGE = Map.of(
+            Pattern.compile("is NOT NULL, but a new row has NULL in it$"), NOT_NULL_VIOLATION,
+            Pattern.compile(", but a new row has a longer value$"), STRING_TOO_LONG,
+            Pattern.compile("^Cannot drop .*CASCADE"), DEPENDENT_OBJECTS_EXIST,
+            Pattern.compile("^Schema .* already exists$"), DUPLICATE_SCHEMA,
+            Pattern.compile("^A table or view named .* already exists$"), DUPLICATE_TABLE,
+            Pattern.compile("; remove it with DROP [A-Z ]+$"), WRONG_OBJECT_TYPE);
+
     private final String code;
 
     SqlState(String code) {
@@ -64,11 +81,12 @@ enum SqlState {
             return error.getCode() == ErrorCode.INVALID_VALUE ? INVALID_PARAMETER_VALUE : UNDEFINED_OBJECT;
         }
         return switch (error.getCode()) {
-            case INVALID_SQL -> error.getMessage().contains("Syntax error") ? SYNTAX_ERROR : INVALID_STATEMENT;
+            case INVALID_SQL ->
+                error.getMessage().contains("Syntax error") ? SYNTAX_ERROR : INVALID_STATEMENT.refineState(error);
             case UNSUPPORTED -> FEATURE_NOT_SUPPORTED;
             case ARITHMETIC_ERROR ->
                 error.getMessage().contains("by zero") ? DIVISION_BY_ZERO : NUMERIC_VALUE_OUT_OF_RANGE;
-            case INVALID_VALUE, INVALID_REQUEST -> DATA_EXCEPTION;
+            case INVALID_VALUE, INVALID_REQUEST -> DATA_EXCEPTION.refineState(error);
             case PAGE_TOO_LARGE -> PROGRAM_LIMIT_EXCEEDED;
             case UNAUTHENTICATED -> INVALID_PASSWORD;
             case WRITE_CONFLICT -> SERIALIZATION_FAILURE;
@@ -81,6 +99,14 @@ enum SqlState {
             case DISK_FULL, STORAGE_LIMIT_EXCEEDED -> DISK_FULL;
             default -> error.getCode().isRetryable() ? SYSTEM_ERROR : INTERNAL_ERROR;
         };
+    }
+
+    private SqlState refineState(ZaffreException error) {
+        return STATES_BY_MESSAGE.entrySet().stream()
+                .filter(entry -> entry.getKey().matcher(error.getMessage()).find())
+                .map(Map.Entry::getValue)
+                .findAny()
+                .orElse(this);
     }
 
     String getCode() {

@@ -150,9 +150,9 @@ final class TextCopyDecoder implements CopyDecoder {
             }
             fieldLength = 0;
             int end = options.isCsv() ? readCsvField(start) : readTextField(start);
-            if (!Utf8.isWellFormed(field, 0, fieldLength)) {
+            if (!Utf8.isWellFormed(field, 0, fieldLength) || hasNul()) {
                 throw SqlState.CHARACTER_NOT_IN_REPERTOIRE.createError(
-                        "COPY, line %d: the value of column %s is not UTF-8; name the file's encoding with the option ENCODING"
+                        "COPY, line %d: the value of column %s is not UTF-8, or has the byte 0x00; name the file's encoding with the option ENCODING"
                                 .formatted(lineNumber, name));
             }
             if (lineNumber == 1 && options.header() == CopyOptions.Header.MATCH) {
@@ -170,6 +170,15 @@ final class TextCopyDecoder implements CopyDecoder {
         if (start <= lineLength) {
             throw createError("it has more fields than the " + columns.size() + " target columns");
         }
+    }
+
+    private boolean hasNul() {
+        for (int index = 0; index < fieldLength; index++) {
+            if (field[index] == 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Copies the value to {@link #field}, and returns the index of its delimiter or of the line's end. */

@@ -3,6 +3,7 @@ package dev.zaffre.sql.parser;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Streams;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.sql.ast.FromItem;
 import dev.zaffre.sql.ast.FromItem.Alias;
@@ -314,11 +315,28 @@ final class WriteStatementParser {
 
     private List<Assignment> parseAssignments() {
         tokens.expect("set");
-        return tokens.readList(() -> {
-            Identifier column = tokens.readIdentifier();
-            tokens.expect("=");
-            return new Assignment(column, expressions.parseExpressionOrDefault());
-        });
+        return tokens.readList(this::parseAssignment).stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Parses {@code a = 1} or {@code (a, b) = (1, 2)}. */
+    private List<Assignment> parseAssignment() {
+        boolean isList = tokens.startsWith("(");
+        List<Identifier> columns = isList ? tokens.readColumnNames() : List.of(tokens.readIdentifier());
+        tokens.expect("=");
+        if (!isList) {
+            return List.of(new Assignment(columns.getFirst(), expressions.parseExpressionOrDefault()));
+        }
+        tokens.accept("row");
+        if (queries.isAtQuery(1)) {
+            throw tokens.createUnsupportedError("A subquery for a list of columns");
+        }
+        List<SqlExpression> values = tokens.readParenthesizedList(expressions::parseExpressionOrDefault);
+        if (values.size() != columns.size()) {
+            throw tokens.createError("SET has %d values for %d columns".formatted(values.size(), columns.size()));
+        }
+        return Streams.zip(columns.stream(), values.stream(), Assignment::new).toList();
     }
 
     private NamedTable parseTarget() {

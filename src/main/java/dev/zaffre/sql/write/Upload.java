@@ -1,5 +1,7 @@
 package dev.zaffre.sql.write;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
@@ -15,10 +17,14 @@ import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.logical.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** COPY FROM a URL, or from STDIN, for which the session has stored the client's data in a Parquet file. */
 public final class Upload implements WritePlan {
+    /** The last column of the file, unless the client has sent Parquet. It counts from 1. */
+    public static final String ROW_NUMBER_NAME = "row_number";
+
     private final TargetColumns targets;
     private final @Nullable UrlOptions url;
     private final boolean matchesByName;
@@ -56,6 +62,21 @@ public final class Upload implements WritePlan {
     @Override
     public boolean isRepeatable() {
         return false;
+    }
+
+    public boolean hasRowNumbers() {
+        return url == null && !matchesByName;
+    }
+
+    /** Returns the query of {@code upload} whose one row has, for each column, the number of the first row with an invalid value. */
+    public String formatErrorQuery() {
+        return IntStream.range(0, getColumns().size())
+                .mapToObj(index -> "min(%s) FILTER (WHERE c%d IS NOT NULL AND TRY_CAST(c%2$d AS %s) IS NULL)"
+                        .formatted(
+                                ROW_NUMBER_NAME,
+                                index,
+                                getColumns().get(index).type().getCastName()))
+                .collect(joining(", ", "SELECT ", " FROM upload"));
     }
 
     /** {@code query} returns all columns of the file. Text converts to any type, and any other value as in INSERT. */

@@ -33,10 +33,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,10 +115,37 @@ record RowWriter(
                     : e;
         }
         try (ScratchTable source = ScratchTable.open(tables, loaded, services.pins(), blobs)) {
-            QueryPlan query = context.planInternalQuery(
-                    source.tables(), Map.of("upload", source.getSchema()), "SELECT * FROM upload");
-            return insertRows(upload.getTableName(), upload.createRows(query));
+            Function<String, QueryPlan> planQuery =
+                    sql -> context.planInternalQuery(source.tables(), Map.of("upload", source.getSchema()), sql);
+            try {
+                return insertRows(upload.getTableName(), upload.createRows(planQuery.apply("SELECT * FROM upload")));
+            } catch (ZaffreException e) {
+                boolean isValueError =
+                        e.getCode() == ErrorCode.INVALID_VALUE || e.getCode() == ErrorCode.ARITHMETIC_ERROR;
+                throw isValueError && upload.hasRowNumbers()
+                        ? locateError(e, upload, planQuery.apply(upload.formatErrorQuery()))
+                        : e;
+            }
         }
+    }
+
+    /** Returns {@code failure} itself if every value has its column's type, and so one violates a constraint. */
+    private ZaffreException locateError(ZaffreException failure, Upload upload, QueryPlan errorQuery) {
+        List<@Nullable Object> rowNumbers = context.getJob().runPlan(errorQuery).getFirst();
+        OptionalLong first = rowNumbers.stream()
+                .filter(Objects::nonNull)
+                .mapToLong(Long.class::cast)
+                .min();
+        if (first.isEmpty()) {
+            return failure;
+        }
+        Column column = upload.getColumns().get(rowNumbers.indexOf(first.getAsLong()));
+        return new ZaffreException(
+                failure.getCode(),
+                "COPY, row %d: the value of column %s is the first that is not a valid %s. %s"
+                        .formatted(
+                                first.getAsLong(), column.name(), column.type().getCastName(), failure.getMessage()),
+                failure);
     }
 
     /** With {@code isCommitted}, it also removes the matching rows that other transactions append before the commit. */

@@ -13,6 +13,7 @@ import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.TestCluster;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -240,6 +241,29 @@ final class TransactionTest {
                 "CREATE TABLE endless WITH (file_rows = 50000) AS SELECT a.digest || b.digest FROM other a, other b");
 
         execute(first, "UPDATE other SET digest = upper(digest); TRUNCATE other; INSERT INTO other " + rows);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CREATE TABLE other (id int NOT NULL); INSERT INTO other VALUES (NULL) | 23502
+            CREATE TABLE other (c char); INSERT INTO other VALUES ('ab')          | 22001
+            CREATE VIEW reader AS TABLE t; DROP TABLE t                           | 2BP01
+            CREATE SCHEMA public                                                  | 42P06
+            CREATE TABLE t (id int)                                               | 42P07
+            DROP VIEW t                                                           | 42809
+            """)
+    void aRefusalHasTheStateOfPostgres(String sql, String expectedState) {
+        assertFailure(expectedState, first, sql);
+    }
+
+    @Test
+    void copyNamesTheFirstInvalidValue() {
+        String rows = "1,1\n".repeat(9999) + "2,99999999999\nx,3\n";
+
+        assertThatThrownBy(() -> first.unwrap(PGConnection.class)
+                        .getCopyAPI()
+                        .copyIn("COPY t FROM STDIN CSV", new StringReader(rows)))
+                .hasMessageContaining("row 10000: the value of column amount");
     }
 
     @Test

@@ -127,6 +127,7 @@ final class WriteDifferentialTest {
                 Arguments.of("", "\\N\ta\n"),
                 Arguments.of("", "1\t\\xff\n"),
                 Arguments.of("", ""),
+                Arguments.of("", "1\ta\0b\n"),
                 Arguments.of("(DELIMITER '|', NULL 'none', HEADER)", "skipped\n 1 |none\n2|a\\|b\n"),
                 Arguments.of(
                         "CSV HEADER", "id,name\r\n1,\"a,\"\"b\"\"\r\nc\"\r\n2,\r\n3,\"\"\r\n\"4\", x\"y,z\"ä \r\n"),
