@@ -81,3 +81,12 @@ SELECT to_char(DATE '2026-01-01' + k * 7, 'YYYY-WW W'), to_timestamp('2026-11-01
 SELECT format('%s %I %L %% %2$L', k, 'Ab', v), format('%I.%I', 'order', 'a_1'), quote_ident('a"b'), quote_literal('a''\'), quote_nullable(v), parse_ident('Ab . "C.d"') FROM numbers
 SELECT n, hashtext(left('Pack my box with five dozen liquor jugs ä', n)) FROM generate_series(0, 41) n
 SELECT k & 6, k | 4, k & v FROM numbers
+
+-- The text of arrays
+SELECT '{ a b , "c\\\"" ,nUll,"null",""}'::text[], '{"}"}'::text[]
+SELECT '{a,}'::text[]
+SELECT '{ ,a}'::text[]
+SELECT '{"a}'::text[]
+SELECT '{"a\}'::text[]
+SELECT '{"a"b}'::text[]
+SELECT '{a}}'::text[]

@@ -6,20 +6,16 @@ import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses and formats PostgreSQL's text of an array of one dimension. */
 public final class ArrayText {
-    private static final Pattern ELEMENT = Pattern.compile(
-            "\\s*+(?:\"(?<quoted>(?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|(?<plain>[^\"\\\\{},]++))(?:,|}\\z)", Pattern.DOTALL);
-    private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
-
     private static final CharMatcher ASCII_WHITESPACE = CharMatcher.anyOf(" \t\n\r\f\013");
 
+    private static final CharMatcher NOT_WHITESPACE = ASCII_WHITESPACE.negate().precomputed();
+    private static final CharMatcher DELIMITERS = CharMatcher.anyOf("\"\\{},").precomputed();
     private static final CharMatcher SPECIAL_CHARACTERS =
-            ASCII_WHITESPACE.or(CharMatcher.anyOf("\"\\{},")).precomputed();
+            ASCII_WHITESPACE.or(DELIMITERS).precomputed();
 
     private ArrayText() {}
 
@@ -48,14 +44,27 @@ public final class ArrayText {
     /** Passes each element to {@code consumer}, or throws IllegalArgumentException. */
     public static void readElements(String text, Consumer<@Nullable String> consumer) {
         checkArgument(text.startsWith("{") && text.endsWith("}"));
-        Matcher element = ELEMENT.matcher(text);
-        for (int offset = text.equals("{}") ? 2 : 1; offset < text.length(); offset = element.end()) {
-            checkArgument(element.region(offset, text.length()).lookingAt());
-            String plain = element.group("plain");
-            String value = plain == null
-                    ? ESCAPE.matcher(element.group("quoted")).replaceAll("$1")
-                    : ASCII_WHITESPACE.trimFrom(plain);
-            consumer.accept(plain != null && value.equalsIgnoreCase("null") ? null : value);
+        int closingBrace = text.length() - 1;
+        for (int offset = text.equals("{}") ? 2 : 1; offset <= closingBrace; offset++) {
+            offset = NOT_WHITESPACE.indexIn(text, offset);
+            String value;
+            if (text.charAt(offset) == '"') {
+                StringBuilder content = new StringBuilder();
+                for (offset++; offset < closingBrace && text.charAt(offset) != '"'; offset++) {
+                    content.append(text.charAt(text.charAt(offset) == '\\' ? ++offset : offset));
+                }
+                checkArgument(offset < closingBrace);
+                offset = NOT_WHITESPACE.indexIn(text, offset + 1);
+                value = content.toString();
+            } else {
+                int start = offset;
+                offset = DELIMITERS.indexIn(text, start);
+                checkArgument(offset > start);
+                String plain = ASCII_WHITESPACE.trimTrailingFrom(text.substring(start, offset));
+                value = plain.equalsIgnoreCase("null") ? null : plain;
+            }
+            checkArgument(offset == closingBrace || text.charAt(offset) == ',');
+            consumer.accept(value);
         }
     }
 }
