@@ -26,3 +26,17 @@ The wrong guess was that the backlog forms before the workers. On two cores, the
   A worker that restarts alone still has only the synthetic warm-up and its gradually rising share.
 - **The AOT cache stays out.** It needs linked classes to gain more than [2 to 3 s of class loading](cold-start.md#the-ahead-of-time-cache-and-one-core), and the Vector API's incubator module disables those.
   Loading that module from the boot class path restores them, but needs experimental options and internal exports.
+
+## Measurements
+
+`benchmarks/live-lookups.py` on `host`, 32 cores, one run each. All checked answers, 61 to 80 in a run, were right.
+
+| case | result | target |
+| --- | --- | --- |
+| 2,400 further dashboards a second for 30 s | 1,578 completed a second, none failed; the admitted ones had a p50 of 297 ms and a p99 of 1,781 ms | Under 1 s |
+| The first 10 s after a restart, without saved statements | p99 732 and 634 ms with live profiles, and 442 with unchanging ones; 2,357 ms while the hypervisor withheld 31 CPU seconds; none refused | 500 ms |
+| The same with saved statements, and later changes | 505 and 296 ms; none refused | 500 ms |
+| A new cluster, which has no images | 9.9 s, and 294 dashboards refused | |
+
+The capacity was not measured by itself, so the surge is only about 1.6 times what the cluster completed. Before these changes, a new cluster had 7.2 s and refused 173.
+The refusals that follow the first one in a cold start may be due to the new rule, which then cuts the backlog at once. That was not separated.

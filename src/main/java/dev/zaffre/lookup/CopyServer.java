@@ -54,14 +54,17 @@ record CopyServer(CacheRegistry registry, CacheResources resources, OwnerServer 
                 return CompletableFuture.completedFuture(new Copy(position, hasMore, new byte[0], null));
             }
             byte[] keyFrame = Frames.encodeBatch(new Batch(keys.getRowCount(), List.of(keys.build())), memory);
+            // A copy must not queue behind the bulk requests that it makes unnecessary.
             return rowServer
-                    .serveRows(new OwnerProtocol.GetRows(
-                            request.projection(),
-                            keyFrame,
-                            KeyPriority.BULK,
-                            request.serverSetId(),
-                            topology.getFingerprint(),
-                            0))
+                    .serveRows(
+                            new OwnerProtocol.GetRows(
+                                    request.projection(),
+                                    keyFrame,
+                                    KeyPriority.BULK,
+                                    request.serverSetId(),
+                                    topology.getFingerprint(),
+                                    0),
+                            resources.copyExecutor())
                     .thenApply(rows -> new Copy(position, hasMore, keyFrame, rows));
         } finally {
             cache.release();

@@ -52,7 +52,7 @@ final class KeyDemand implements AutoCloseable {
     }
 
     private synchronized void updateMean() {
-        long sample = Math.min(keyCount, 2L * KeyPriority.MAX_MEDIUM_KEY_COUNT);
+        long sample = Math.min(keyCount, (long) MEAN_DIVISOR * KeyPriority.MAX_INTERACTIVE_KEY_COUNT);
         meanKeyCount.updateAndGet(mean -> mean + (sample - mean) / MEAN_DIVISOR);
     }
 

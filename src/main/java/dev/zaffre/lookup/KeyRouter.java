@@ -133,13 +133,16 @@ final class KeyRouter {
                 continue;
             }
             NodeAddress address = addresses.get(destination % addresses.size());
-            if (destination == storeIndex || !owners.getLink(address).checkAvailability()) {
+            OwnerLink link = owners.getLink(address);
+            if (destination == storeIndex
+                    || !link.checkAvailability()
+                    || (group.getPriority() != KeyPriority.BULK && link.hasBacklog())) {
                 packer.addKeys(group, keyIndexes);
             } else {
                 OwnerQueue.Target target = new OwnerQueue.Target(
                         address, topology.getFingerprint(), group.getPriority(), destination >= addresses.size());
                 queuesByTarget
-                        .computeIfAbsent(target, _ -> new OwnerQueue(client, cache, target, owners.getLink(address)))
+                        .computeIfAbsent(target, _ -> new OwnerQueue(client, cache, target, link))
                         .addKeys(group, keyIndexes);
             }
         }

@@ -59,8 +59,11 @@ final class OwnerServer implements AutoCloseable {
     }
 
     CompletableFuture<OwnerProtocol.Rows> serveRows(OwnerProtocol.GetRows request) {
+        return serveRows(request, request.priority() == KeyPriority.BULK ? bulkExecutor : interactiveExecutor);
+    }
+
+    CompletableFuture<OwnerProtocol.Rows> serveRows(OwnerProtocol.GetRows request, Executor executor) {
         long arrivalNanos = System.nanoTime();
-        Executor executor = request.priority().isInteractive() ? interactiveExecutor : bulkExecutor;
         return CompletableFuture.completedFuture(request)
                 .thenComposeAsync(_ -> startCall(request, arrivalNanos, executor), executor);
     }

@@ -29,6 +29,8 @@ final class ShardQueue {
     /** The share of the limits that bulk requests may use; the rest is always free for interactive ones. */
     private static final double BULK_SHARE = 0.75;
 
+    private static final int MEDIUM_TURNS_PER_BULK_TURN = 7;
+
     private record Entry(StoreRequest request, long submitNanos, Set<String> serverIds) {}
 
     private record Call<T>(
@@ -55,9 +57,9 @@ final class ShardQueue {
     @GuardedBy("this")
     private final Queue<Entry> bulkEntries = new ArrayDeque<>();
 
-    /** Medium and bulk requests take turns, and share the limits of bulk requests. */
+    /** The medium requests that have started since the last bulk one. Both share the limits of bulk requests. */
     @GuardedBy("this")
-    private boolean isMediumTurn;
+    private long mediumTurnCount;
 
     @GuardedBy("this")
     private int requestCount;
@@ -209,7 +211,9 @@ final class ShardQueue {
     private synchronized @Nullable Permit acquirePermit() {
         boolean isBulkLimited = isBulkLimited();
         Queue<Entry> nextBulkEntries =
-                bulkEntries.isEmpty() || (isMediumTurn && !mediumEntries.isEmpty()) ? mediumEntries : bulkEntries;
+                bulkEntries.isEmpty() || (mediumTurnCount < MEDIUM_TURNS_PER_BULK_TURN && !mediumEntries.isEmpty())
+                        ? mediumEntries
+                        : bulkEntries;
         boolean isBulkStarved = !nextBulkEntries.isEmpty() && !isBulkLimited && bulkRequestCount < maxRequestCount / 4;
         boolean isBulk = interactiveEntries.isEmpty() || isBulkStarved;
         Queue<Entry> entries = isBulk ? nextBulkEntries : interactiveEntries;
@@ -257,8 +261,11 @@ final class ShardQueue {
     private synchronized Permit createPermit(Entry entry) {
         long requestBytes = entry.request().estimateResponseBytes();
         requestCount++;
-        isMediumTurn =
-                entry.request().isInteractive() ? isMediumTurn : entry.request().getPriority() == KeyPriority.BULK;
+        mediumTurnCount = switch (entry.request().getPriority()) {
+            case INTERACTIVE -> mediumTurnCount;
+            case MEDIUM -> mediumTurnCount + 1;
+            case BULK -> 0;
+        };
         bulkRequestCount += entry.request().isInteractive() ? 0 : 1;
         byteCount += requestBytes;
         bulkByteCount += entry.request().isInteractive() ? 0 : requestBytes;

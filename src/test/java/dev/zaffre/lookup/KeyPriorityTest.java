@@ -24,10 +24,10 @@ class KeyPriorityTest {
             for (int batch = 0; batch < 100; batch++) {
                 large.addKeys(4096);
             }
-            assertThat(large.getPriority()).isEqualTo(KeyPriority.BULK);
+            assertThat(large.getPriority()).isEqualTo(KeyPriority.MEDIUM);
         }
 
-        assertThat(openDemand(1).getPriority()).isEqualTo(KeyPriority.BULK);
+        assertThat(openDemand(1).getPriority()).isEqualTo(KeyPriority.MEDIUM);
         assertThat(openDemand(2).getPriority()).isEqualTo(KeyPriority.INTERACTIVE);
     }
 

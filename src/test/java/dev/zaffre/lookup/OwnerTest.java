@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -181,6 +182,34 @@ class OwnerTest {
             } finally {
                 gate.complete(true);
             }
+        }
+    }
+
+    @Test
+    void aDashboardAvoidsAnOwnerWithABacklog() {
+        Map<String, String> settings =
+                Map.of("lookup.owner_count", "1", "lookup.timeout", "10m", "lookup.hedge_delay", "10m");
+        try (LookupWorkers workers = new LookupWorkers(store, 2, settings);
+                LookupFixture.Query export =
+                        workers.getWorker(1).startQuery(1, LookupFixture.createWorkload(1, false))) {
+            store.requestAction = request -> {
+                if (!request.keys.contains(-1L)) {
+                    request.answer();
+                }
+            };
+            export.addKeys(List.of(-1L));
+            AtomicLong key = new AtomicLong();
+
+            Polling.waitUntil("the worker reads the store itself", () -> {
+                List<Long> keys = List.of(key.incrementAndGet());
+                assertThat(workers.getWorker(1).runJoin(keys)).isEqualTo(createExpectedRows("v1", keys));
+                return workers.getWorker(1).readCounter("zaffre_lookup_sent_keys_total") > 0;
+            });
+
+            assertThat(workers.getWorker(1).readCounter("zaffre_lookup_fallback_keys_total"))
+                    .isZero();
+            store.listOpenRequests().forEach(FakeStore.Request::answer);
+            assertThat(export.readRows()).isEqualTo(createExpectedRows("v1", List.of(-1L)));
         }
     }
 
