@@ -48,5 +48,7 @@ The first version ended a batch at a Close or Describe message, which pgjdbc sen
 
 - To register the view updater once for a repeated statement, the list of a change's extensions became a single field. That silently removed the view
   maintenance of `table add --private` and of imports, which add a second one. It is a set.
+- A change had one precondition, and the distribution of a tail replaced the check for holds by its own. One run of the differential test
+  then had a conflict with only one writer. Preconditions now accumulate.
 - All COMMITs first shared one lock, which a commit holds while the images of a dimension are built. A commit now locks its own tables, in order.
 - A cancel request during a commit was reported as `57014`, although the write could take effect. It is `40003`.

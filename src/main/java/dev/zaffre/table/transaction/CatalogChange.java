@@ -40,15 +40,19 @@ public final class CatalogChange implements AutoCloseable {
 
     /** Makes each later commit depend on a {@link ClientProbe} of {@code connection}. */
     public void setClient(Connection connection) {
-        setPrecondition(() -> ClientProbe.requireResponse(connection));
+        addPrecondition(() -> ClientProbe.requireResponse(connection));
     }
 
     /**
      * {@code check} runs before each attempt to commit, and throws to prevent it. The attempt fails if another command on one
      * of its tables is confirmed after that check.
      */
-    public void setPrecondition(Runnable check) {
-        precondition = check;
+    public void addPrecondition(Runnable check) {
+        Runnable earlier = precondition;
+        precondition = () -> {
+            earlier.run();
+            check.run();
+        };
     }
 
     /** Makes the history of table changes record each later commit. */

@@ -98,7 +98,7 @@ final class LayoutRewrite {
     boolean rewriteBatch() throws IOException {
         job.checkCancellation();
         try (CatalogChange change = beginChange.get()) {
-            change.setPrecondition(job::checkCancellation);
+            change.addPrecondition(job::checkCancellation);
             TableSet tables = change.readLatestTables();
             TableVersion table = getTable(tables);
             WriteTarget target =

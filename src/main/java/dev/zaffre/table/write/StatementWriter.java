@@ -157,7 +157,7 @@ public final class StatementWriter {
                 // A repeated statement has the lock of its table already.
                 transaction.commitOperations(ticket, operation, isRepeated ? null : write.listLockNames(), change -> {
                     change.setAuthor(context.getAuthor());
-                    change.setPrecondition(context.getJob()::beginCommit);
+                    change.addPrecondition(context.getJob()::beginCommit);
                     change.addUpdateExtension(viewUpdater);
                 });
             } else {

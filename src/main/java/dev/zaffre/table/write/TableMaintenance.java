@@ -144,7 +144,7 @@ public final class TableMaintenance {
 
     private CatalogChange beginChange(TableVersion table) {
         CatalogChange change = commits.beginChange().get();
-        change.setPrecondition(() -> {
+        change.addPrecondition(() -> {
             if (isHeld.test(table.getManifest().schema().name())) {
                 throw new ZaffreException(ErrorCode.WRITE_CONFLICT, "a transaction has begun to remove rows");
             }
