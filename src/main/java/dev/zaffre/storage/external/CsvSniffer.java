@@ -276,13 +276,11 @@ final class CsvSniffer {
             return true;
         }
         // A table of numbers may have years or dates as its names.
-        boolean mayNamePeriods = hasLabel
-                && !recurs
+        boolean mayNamePeriods = !recurs
                 && values.stream()
                                 .filter(value -> YEAR.matcher(value).matches())
-                                .count()
-                        > 1;
-        if ((differsInType != null && !mayNamePeriods) || !hasLabel) {
+                                .count() > 1 && rest.stream().flatMap(line -> line.fields().stream()).noneMatch(YEAR.asMatchPredicate());
+if (!mayNamePeriods && (differsInType != null || !hasLabel)) {
             return false;
         }
         throw CsvText.createError(

@@ -108,13 +108,10 @@ final class CsvSplits implements SplitStream {
             return null;
         }
         CsvNotation notation = range.notations().get(fieldIndexes[columnIndex]);
-        // Leading zeros are no reason to refuse a declared number.
-        String normalized = column.type().isExactNumeric() && CsvValues.isDigits(value)
-                ? value
-                : CsvValues.normalizeValue(value, notation);
+        String normalized = CsvValues.normalizeValue(value, notation);
         // The cast to a DATE would drop a time of day.
-        if (normalized == null || (column.type().equals(Type.DATE) && normalized.matches(".* .*[1-9].*"))) {
-            throw CsvText.createError(line, describeInvalidValue(value, column));
+        if (normalized == null || (notation != CsvNotation.TEXT && column.type().equals(Type.DATE) && normalized.matches(".* .*[1-9].*"))) {
+            throw CsvText.createError(line, describeInvalidValue(value, column) + ". With --column %s=%s it is cast as in SQL, which drops leading zeros; `table replace --column %1$s=text` keeps it".formatted(column.name(), column.type().getCastName()));
         }
         return normalized;
     }

@@ -54,7 +54,7 @@ public final class CsvTypes {
         if (storedType != null && !storedType.isExactNumeric()) {
             return storedType;
         }
-        CsvNotation notation = chooseNotation(name, storedType);
+        CsvNotation notation = chooseNotation(name, storedType, /* isDeclared= */ false);
         ValueProfile.Shape shape = getProfile(name).shapes().get(notation);
         if (shape == null) {
             return requireNonNullElse(storedType, Type.VARCHAR);
@@ -85,8 +85,9 @@ public final class CsvTypes {
      * Returns the notation of the column {@code name}, and throws INVALID_VALUE if two would give different values.
      *
      * @param type absent if it is to be inferred
+ * @param isDeclared whether the user has named {@code type}, and so accepts whatever its cast does
      */
-    public CsvNotation chooseNotation(String name, @Nullable Type type) {
+    public CsvNotation chooseNotation(String name, @Nullable Type type, boolean isDeclared) {
         ValueProfile profile = getProfile(name);
         if (options.isStrict() || !profile.hasValues()) {
             return CsvNotation.TEXT;
@@ -106,8 +107,8 @@ public final class CsvTypes {
             if (hasFirst && hasSecond && ambiguity != null) {
                 return resolveAmbiguity(name, first, second, ambiguity);
             }
-            // If a declared type has values in neither notation, its cast decides, and names the first that it refuses.
-            return hasFirst ? first : hasSecond ? second : CsvNotation.TEXT;
+            // Without a fitting notation, the conversion names the first value that it refuses.
+return hasFirst ? first : hasSecond ? second : isDeclared ? CsvNotation.TEXT : first;
         }
         return type == null && profile.shapes().containsKey(CsvNotation.BOOLEAN)
                 ? CsvNotation.BOOLEAN

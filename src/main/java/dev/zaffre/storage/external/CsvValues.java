@@ -44,7 +44,7 @@ final class CsvValues {
         return value.length() <= 4 && MISSING_VALUES.contains(value);
     }
 
-    static boolean isDigits(String value) {
+    private static boolean isDigits(String value) {
         return skipDigits(value, 0) == value.length();
     }
 

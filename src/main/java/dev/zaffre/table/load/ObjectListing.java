@@ -7,7 +7,7 @@ import dev.zaffre.common.StoredObject;
 import dev.zaffre.plan.external.Deletion;
 import dev.zaffre.plan.external.ExternalFile;
 import dev.zaffre.plan.external.FileFormat;
-import dev.zaffre.storage.external.ExportMarker;
+import dev.zaffre.storage.external.ExportManifest;
 import dev.zaffre.storage.external.ExternalFiles;
 import dev.zaffre.storage.file.ContentHash;
 import dev.zaffre.storage.lakehouse.Lakehouses;
@@ -29,7 +29,7 @@ record ObjectListing(
             objects = store.findObject(location).stream().toList();
         }
         new Lakehouses(externalFiles.getStore()).refuseTableFiles(location, objects);
-        ExportMarker.refuseIncompleteExports(objects);
+        
         String directory = isDirectory ? location : Locations.getDirectory(location);
         List<StoredObject> dataObjects = isDirectory
                 ? objects.stream()
@@ -37,7 +37,8 @@ record ObjectListing(
                                 SourceDirectory.isDataPath(Locations.getRelativePath(directory, object.location())))
                         .toList()
                 : objects;
-        if (dataObjects.isEmpty()) {
+        ExportManifest.verifyExports(store, objects, dataObjects);
+if (dataObjects.isEmpty()) {
             throw SourceDirectory.createEmptyPrefixError(location);
         }
         FileFormat format = chooseFormat(Lists.transform(dataObjects, StoredObject::location));

@@ -167,7 +167,7 @@ final class ExternalSource implements OpenSource {
                             name,
                             type.getLayout() == Layout.STRING
                                     ? CsvNotation.TEXT
-                                    : inference.chooseNotation(name, type));
+                                    : inference.chooseNotation(name, type, declaredTypes.containsKey(name)));
                     return type;
                 });
             }

@@ -13,7 +13,7 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.external.ExportSpec;
 import dev.zaffre.sql.write.UrlExport;
 import dev.zaffre.storage.external.ExportFile;
-import dev.zaffre.storage.external.ExportMarker;
+import dev.zaffre.storage.external.ExportManifest;
 import dev.zaffre.storage.external.ExternalFiles;
 import dev.zaffre.storage.object.Locations;
 import dev.zaffre.storage.object.ObjectStores;
@@ -40,11 +40,7 @@ final class QueryExporter {
     private static final int CONCURRENT_REQUEST_COUNT = 16;
     private static final Duration CANCELLATION_INTERVAL = Duration.ofMillis(100);
 
-    /** The content of {@link ExportMarker#MANIFEST_NAME}. The files are in the order of a sorted result. */
-    record ExportManifest(long rowCount, List<ManifestFile> files) {}
-
-    /** {@code path} is relative to the manifest's directory. */
-    record ManifestFile(String path, long size, long rowCount) {}
+    
 
     private final Semaphore permits = new Semaphore(ExternalFiles.CONCURRENT_EXPORT_COUNT - 1, true);
     private final ObjectStores store;
@@ -68,7 +64,7 @@ final class QueryExporter {
     private long writeExport(UrlExport export, WriteJob job) {
         String directory = export.spec().prefix();
         String id = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
-        String marker = directory + ExportMarker.NAME_PREFIX + id;
+        String marker = directory + ExportManifest.MARKER_PREFIX + id;
         ExportSpec spec = export.spec().withPrefix(directory + "part-" + id + "-");
         requireEmpty(directory, !store.hasObjects(directory));
         List<ExportFile.Result> files = List.of();
@@ -89,23 +85,17 @@ final class QueryExporter {
                             file -> store.deleteObject(file.upload().location())));
             throw e;
         }
-        long rowCount = files.stream().mapToLong(ExportFile.Result::rowCount).sum();
-        List<ManifestFile> entries = files.stream()
-                .map(file -> new ManifestFile(
-                        Locations.getFileName(file.upload().location()),
-                        file.upload().size(),
-                        file.rowCount()))
-                .toList();
+        ExportManifest manifest = ExportManifest.of(files.stream().map(file -> new ExportManifest.Entry(Locations.getFileName(file.upload().location()), file.upload().size(), file.rowCount())).toList());
         try {
             store.writeObject(
-                    directory + ExportMarker.MANIFEST_NAME,
-                    Json.formatText(new ExportManifest(rowCount, entries)).getBytes(UTF_8));
+                    directory + ExportManifest.NAME,
+                    Json.formatText(manifest).getBytes(UTF_8));
         } catch (ZaffreException e) {
             throw new ZaffreException(
                     ErrorCode.COMMIT_UNKNOWN, "The export is complete only if it has a manifest. " + e.getMessage(), e);
         }
         cleanUp(spec, marker, () -> {});
-        return rowCount;
+        return manifest.rowCount();
     }
 
     private List<ExportFile.Result> uploadFiles(UrlExport export, ExportSpec spec, WriteJob job) {

@@ -39,7 +39,7 @@ public final class S3Server {
             Files.writeString(
                     directory.resolve("credentials"),
                     "aws_access_key_id=" + ACCESS_KEY_ID + "\naws_secret_access_key=" + SECRET_ACCESS_KEY + "\n");
-            // The server waits 15 s before it creates a second volume.
+            // The server waits 15 s before it creates a second volume, so all objects and uploaded parts share one.
             Files.writeString(directory.resolve("master.toml"), "[master.volume_growth]\ncopy_1 = 1\n");
             Process process = startProcess();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(process)));
@@ -113,7 +113,7 @@ public final class S3Server {
                 "-volume.max=64",
                 "-volume.preStopSeconds=0",
                 "-volume.minFreeSpace=0",
-                "-filer.localSocket=filer.sock",
+                "-filer.localSocket=filer.sock", "-filer.collection=" + BUCKET,
                 "-s3",
                 "-s3.localSocket=s3.sock",
                 "-s3.port=" + port,

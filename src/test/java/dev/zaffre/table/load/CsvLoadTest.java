@@ -126,7 +126,8 @@ class CsvLoadTest {
                 Arguments.of("a@example.com\nb@example.com\n", "line 1: it may be a header or a row"),
                 Arguments.of("name,price\na,1\nb,2\nTotal,3\n", "line 4: it may be a row or the totals"),
                 Arguments.of("name,price\n,EUR\na,1\nb,2\n", "line 2: it may be a row or a second line of the header"),
-                Arguments.of("", "is empty"));
+                Arguments.of("2025,2026\n1,2\n", "line 1: it may be a header or a row"),
+Arguments.of("", "is empty"));
     }
 
     @ParameterizedTest
@@ -139,7 +140,7 @@ class CsvLoadTest {
 
     @Test
     void optionsAndDeclaredTypesReplaceTheInference() throws IOException {
-        Path file = writeFile("a.csv", "007|01/02/2026|(1.234)|-\nTotal|||1\n\n");
+        Path file = writeFile("a.csv", "7|01/02/2026|(1.234)|-\nTotal|||1\n\n");
         Map<String, String> options = Map.of(
                 "header", "false", "date_order", "mdy", "decimal_separator", ",", "null", "-", "skip_footer", "1");
 
@@ -167,6 +168,16 @@ class CsvLoadTest {
     }
 
     @Test
+void anAppendDropsNoLeadingZeroUnlessTheTypeIsDeclared() throws IOException {
+cluster.addTable(table, writeFile("a.csv", "id,zip\n1,10115\n"));
+Path file = writeFile("b.csv", "id,zip\n2,00501\n");
+
+assertThatThrownBy(() -> cluster.appendFiles(table, file)).hasMessageContaining("line 2: the value '00501' of column zip");
+loadFile(Action.REPLACE, file, Map.of(), Map.of("zip", "bigint"));
+assertThat(cluster.fetchRows("SELECT zip FROM " + table)).containsExactly("[501]");
+}
+
+@Test
     void aListWithoutAHeaderKeepsItsFirstValue() throws IOException {
         cluster.addTable(table, writeFile("ids.csv", "5\n\n7\n\n"));
 
