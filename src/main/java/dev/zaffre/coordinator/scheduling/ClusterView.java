@@ -95,7 +95,7 @@ public final class ClusterView {
             taskLimits[index] = (byte) Math.clamp(member.getMemoryLimit() / MEMORY_PER_TASK, 1, parallelism);
         }
         if (requiresWorker && IntStream.range(0, shares.length).allMatch(index -> shares[index] == WorkerStates.LOST)) {
-            throw new ZaffreException(ErrorCode.WORKER_LOST, "No worker has joined the coordinator");
+            throw new ZaffreException(ErrorCode.WORKER_LOST, "No worker is connected to the coordinator");
         }
         return new WorkerStates(shares, taskLimits, getSlowWorkers(nowNanos).toByteArray());
     }

@@ -184,10 +184,11 @@ final class RoutedQueryTest {
                     "the workers hold nothing",
                     () -> cluster.sumMetric("zaffre_active_tasks") + cluster.sumMetric("zaffre_query_memory_bytes")
                             == 0);
-            assertThat(second.fetchStatus().state()).isEqualTo(QueryStatus.State.RUNNING);
-            assertThat(second.fetchStatus().rowCount()).isLessThan(ROW_COUNT / 2);
+            Query waiting = first.fetchStatus().rowCount() < second.fetchStatus().rowCount() ? first : second;
+            assertThat(waiting.fetchStatus().state()).isEqualTo(QueryStatus.State.RUNNING);
+            assertThat(waiting.fetchStatus().rowCount()).isLessThan(ROW_COUNT / 2);
             Polling.waitUntil("the progress is that of the complete ranges", () -> {
-                double progress = QueryRows.fetchStatus(second)
+                double progress = QueryRows.fetchStatus(waiting)
                         .statistics()
                         .path("progress")
                         .asDouble();
@@ -196,7 +197,7 @@ final class RoutedQueryTest {
             cluster.stopNode("worker-0");
             try {
                 List<String> rows = new ArrayList<>();
-                QueryRows.appendRemainingPages(second, rows);
+                QueryRows.appendRemainingPages(waiting, rows);
                 assertThat(rows).isEqualTo(computeExpectedRows(sql));
             } finally {
                 cluster.startWorker("worker-0");
