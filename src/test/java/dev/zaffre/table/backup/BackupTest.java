@@ -42,6 +42,8 @@ class BackupTest {
             "SELECT category, count(*) FROM sales JOIN product USING (product_id) GROUP BY 1 ORDER BY 1",
             "SELECT id, count(*) FROM hashed GROUP BY 1 ORDER BY 1",
             "SELECT * FROM hashed WHERE id = 7",
+            "SELECT * FROM reports.totals",
+            "SELECT has_table_privilege('analysts', 'hashed', 'SELECT'), has_table_privilege('analysts', 'store', 'SELECT')",
             "SELECT * FROM pg_temp_empty");
 
     private static TestCluster source;
@@ -61,6 +63,12 @@ class BackupTest {
                 source,
                 "CREATE TABLE hashed WITH (distribute_by = 'hash(id)') AS SELECT product_id AS id, amount FROM sales",
                 "CREATE TABLE pg_temp_empty (id BIGINT NOT NULL)",
+                "CREATE SCHEMA reports",
+                "CREATE TABLE reports.stores AS SELECT store_id FROM store",
+                "CREATE VIEW reports.totals AS SELECT count(*) AS store_count FROM reports.stores",
+                "CREATE ROLE analysts",
+                "GRANT SELECT ON hashed TO analysts",
+                "REVOKE SELECT ON store FROM PUBLIC",
                 "CREATE MATERIALIZED VIEW by_product AS SELECT product_id, sum(amount) AS revenue FROM sales GROUP BY 1");
         expectedRows = fetchRows(source, QUERIES.toArray(String[]::new));
         backupDirectory = location;
