@@ -279,8 +279,10 @@ final class CsvSniffer {
         boolean mayNamePeriods = !recurs
                 && values.stream()
                                 .filter(value -> YEAR.matcher(value).matches())
-                                .count() > 1 && rest.stream().flatMap(line -> line.fields().stream()).noneMatch(YEAR.asMatchPredicate());
-if (!mayNamePeriods && (differsInType != null || !hasLabel)) {
+                                .count()
+                        > 1
+                && rest.stream().flatMap(line -> line.fields().stream()).noneMatch(YEAR.asMatchPredicate());
+        if (!mayNamePeriods && (differsInType != null || !hasLabel)) {
             return false;
         }
         throw CsvText.createError(

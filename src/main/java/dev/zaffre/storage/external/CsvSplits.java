@@ -110,8 +110,15 @@ final class CsvSplits implements SplitStream {
         CsvNotation notation = range.notations().get(fieldIndexes[columnIndex]);
         String normalized = CsvValues.normalizeValue(value, notation);
         // The cast to a DATE would drop a time of day.
-        if (normalized == null || (notation != CsvNotation.TEXT && column.type().equals(Type.DATE) && normalized.matches(".* .*[1-9].*"))) {
-            throw CsvText.createError(line, describeInvalidValue(value, column) + ". With --column %s=%s it is cast as in SQL, which drops leading zeros; `table replace --column %1$s=text` keeps it".formatted(column.name(), column.type().getCastName()));
+        if (normalized == null
+                || (notation != CsvNotation.TEXT
+                        && column.type().equals(Type.DATE)
+                        && normalized.matches(".* .*[1-9].*"))) {
+            throw CsvText.createError(
+                    line,
+                    describeInvalidValue(value, column)
+                            + ". With --column %s=%s it is cast as in SQL, which drops leading zeros; `table replace --column %1$s=text` keeps it"
+                                    .formatted(column.name(), column.type().getCastName()));
         }
         return normalized;
     }

@@ -85,7 +85,7 @@ public final class CsvTypes {
      * Returns the notation of the column {@code name}, and throws INVALID_VALUE if two would give different values.
      *
      * @param type absent if it is to be inferred
- * @param isDeclared whether the user has named {@code type}, and so accepts whatever its cast does
+     * @param isDeclared whether the user has named {@code type}, and so accepts whatever its cast does
      */
     public CsvNotation chooseNotation(String name, @Nullable Type type, boolean isDeclared) {
         ValueProfile profile = getProfile(name);
@@ -108,7 +108,7 @@ public final class CsvTypes {
                 return resolveAmbiguity(name, first, second, ambiguity);
             }
             // Without a fitting notation, the conversion names the first value that it refuses.
-return hasFirst ? first : hasSecond ? second : isDeclared ? CsvNotation.TEXT : first;
+            return hasFirst ? first : hasSecond ? second : isDeclared ? CsvNotation.TEXT : first;
         }
         return type == null && profile.shapes().containsKey(CsvNotation.BOOLEAN)
                 ? CsvNotation.BOOLEAN

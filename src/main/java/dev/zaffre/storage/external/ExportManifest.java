@@ -34,7 +34,8 @@ public record ExportManifest(String writer, long rowCount, List<Entry> files) {
     public record Entry(String path, long size, long rowCount) {}
 
     public static ExportManifest of(List<Entry> files) {
-        return new ExportManifest(WRITER, files.stream().mapToLong(Entry::rowCount).sum(), files);
+        return new ExportManifest(
+                WRITER, files.stream().mapToLong(Entry::rowCount).sum(), files);
     }
 
     /** Throws DATA_CORRUPT unless each export among {@code objects} has ended, and has exactly its own of {@code dataObjects}. */
@@ -68,7 +69,8 @@ public record ExportManifest(String writer, long rowCount, List<Entry> files) {
         if (!unlisted.isEmpty()) {
             throw createError(
                     directory,
-                    "does not list %s. Remove that object, or %s to load all objects".formatted(unlisted.keySet().iterator().next(), NAME));
+                    "does not list %s. Remove that object, or %s to load all objects"
+                            .formatted(unlisted.keySet().iterator().next(), NAME));
         }
     }
 

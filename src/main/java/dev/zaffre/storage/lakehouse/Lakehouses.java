@@ -24,7 +24,7 @@ public record Lakehouses(ObjectStores store) {
     /** Returns the table that has its root at {@code location}, or of which that is an Iceberg metadata file. */
     public Optional<SourceSnapshot> findSnapshot(String location) {
         // An error of the first request names the location as the user gave it.
-if (store.hasObjects(location) && store.hasObjects(Locations.resolvePath(location, DELTA_LOG))) {
+        if (store.hasObjects(location) && store.hasObjects(Locations.resolvePath(location, DELTA_LOG))) {
             return Optional.of(new DeltaTable(store, location).readSnapshot());
         }
         return IcebergMetadata.findCurrentFile(store, location).map(file -> IcebergTable.readFromFile(store, file));

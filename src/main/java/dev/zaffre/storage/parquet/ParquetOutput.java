@@ -67,7 +67,7 @@ public final class ParquetOutput {
     private static final int MIN_ROUNDED_DIGIT_COUNT = 6;
 
     private static final int MAX_INT32_PRECISION = 9;
-private static final int WIDE_VALUE_SIZE = 16;
+    private static final int WIDE_VALUE_SIZE = 16;
     private static final int ROW_GROUP_ROW_COUNT = 1 << 20;
     private static final long MAX_ROW_GROUP_SIZE = 64 << 20;
 
@@ -149,7 +149,10 @@ private static final int WIDE_VALUE_SIZE = 16;
                 Types.optional(PrimitiveTypeName.INT64)
                         .as(LogicalTypeAnnotation.timestampType(type.equals(Type.TIMESTAMPTZ), TimeUnit.MICROS));
             case DECIMAL ->
-                (type.getLayout() == Layout.LONG ? Types.optional(isNarrowDecimal(type) ? PrimitiveTypeName.INT32 : PrimitiveTypeName.INT64) : describeWideField())
+                (type.getLayout() == Layout.LONG
+                                ? Types.optional(
+                                        isNarrowDecimal(type) ? PrimitiveTypeName.INT32 : PrimitiveTypeName.INT64)
+                                : describeWideField())
                         .as(LogicalTypeAnnotation.decimalType(type.scale(), type.precision()));
             case NUMERIC -> describeField(NUMERIC_TYPE);
             case VARCHAR, INTERVAL -> Types.optional(PrimitiveTypeName.BINARY).as(LogicalTypeAnnotation.stringType());
@@ -160,9 +163,11 @@ private static final int WIDE_VALUE_SIZE = 16;
         };
     }
 
-    private static boolean isNarrowDecimal(Type type) { return type.kind() == Type.Kind.DECIMAL && type.precision() <= MAX_INT32_PRECISION; }
+    private static boolean isNarrowDecimal(Type type) {
+        return type.kind() == Type.Kind.DECIMAL && type.precision() <= MAX_INT32_PRECISION;
+    }
 
-private static Types.PrimitiveBuilder<PrimitiveType> describeWideField() {
+    private static Types.PrimitiveBuilder<PrimitiveType> describeWideField() {
         return Types.optional(PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY).length(WIDE_VALUE_SIZE);
     }
 
@@ -197,7 +202,9 @@ private static Types.PrimitiveBuilder<PrimitiveType> describeWideField() {
             return builder.build();
         }
         long[] words = vector.values().slice(0, 8L * rowCount).asSegment().toArray(ValueLayout.JAVA_LONG_UNALIGNED);
-        return switch (isNarrowDecimal(type) ? Type.Kind.INTEGER : type.kind()) { case BOOLEAN -> { byte[] flags = new byte[rowCount];
+        return switch (isNarrowDecimal(type) ? Type.Kind.INTEGER : type.kind()) {
+            case BOOLEAN -> {
+                byte[] flags = new byte[rowCount];
                 for (int row = 0; row < rowCount; row++) {
                     flags[row] = (byte) words[row];
                 }

@@ -29,7 +29,7 @@ record ObjectListing(
             objects = store.findObject(location).stream().toList();
         }
         new Lakehouses(externalFiles.getStore()).refuseTableFiles(location, objects);
-        
+
         String directory = isDirectory ? location : Locations.getDirectory(location);
         List<StoredObject> dataObjects = isDirectory
                 ? objects.stream()
@@ -38,7 +38,7 @@ record ObjectListing(
                         .toList()
                 : objects;
         ExportManifest.verifyExports(store, objects, dataObjects);
-if (dataObjects.isEmpty()) {
+        if (dataObjects.isEmpty()) {
             throw SourceDirectory.createEmptyPrefixError(location);
         }
         FileFormat format = chooseFormat(Lists.transform(dataObjects, StoredObject::location));

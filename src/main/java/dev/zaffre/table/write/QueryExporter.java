@@ -40,8 +40,6 @@ final class QueryExporter {
     private static final int CONCURRENT_REQUEST_COUNT = 16;
     private static final Duration CANCELLATION_INTERVAL = Duration.ofMillis(100);
 
-    
-
     private final Semaphore permits = new Semaphore(ExternalFiles.CONCURRENT_EXPORT_COUNT - 1, true);
     private final ObjectStores store;
 
@@ -85,11 +83,15 @@ final class QueryExporter {
                             file -> store.deleteObject(file.upload().location())));
             throw e;
         }
-        ExportManifest manifest = ExportManifest.of(files.stream().map(file -> new ExportManifest.Entry(Locations.getFileName(file.upload().location()), file.upload().size(), file.rowCount())).toList());
+        ExportManifest manifest = ExportManifest.of(files.stream()
+                .map(file -> new ExportManifest.Entry(
+                        Locations.getFileName(file.upload().location()),
+                        file.upload().size(),
+                        file.rowCount()))
+                .toList());
         try {
             store.writeObject(
-                    directory + ExportManifest.NAME,
-                    Json.formatText(manifest).getBytes(UTF_8));
+                    directory + ExportManifest.NAME, Json.formatText(manifest).getBytes(UTF_8));
         } catch (ZaffreException e) {
             throw new ZaffreException(
                     ErrorCode.COMMIT_UNKNOWN, "The export is complete only if it has a manifest. " + e.getMessage(), e);

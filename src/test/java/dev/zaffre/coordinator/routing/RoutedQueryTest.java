@@ -184,7 +184,8 @@ final class RoutedQueryTest {
                     "the workers hold nothing",
                     () -> cluster.sumMetric("zaffre_active_tasks") + cluster.sumMetric("zaffre_query_memory_bytes")
                             == 0);
-            Query waiting = first.fetchStatus().rowCount() < second.fetchStatus().rowCount() ? first : second;
+            Query waiting =
+                    first.fetchStatus().rowCount() < second.fetchStatus().rowCount() ? first : second;
             assertThat(waiting.fetchStatus().state()).isEqualTo(QueryStatus.State.RUNNING);
             assertThat(waiting.fetchStatus().rowCount()).isLessThan(ROW_COUNT / 2);
             Polling.waitUntil("the progress is that of the complete ranges", () -> {

@@ -127,7 +127,7 @@ class CsvLoadTest {
                 Arguments.of("name,price\na,1\nb,2\nTotal,3\n", "line 4: it may be a row or the totals"),
                 Arguments.of("name,price\n,EUR\na,1\nb,2\n", "line 2: it may be a row or a second line of the header"),
                 Arguments.of("2025,2026\n1,2\n", "line 1: it may be a header or a row"),
-Arguments.of("", "is empty"));
+                Arguments.of("", "is empty"));
     }
 
     @ParameterizedTest
@@ -168,16 +168,17 @@ Arguments.of("", "is empty"));
     }
 
     @Test
-void anAppendDropsNoLeadingZeroUnlessTheTypeIsDeclared() throws IOException {
-cluster.addTable(table, writeFile("a.csv", "id,zip\n1,10115\n"));
-Path file = writeFile("b.csv", "id,zip\n2,00501\n");
+    void anAppendDropsNoLeadingZeroUnlessTheTypeIsDeclared() throws IOException {
+        cluster.addTable(table, writeFile("a.csv", "id,zip\n1,10115\n"));
+        Path file = writeFile("b.csv", "id,zip\n2,00501\n");
 
-assertThatThrownBy(() -> cluster.appendFiles(table, file)).hasMessageContaining("line 2: the value '00501' of column zip");
-loadFile(Action.REPLACE, file, Map.of(), Map.of("zip", "bigint"));
-assertThat(cluster.fetchRows("SELECT zip FROM " + table)).containsExactly("[501]");
-}
+        assertThatThrownBy(() -> cluster.appendFiles(table, file))
+                .hasMessageContaining("line 2: the value '00501' of column zip");
+        loadFile(Action.REPLACE, file, Map.of(), Map.of("zip", "bigint"));
+        assertThat(cluster.fetchRows("SELECT zip FROM " + table)).containsExactly("[501]");
+    }
 
-@Test
+    @Test
     void aListWithoutAHeaderKeepsItsFirstValue() throws IOException {
         cluster.addTable(table, writeFile("ids.csv", "5\n\n7\n\n"));
 

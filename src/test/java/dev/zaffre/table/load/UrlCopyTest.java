@@ -142,17 +142,18 @@ class UrlCopyTest {
     }
 
     @Test
-void aLoadComparesAnExportWithItsManifest() {
-cluster.fetchRows("COPY items TO '" + prefix + "'");
-StoredObject part = server.getStore().listObjects(prefix).getLast();
-cluster.fetchRows("COPY items TO '" + prefix + "/nested'");
-assertThatThrownBy(() -> cluster.addTable(table, prefix)).hasMessageContaining("does not list " + prefix + "/nested/");
+    void aLoadComparesAnExportWithItsManifest() {
+        cluster.fetchRows("COPY items TO '" + prefix + "'");
+        StoredObject part = server.getStore().listObjects(prefix).getLast();
+        cluster.fetchRows("COPY items TO '" + prefix + "/nested'");
+        assertThatThrownBy(() -> cluster.addTable(table, prefix))
+                .hasMessageContaining("does not list " + prefix + "/nested/");
 
-server.getStore().deleteObject(part.location());
-assertThatThrownBy(() -> cluster.addTable(table, prefix)).hasMessageContaining("was changed or deleted");
-}
+        server.getStore().deleteObject(part.location());
+        assertThatThrownBy(() -> cluster.addTable(table, prefix)).hasMessageContaining("was changed or deleted");
+    }
 
-@Test
+    @Test
     void aRefusedCopyChangesNothing() {
         cluster.fetchRows("CREATE TABLE " + table + " (id INTEGER NOT NULL)");
         server.getStore().writeObject(prefix + "/text.csv", "1\nx\n".getBytes(UTF_8));
