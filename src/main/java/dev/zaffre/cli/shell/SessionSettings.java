@@ -1,5 +1,6 @@
 package dev.zaffre.cli.shell;
 
+import dev.zaffre.sql.ast.SessionStatement.Begin;
 import dev.zaffre.client.Query;
 import dev.zaffre.client.QueryRequest;
 import dev.zaffre.client.ZaffreClient;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The effect of a shell's SET and RESET statements. HTTP has no session, so each submission carries it. */
 final class SessionSettings {
     /** Spares the other statements the loading of the parser. */
-    private static final Pattern KEYWORD = Pattern.compile("(?i)\\b(re)?set\\b");
+    private static final Pattern KEYWORD = Pattern.compile("(?i)\\b((re)?set|begin|start)\\b");
 
     private static final int MAX_STATEMENT_LENGTH = 1000;
 
@@ -42,6 +43,11 @@ final class SessionSettings {
             values = nextValues;
         }
         return true;
+    }
+
+    /** Returns whether {@code sql} starts a transaction, which HTTP refuses. */
+    static boolean isBegin(String sql) {
+        return tryParseStatement(sql) instanceof Begin;
     }
 
     private static @Nullable Object tryParseStatement(String sql) {

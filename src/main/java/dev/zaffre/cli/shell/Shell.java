@@ -39,7 +39,7 @@ public final class Shell {
         this.destination = destination;
     }
 
-    /** Runs each statement of {@code input}, also after a failed one, until {@code exit} or a cancellation. */
+    /** Runs each statement of {@code input}, also after a failed one, until {@code exit}, a cancellation or a refused BEGIN. */
     public void runScript(BufferedReader input) throws IOException {
         isCancelled = false;
         StatementSplitter splitter = new StatementSplitter();
@@ -169,6 +169,10 @@ public final class Shell {
         } catch (ZaffreException e) {
             String hint = e.getCode() == ErrorCode.UNAUTHENTICATED ? " (use --token-file or ZAFFRE_TOKEN)" : "";
             reportError(e.getCode() + ": " + statement.locateError(e.getMessage()) + hint);
+            if (SessionSettings.isBegin(statement.text())) {
+                isCancelled = true;
+                reportError("The rest of the script is skipped, because each write would commit by itself. Use psql for transactions");
+            }
         } catch (OutputException e) {
             if (exportFile == null) {
                 // No later statement could print its result either.
