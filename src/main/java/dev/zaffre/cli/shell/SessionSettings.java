@@ -1,10 +1,10 @@
 package dev.zaffre.cli.shell;
 
-import dev.zaffre.sql.ast.SessionStatement.Begin;
 import dev.zaffre.client.Query;
 import dev.zaffre.client.QueryRequest;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.sql.ast.SessionStatement.Begin;
 import dev.zaffre.sql.ast.SessionStatement.Reset;
 import dev.zaffre.sql.ast.SessionStatement.SetParameter;
 import dev.zaffre.sql.parser.Parser;

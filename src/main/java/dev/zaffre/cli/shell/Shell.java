@@ -171,7 +171,8 @@ public final class Shell {
             reportError(e.getCode() + ": " + statement.locateError(e.getMessage()) + hint);
             if (SessionSettings.isBegin(statement.text())) {
                 isCancelled = true;
-                reportError("The rest of the script is skipped, because each write would commit by itself. Use psql for transactions");
+                reportError(
+                        "The rest of the script is skipped, because each write would commit by itself. Use psql for transactions");
             }
         } catch (OutputException e) {
             if (exportFile == null) {

@@ -158,7 +158,8 @@ class ShellTest {
 
     @Test
     void aRefusedBeginEndsTheScript() throws IOException {
-        assertThat(runScript(OutputFormat.TABLE, "empty; -- load\nSTART TRANSACTION; rows; ROLLBACK")).isFalse();
+        assertThat(runScript(OutputFormat.TABLE, "empty; -- load\nSTART TRANSACTION; rows; ROLLBACK"))
+                .isFalse();
 
         assertThat(output.toString(UTF_8)).endsWith("(0 rows)\n");
         assertThat(errorOutput.toString()).contains("The rest of the script is skipped");
