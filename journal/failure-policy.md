@@ -1,0 +1,88 @@
+# One failure policy
+
+**Problem.** `RetryPolicy` had grown one timer for each bug: 567 lines, 22 constants and 28 mutable fields. Each stage rediscovered the cluster's health, and the timeouts were added up by hand to stay
+below 30 s. Its crash guard took any two losses for the work of the query. So when a rack died, all queries waited 10 s and then ran one at a time, and one could fail although every file had a replica.
+
+## The budget
+
+| option | verdict |
+| --- | --- |
+| One count of attempts | Fast failures use it up in milliseconds: a worker's shared lookup timer, one damaged file after another, a loss that the coordinator has not seen yet |
+| One deadline | A query of ten minutes gets no retry |
+| Points, with a cost for each error | A lost worker and then one failed lookup end the query before it has tried the replica |
+| For each kind of error, a least count and a least time | Chosen. `FailureRule` is the table, and `RetryBudget` has four mutable fields |
+
+Only the last was built; the others failed on paper against the old tests' scenarios.
+
+The rules for readmitting workers are gone. `WorkerHealth` lists the recent faults of all queries, and the placement avoids them latest first, as far as it then needs no faulty or
+unreachable worker. Only a query that has had the same error uses that list: a full disk does not concern a dashboard, whose caches are on that worker.
+
+**A wrong guess.** I first counted the lookup timeout from the start of the failed attempt. With 400 queued queries in an outage, the last then failed after 36.6 s. It counts from the submission.
+
+**Outages of the lookup store.** Once two workers' lookups have timed out, queries wait on the coordinator. One a second probes the store, and each makes a last attempt at its timeout. Failing without that
+attempt would save another scan, but another query's failure may concern another Redis primary. 20 queries like D3 a second on three workers, CPU seconds of the workers from 28 to 40 s into the outage, compilers
+included, alternating on a busy host: 9.0, 9.1 and 9.6 before; 7.1, 6.8 and 6.7 now. The two builds also differ in other changes.
+
+## Blame needs evidence
+
+"What the worker was running" is not enough, because a rack's workers all run the same long query when they die. The cause of death must be part of it.
+
+| evidence | verdict |
+| --- | --- |
+| A mapped file with each thread's attempt, read at the restart | It arrives too late or never, and SIGKILL leaves the same file |
+| Catching `OutOfMemoryError` | Any thread can get it halfway through an update; see [the earlier entry](query-ended-worker-after-worker.md) |
+| A threshold on the heap | It missed a doubling array in that entry, and names no query |
+| The old generation's growth against the free heap, and each attempt's allocation | Chosen. A worker samples both every 50 ms, and reports before it dies |
+
+With a kernel that was patched to exhaust the heap, on four worker processes beside an innocent query:
+
+| kernel | runs | outcome |
+| --- | --- | --- |
+| Retains small arrays | 2 | Blamed, after 2.5 and 3.7 s. The innocent query succeeded |
+| Doubles one array | 2 | Blamed, after 1.4 and 1.5 s. The innocent query succeeded |
+| One array beyond the heap | 1 | Not blamed. Both replicas ended, and both queries failed with `DATA_UNAVAILABLE` |
+
+Two workers ended in each run, not one. The likely cause is the backup attempt, which starts on the replica before any report. Without a report the bound is now 11 attempts, where the old guard stopped at three, or at eight with
+restarts. That is the price of never stalling for a rack. The first sampler read the whole process's allocation, which walks all threads: 8% of the CPU with 100 workers in one process.
+
+## Racks and restarts
+
+A retry avoids a rack that has two absent workers. In [the simulation](control-simulation.md), 100 deaths over 12 s cost a 3 s query at most two retries. First attempts do not avoid it, because two unrelated losses would
+move a whole rack's work to cold caches.
+
+A stopping worker used to wait for every slow client. An attempt now leaves it after 1 s if that is cheap or inevitable: a scan keeps its complete splits, and a result that waits for its client would outlast the timeout.
+With an idle client it is suspended, so further restarts cost nothing. A computation that would start again stays until the timeout.
+
+Six workers restarted one by one with `node.shutdown_timeout=10s`, beside three exports of 2M rows with slow clients and a small spool. All rows matched DuckDB. The host was busy, and the old build ran only once.
+
+| build | retries: scan, sort in ranges, other sort | seconds from SIGTERM to each exit |
+| --- | --- | --- |
+| Before | 6, 4, 6 | 10.2 to 10.5 |
+| Now, first run | 2, 1, 2 | 10.3, then 0.7 to 1.5 |
+| Now, second run | 1, 1, 2 | 6.7, then 0.7 to 1.3 |
+
+The first worker's delay is not explained. It stopped 12 s after the exports began on cold JVMs, so a sort may still have been computing.
+
+## Faults under load
+
+Three of nine workers, one rack, killed at 0, 1 and 12 s beside 24 aggregations: none failed, and all took 19.0 s, against 16.7 s without a fault (one run).
+
+`benchmarks/worker-faults.py` with `--workers 6 --layout --append`, the `small` dataset, 30 dashboards a second and a tenth of the other clients. All processes shared four cores of a busy host with
+other tests. One run each, without an earlier build beside it; about 200 checked answers a run, none wrong, and no error:
+
+| fault | dashboards' worst 10 s p99 | slowest dashboard | slowest append |
+| --- | --- | --- | --- |
+| None, twice | 129 and 149 ms | 173 ms | 1.2 s |
+| One worker pauses for 12 s | 127 ms | 566 ms | 0.5 s |
+| One worker dies | 242 ms | 309 ms | 1.7 s |
+| A rack of two dies over 12 s | 105 ms | 126 ms | 0.7 s |
+| One worker gets SIGTERM | 144 ms | 159 ms | 0.5 s |
+
+A write now abandons its copy to a suspected receiver if another worker can store it. That run does not show that an append was copying when the pause began, and no test covers the case yet.
+
+## What is inherent
+
+- **A slow query with faults on several workers takes more than 30 s to fail.** Only an attempt shows whether a worker has a fault. Failing without it would also fail the queries that the replica can answer. The promise is therefore 30 s of waiting plus bounded attempts.
+- **A queued query with a subquery does not fail in an outage until it starts.** The subquery may exclude the missing files, and running it is what the query queues for. `RecoveryTest` has both cases.
+- **Partly read deferred results can fail each other.** If two need more spill space than a worker has, one must give its space up, and a client already has rows that a new attempt need not repeat. Their size is unknown at admission, and
+  [pausing them failed](spills-failed-admitted-queries.md).
