@@ -146,7 +146,8 @@ public final class CatalogClient {
                 voterIds.stream().filter(id -> !node.isResponsive(id)).toList();
         return missingIds.isEmpty()
                 ? "the voters " + voterIds
-                        + " have not formed a quorum yet. If all have lost their disks, run 'zaffre cluster recover'"
+                        + " have not formed a quorum yet, which is normal for a few seconds after a pause or a restart."
+                        + " Retry; if this persists, check the logs of the voters"
                 : "of the voters %s, %s do not respond. Start them, or run 'zaffre cluster recover' if they have stopped permanently"
                         .formatted(voterIds, missingIds);
     }

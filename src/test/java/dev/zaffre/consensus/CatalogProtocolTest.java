@@ -185,6 +185,15 @@ class CatalogProtocolTest {
     }
 
     @Test
+    void recoveryIsNotSuggestedWhileAllVotersRespond() {
+        startCluster(2, 3, 0);
+
+        assertThat(getCoordinator(1).getClient().describeVoters())
+                .contains("Retry")
+                .doesNotContain("cluster recover");
+    }
+
+    @Test
     void aFullRestartWithoutAVoterNeedsARecoveryThatTheVoterJoinsLater() {
         startCluster(2, 3, 0);
         cluster.listMachines().forEach(machine -> machine.restart(machine.disk));
