@@ -19,14 +19,14 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The independent Parquet writer and reader of the tests. */
+/** The independent Parquet writer and reader of the tests. Its one connection runs one statement at a time. */
 public final class DuckDb {
     private static final Connection CONNECTION = connect();
 
     private DuckDb() {}
 
     /** Writes the rows of {@code query}, with COPY options such as {@code COMPRESSION zstd}. */
-    public static void writeParquet(Path file, String query, String... options) {
+    public static synchronized void writeParquet(Path file, String query, String... options) {
         String optionList = "FORMAT parquet" + (options.length == 0 ? "" : ", " + String.join(", ", options));
         try (Statement statement = CONNECTION.createStatement()) {
             Files.createDirectories(file.getParent());
@@ -37,7 +37,7 @@ public final class DuckDb {
     }
 
     /** Returns rows of the objects that JavaValues describes. */
-    public static List<List<Object>> readRows(String query) {
+    public static synchronized List<List<Object>> readRows(String query) {
         try (Statement statement = CONNECTION.createStatement();
                 ResultSet result = statement.executeQuery(query)) {
             List<List<Object>> rows = new ArrayList<>();
