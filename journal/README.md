@@ -6,14 +6,15 @@ the decision; `docs/` describes the product. Most figures here come from a heavi
 | area | entries |
 | --- | --- |
 | Reference point | [Baseline](baseline.md), [benchmarks of the first release](first-release-benchmarks.md), [77 queries before and after segments](query-regressions.md), [dataset and oracle](dataset-and-oracle.md), [parts of 60 TB](full-size-data.md), [HTTP client](http-client.md), [shell](shell.md), [test suite](test-suite.md) |
-| Engine | [Execution model](execution-model.md), [scheduling](scheduling.md), [worker isolation](worker-isolation.md), [fair sharing](fair-sharing.md), [coordinator cost](coordinator-cost.md), [expressions](expression-evaluation.md), [aggregation](aggregation.md), [sort](sort.md), [large ORDER BY](large-order-by.md), [cold start](cold-start.md), [roofline](roofline.md), [JIT compiler cost](jit.md), [export path](export-path.md) |
-| SQL | [Planner](planner.md), [differential test](differential-test.md), [comparison with PostgreSQL](postgres-comparison.md), [other query shapes](query-shapes.md), [windows](windows.md), [one grammar](one-grammar.md), [one binder](binder-without-calcite.md), [time types](time-types.md), [NUMERIC](numeric-type.md), [regular expressions](regex-engine.md) |
+| Engine | [Execution model](execution-model.md), [scheduling](scheduling.md), [worker isolation](worker-isolation.md), [fair sharing](fair-sharing.md), [coordinator cost](coordinator-cost.md), [expressions](expression-evaluation.md), [aggregation](aggregation.md), [sort](sort.md), [large ORDER BY](large-order-by.md), [cold start](cold-start.md), [roofline](roofline.md), [JIT compiler cost](jit.md), [export path](export-path.md), [overload](interactive-overload.md) |
+| SQL | [Planner](planner.md), [differential test](differential-test.md), [comparison with PostgreSQL](postgres-comparison.md), [other query shapes](query-shapes.md), [windows](windows.md), [one grammar](one-grammar.md), [one binder](binder-without-calcite.md), [time types](time-types.md), [NUMERIC](numeric-type.md), [regular expressions](regex-engine.md), [arrays as text](arrays-as-text.md), [recursion](recursion-in-one-pipeline.md) |
 | Joins | [Broadcast images](broadcast.md), [their distribution](broadcast-distribution.md), [dimension changes](dimension-changes.md), [join index](join-index.md), [partitioned joins](partitioned-joins.md), [lookups](lookups.md), [their cache and version check](packed-lookup-cache.md), [lookups at scale and Redis](lookup-scale.md), [Redis addresses and permissions](redis-addresses-and-permissions.md) |
-| Data movement | [Large clusters](large-clusters.md), [1,000 machines](thousand-machines.md), [100 machines under faults](hundred-machines.md), [storage](storage.md), [the stored form](segments.md), [table metadata at scale](table-metadata.md), [appends and compaction](appends.md), [load history](load-history.md), [table writer](table-writer.md), [metadata at 60 TB](metadata-at-60-tb.md), [Parquet times](parquet-times.md), [racks](racks.md), [transport](transport.md), [rolling upgrades](rolling-upgrades.md), [frame encoding](frame-encoding.md), [tokens and TLS](security.md), [spool](spool.md), [Flight SQL](flight-sql.md), [PostgreSQL protocol](postgres-protocol.md) |
-| Failures | [Catalog on Raft](catalog.md), [its command log](catalog-command-log.md), [its one writer](catalog-one-writer.md), [delivery modes](delivery-modes.md), [Resuming and failure detection](resuming.md), [hedging](hedging.md), [draining](draining.md), [monitoring and shutdown](monitoring.md), [known faults](known-faults.md), [promise audit](promise-audit.md), [audit figures of the first release](first-release-audit.md), [soak](soak.md), [code review](code-review.md), [fuzzing](fuzzing.md), [library assumptions](library-assumptions.md) |
-| Layouts and views | [Layouts by partition](layouts-by-partition.md), [coverage of views](view-coverage.md), [rewriting](view-rewriting.md), [physical planner](physical-planner.md), [unique keys](unique-keys.md), [limit trials](limit-trials.md), [sorted results in ranges](sorted-results-in-ranges.md), [summaries of joined columns](joined-column-summaries.md) |
-| Live lookups | [Invalidation by key](lookup-invalidation.md), [a cheaper hit](cheaper-lookup-hit.md), [Redis change tracking](redis-change-tracking.md), [slow and throttling stores](slow-and-throttling-stores.md) |
-| Speed of plain tables | [Cliffs of ad hoc queries](ad-hoc-cliffs.md), [kernels for NUMERIC](numeric-kernels.md), [the fixed cost of a query](fixed-cost.md) |
+| Data movement | [Large clusters](large-clusters.md), [1,000 machines](thousand-machines.md), [100 machines under faults](hundred-machines.md), [storage](storage.md), [the stored form](segments.md), [table metadata at scale](table-metadata.md), [appends and compaction](appends.md), [load history](load-history.md), [table writer](table-writer.md), [metadata at 60 TB](metadata-at-60-tb.md), [Parquet times](parquet-times.md), [racks](racks.md), [transport](transport.md), [rolling upgrades](rolling-upgrades.md), [frame encoding](frame-encoding.md), [tokens and TLS](security.md), [spool](spool.md), [Flight SQL](flight-sql.md), [PostgreSQL protocol](postgres-protocol.md), [30 machines at a tenth of the density](thirty-machines.md) |
+| Failures | [Catalog on Raft](catalog.md), [its command log](catalog-command-log.md), [its one writer](catalog-one-writer.md), [delivery modes](delivery-modes.md), [Resuming and failure detection](resuming.md), [hedging](hedging.md), [draining](draining.md), [monitoring and shutdown](monitoring.md), [known faults](known-faults.md), [promise audit](promise-audit.md), [audit figures of the first release](first-release-audit.md), [soak](soak.md), [code review](code-review.md), [fuzzing](fuzzing.md), [library assumptions](library-assumptions.md), [the failure policy](failure-policy.md), [its simulation](control-simulation.md), [durable results](durable-results.md), [the cluster version](cluster-version.md), [backups](backup-and-restore.md), [notices of a lease's expiry](lease-expiry-notice.md) |
+| Layouts and views | [Layouts by partition](layouts-by-partition.md), [coverage of views](view-coverage.md), [rewriting](view-rewriting.md), [physical planner](physical-planner.md), [unique keys](unique-keys.md), [limit trials](limit-trials.md), [sorted results in ranges](sorted-results-in-ranges.md), [summaries of joined columns](joined-column-summaries.md), [the load pipeline](load-pipeline.md) |
+| Live lookups | [Invalidation by key](lookup-invalidation.md), [a cheaper hit](cheaper-lookup-hit.md), [Redis change tracking](redis-change-tracking.md), [slow and throttling stores](slow-and-throttling-stores.md), [barriers from the submission](lookup-barrier-from-submission.md), [copies of caches](lookup-cache-copies.md) |
+| Speed of plain tables | [Cliffs of ad hoc queries](ad-hoc-cliffs.md), [kernels for NUMERIC](numeric-kernels.md), [the fixed cost of a query](fixed-cost.md), [the slowest dashboards](dashboard-tail.md), [parallel encoding of exports](parallel-export-encoding.md) |
+| Writes and users | [Transactions](transactions.md), [updates without row ids](updates-without-row-ids.md), [grants](grants-in-the-binder.md), [the history](bounded-history.md) |
 | Audit | [Faults under views and live lookups](fault-audit-of-views-and-lookups.md) |
 
 ## Bugs

@@ -1,7 +1,7 @@
 # Where the slowest dashboard queries wait
 
 Problem: `steady` on `host` with plain tables had a dashboard p99 of about 60 ms against a target of 20. [The earlier work](fixed-cost.md) had only averages, which
-could not say what delays one particular burst. **The target is still missed.** [The benchmarks](../docs/benchmarks.md) have the final, repeated figures.
+could not say what delays one particular burst. **The target is still missed.**
 
 ## The timeline
 

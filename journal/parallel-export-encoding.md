@@ -1,6 +1,6 @@
 # Encoding one export on several threads
 
-Problem: on `host`, one Flight SQL stream gave 10M rows/s against a target of 25M, and four parallel Arrow fetches 35M against 60M. [The benchmarks](../docs/benchmarks.md) have the final figures.
+Problem: on `host`, one Flight SQL stream gave 10M rows/s against a target of 25M, and four parallel Arrow fetches 35M against 60M.
 
 ## The profile
 
