@@ -38,3 +38,23 @@ because `AT TIME ZONE` then converts in the other direction. It was reverted.
 | `count(DISTINCT)` and groups by SKU | 1.2 to 1.4 | Cache misses and growth of each task's partial table, which removes a quarter to two thirds of the rows | One table for each worker, partitioned among its tasks |
 | Equality with a UUID string | 1.4 | Reading every string | A Bloom filter for each split |
 | Joins on a string, two columns or a validity range | 0.4 to 1.0 | Hashing, then gathering and comparing the keys | A join index for any many-to-one key |
+
+## Variants that had not been seen
+Another 45 variants ran against DuckDB, and the engine was then tuned to them. They ran on four cores of a busy host. Each figure is one median of five runs, in CPU ms, with the answer checked.
+DuckDB ran once, earlier, and unchanged cases moved by about 20% between passes, the smallest by more.
+
+| change | case | before | after | DuckDB |
+| --- | --- | --- | --- | --- |
+| Bounds cross inequalities, and few groups are aggregated below a costly join | A rolling week over a calendar | 34,603 | 28 | 773 |
+| The second alone | The current version of a dimension | 768 | 137 | 391 |
+| A private image for a selective filter of a table with repeated keys | `NOT EXISTS` in a week; retention | 15,067; 2,919 | 126; 514 | 165; 469 |
+| Integer division for `floor(x / n)` | A histogram | 1,876 | 171 | 319 |
+| Stored matches | A validity range | 1,004 | 204 | 1,103 |
+| Join indexes of hashed keys | A SKU; two columns | Not run | 68; 66 | 1,089; 466 |
+| Fingerprints | One UUID | Not run | 44 | 395 |
+| Doubles compared by their difference | A count with a filter | 449 | 345 | 294 |
+
+Ordering doubles by their bits without branches gained nothing. Flushing a partial table whose hit rate stays constant cut its memory from 33 to 3 MB for
+clustered receipts, with no clear gain for the query; it also stopped growth for busy keys among rare ones, and was reverted.
+Still above DuckDB: `regexp_replace` (5.9), a median (2.6), UUID lookups (2.6), a point lookup of milliseconds (1.4 to 2.6), `OR` of two searches (2.3), a self-join on
+strings (2.2), and aggregations with millions of groups (1.1 to 1.8).
