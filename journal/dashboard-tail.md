@@ -74,6 +74,13 @@ That CPU has no peak left. Shares of the samples, for dashboards alone at 100/s 
 Among the slowest bursts, some tasks were off their core for 45 to 85 ms, twice at the same second of different runs. The cause was not found. The suspects are the unmapping of a
 large export's memory, and the trimming of glibc's arenas, which took 10 to 80 ms every 2 s on a worker with a tenth of the clients.
 
+## Other queries
+
+The 55 retail queries of `benchmarks/queries` ran alternately on this work and on `64e145e1`, on 30M sales, with two workers each and the same four cores of a busy machine. The median
+ratio of 11 warm instances had a geometric mean of 0.65. Six were over 10% slower: `correlated_mean` and D3 (1.21), `calendar_month` (1.16), `profile_groups` (1.13),
+`top_wide_rows` and `string_key` (1.11). After five instances that list had eight queries, so it is noisy. The first answers of 48 queries were equal; the first difference of each other one was the scale of a
+quotient or the zone of a timestamp.
+
 ## Not built
 
 | idea | reason |
