@@ -50,7 +50,7 @@ of `09f56d2`), and none was wrong. The two exports had equal row counts on both 
 ### A window export of 8.2M rows
 
 Each run executes the statement three times. Its plans differ only in the sort by all columns and the merge, which
-[let the result resume](unordered-results-did-not-resume.md) after the loss of a worker. I did not time that fix apart from the others.
+[let the result resume](bugs/unordered-results-did-not-resume.md) after the loss of a worker. I did not time that fix apart from the others.
 
 | measure | `72eaf68`, runs 1 / 2 / 3 | `09f56d2`, runs 1 / 2 / 3 | ratio of medians |
 | --- | --- | --- | --- |

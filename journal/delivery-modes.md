@@ -1,6 +1,6 @@
 # Streamed and deferred results
 
-**Problem.** Every plan shape was [made to resume](resumption-depended-on-row-order.md) after a worker's loss. That took row fingerprints on the coordinator's
+**Problem.** Every plan shape was [made to resume](bugs/resumption-depended-on-row-order.md) after a worker's loss. That took row fingerprints on the coordinator's
 disk, pinned limits, hidden columns, seeds for `random()`, added sorts with fallback plans, and a second queue of result rows. It had one wrong answer and
 seven other known bugs, and [slowed window exports](cost-of-the-fixes.md) that met no fault.
 
@@ -34,7 +34,7 @@ Both modes thereby use one mechanism: a checkpoint, before which the spool deliv
 
 ## The spool's reserves
 
-Small results [took the reserve for pages](small-results-took-the-page-reserve.md), and the first fix let pages take that of small results. Both were thresholds on
+Small results [took the reserve for pages](bugs/small-results-took-the-page-reserve.md), and the first fix let pages take that of small results. Both were thresholds on
 one total. Each result now records the bytes that it got for a waiting fetch, and small results leave the unused part of that reserve free.
 
 ## Measured

@@ -30,7 +30,7 @@ included, alternating on a busy host: 9.0, 9.1 and 9.6 before; 7.1, 6.8 and 6.7 
 | evidence | verdict |
 | --- | --- |
 | A mapped file with each thread's attempt, read at the restart | It arrives too late or never, and SIGKILL leaves the same file |
-| Catching `OutOfMemoryError` | Any thread can get it halfway through an update; see [the earlier entry](query-ended-worker-after-worker.md) |
+| Catching `OutOfMemoryError` | Any thread can get it halfway through an update; see [the earlier entry](bugs/query-ended-worker-after-worker.md) |
 | A threshold on the heap | It missed a doubling array in that entry, and names no query |
 | The old generation's growth against the free heap, and each attempt's allocation | Chosen. A worker samples both every 50 ms, and reports before it dies |
 
@@ -85,4 +85,4 @@ A write now abandons its copy to a suspected receiver if another worker can stor
 - **A slow query with faults on several workers takes more than 30 s to fail.** Only an attempt shows whether a worker has a fault. Failing without it would also fail the queries that the replica can answer. The promise is therefore 30 s of waiting plus bounded attempts.
 - **A queued query with a subquery does not fail in an outage until it starts.** The subquery may exclude the missing files, and running it is what the query queues for. `RecoveryTest` has both cases.
 - **Partly read deferred results can fail each other.** If two need more spill space than a worker has, one must give its space up, and a client already has rows that a new attempt need not repeat. Their size is unknown at admission, and
-  [pausing them failed](spills-failed-admitted-queries.md).
+  [pausing them failed](bugs/spills-failed-admitted-queries.md).

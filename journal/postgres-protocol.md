@@ -29,7 +29,7 @@ these two rules, debugged against SQLAlchemy 2.1, reflection in 1.4 and 2.0 work
   would shift every filter. Such a parameter is first described, to learn its type.
 - SQLAlchemy with psycopg writes `LIMIT $1::INTEGER`, and psycopg can bind a list only as `= ANY($1)`. Both are rewritten.
 - In fuzzing, 131 KB of tiny statements allocated 73 MB, so a message has at most 1,000 statements. Random token sequences found
-  one index error that byte mutations missed. A longer run found [another large allocation](catalog-query-allocation.md).
+  one index error that byte mutations missed. A longer run found [another large allocation](bugs/catalog-query-allocation.md).
 
 ## Measurements
 

@@ -257,5 +257,5 @@ The script first entered its namespaces in its shebang line. Started through an 
 ## After the last fixes
 
 On `209702c`, two independent histories over HTTP, Flight SQL and PostgreSQL had no violation in 4,942 queries, 101 changes and 49 faults. Of 27 scenarios for the time limits, 26 passed.
-In the other, all connections of the workers were reset every 0.3 s, and two queries took 31 and 40 s. The same test found [a hidden lookup failure](backup-hid-a-lookup-failure.md).
+In the other, all connections of the workers were reset every 0.3 s, and two queries took 31 and 40 s. The same test found [a hidden lookup failure](bugs/backup-hid-a-lookup-failure.md).
 It did not cover the operator's tools, imports, security, power loss or the brief's scale.

@@ -8,9 +8,9 @@ the library asks that node twice, and keeps one of the two views. `EndpointClust
 
 **A user without `HSTRLEN` or `HLEN`** read rows of an assumed 128 KB, so larger ones could make the server evict rows, which then counted as absent.
 Reading such rows one at a time would be safe, but costs a round trip for each key. The user is refused instead, with the commands to grant, and the
-[fallbacks](redis-user-without-hlen-was-refused.md) are gone.
+[fallbacks](bugs/redis-user-without-hlen-was-refused.md) are gone.
 
-**A takeover by a silent node** is a documented limit. A worker receives [the same bytes](takeover-during-redis-handshake.md) as from a replica that is down, for
+**A takeover by a silent node** is a documented limit. A worker receives [the same bytes](bugs/takeover-during-redis-handshake.md) as from a replica that is down, for
 any length of time. Refusing both would make the loss of any replica an outage of its primary.
 
 **Tests.** `RedisClusterAddressTest`, `RedisPipelineTest.aUserWhoMayNotMeasureRepliesIsRefused`.

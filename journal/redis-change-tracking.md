@@ -29,7 +29,7 @@ their reply to `HELLO` failed every lookup on a single server.
 
 ## One command for a row
 
-A server cannot limit the reply to `HMGET`, and [evicts rows to buffer it](redis-replies-evicted-rows.md), so each string field was measured first. A read-only script now
+A server cannot limit the reply to `HMGET`, and [evicts rows to buffer it](bugs/redis-replies-evicted-rows.md), so each string field was measured first. A read-only script now
 reads a request's rows and stops at a byte limit.
 
 Server CPU for one key with two string fields, from 2M hashes, 256 keys at a time, Redis 7.0.15, two runs on a busy machine:

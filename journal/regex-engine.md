@@ -1,9 +1,9 @@
 # A regular expression engine instead of a patched RE2/J
 
 **Problem.** `'₽' ~ '\p{Sc}'` was false, because RE2/J's tables end at Unicode 6.0. Five earlier entries had each worked around another
-fault of the library: a [hang in case folding](regex-case-folding-hang.md), [alternatives that lost their case](regex-alternatives-lost-case.md),
-[quadratic class merging](regex-classes-held-workers.md), a [parser that ignores cancellation](regex-parser-ignored-cancellation.md) and
-[unbounded programs](regex-size.md). Two classes sat in the library's package and replaced its global tables by reflection, a third rewrote
+fault of the library: a [hang in case folding](bugs/regex-case-folding-hang.md), [alternatives that lost their case](bugs/regex-alternatives-lost-case.md),
+[quadratic class merging](bugs/regex-classes-held-workers.md), a [parser that ignores cancellation](bugs/regex-parser-ignored-cancellation.md) and
+[unbounded programs](bugs/regex-size.md). Two classes sat in the library's package and replaced its global tables by reflection, a third rewrote
 patterns with further regular expressions, and long patterns were parsed on threads that a cancelled query left behind.
 
 | option | result |

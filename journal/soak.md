@@ -61,11 +61,11 @@ files evidently stay until they are evicted. Three samples do not show whether t
 ## On four cores
 
 Seed 1 ran on `4458f3c`, on four cores of a busy machine: 106,911 queries, 4,764 changes and 118 faults. No row was wrong and no change was lost, but it
-failed. 23 [lookups failed after the store's recovery](lookups-failed-after-recovery.md), and five changes took 15 to 22 s. The cold first minute had
-39 more violations: 33 of time limits, and six [failed queries](suspected-builder-failed-queries.md). It was not repeated after those two fixes.
+failed. 23 [lookups failed after the store's recovery](bugs/lookups-failed-after-recovery.md), and five changes took 15 to 22 s. The cold first minute had
+39 more violations: 33 of time limits, and six [failed queries](bugs/suspected-builder-failed-queries.md). It was not repeated after those two fixes.
 
 The five changes were on a recently restarted coordinator during outages of the store. Their probable cause is that a commit waits for image builds,
-which [needed the memory that blocked queries hold](blocked-queries-delayed-changes.md).
+which [needed the memory that blocked queries hold](bugs/blocked-queries-delayed-changes.md).
 
 The coordinator's resident memory was 222, 529 and 986 MB at the three samples, with a live heap of 21, 52 and 60 MB. A worker's was 141, 353 and 749 MB.
 The histograms show only bounded caches growing, but three samples do not show that resident memory levels off.

@@ -1,6 +1,6 @@
 # A busy coordinator starved the commits of others
 
-**Found by** a developer, in the catalog's simulation, while looking for the reason that concurrent changes take over 15 s [under overload](soak.md#on-four-cores).
+**Found by** a developer, in the catalog's simulation, while looking for the reason that concurrent changes take over 15 s [under overload](../soak.md#on-four-cores).
 It was not reproduced on separate processes.
 
 **Cause.** A commit is a compare-and-set. The writer of a state learns of it first, so with a queue of changes its next proposal precedes the others each time. They

@@ -1,6 +1,6 @@
 # A reclaimed image page gave a wrong answer
 
-**Found** by reading the design: [Broadcast](broadcast.md#mapped-files-or-anonymous-memory) had recorded the gap.
+**Found** by reading the design: [Broadcast](../broadcast.md#mapped-files-or-anonymous-memory) had recorded the gap.
 
 **Symptom.** With a worker's `images/` on a loop device, one 4 KB block of each section was zeroed on the device, and the sections' pages
 were evicted. The same join of 1.2M rows with 300,000 then gave a sum of 89,899,563,184 instead of 90,009,973,336, without an error. A

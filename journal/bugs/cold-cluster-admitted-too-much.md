@@ -1,6 +1,6 @@
 # A cold cluster admitted queries that then timed out
 
-The benchmark on [100 machines](hundred-machines.md#cold-start) showed dashboards that were admitted and then waited for over 60 s. It
+The benchmark on [100 machines](../hundred-machines.md#cold-start) showed dashboards that were admitted and then waited for over 60 s. It
 reproduces on one machine, with all three workers pinned to one core by `taskset -apc`:
 
 ```sh

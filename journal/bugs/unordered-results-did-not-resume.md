@@ -15,7 +15,7 @@ A sequence for each hash partition would need no sort. I rejected it, because th
 shuffle of two hops hashes twice, and a join's rows have no order within a partition either.
 
 The cost is one more sort for those windows, joins and subqueries, a later first page, and a merge on the coordinator.
-A window export took [2.5 times as long](cost-of-the-fixes.md); the joins and subqueries were not measured.
+A window export took [2.5 times as long](../cost-of-the-fixes.md); the joins and subqueries were not measured.
 Results estimated at up to 10,000 or over 100 million rows were not sorted, and steps above an unordered limit still failed.
 [Fingerprints and pinned limits](resumption-depended-on-row-order.md) have since replaced most of these sorts.
 

@@ -3,7 +3,7 @@
 **Found by** an independent audit, whose `bench faults` run with Flight SQL never ended.
 
 **Cause.** In its thread dump, 15 of 16 carrier threads were pinned in class loading. They waited for a lock of the JDK's cleaner that
-unmounted virtual threads were queued for too. Nodes had [stopped using virtual threads](worker-isolation.md) for that reason, but the
+unmounted virtual threads were queued for too. Nodes had [stopped using virtual threads](../worker-isolation.md) for that reason, but the
 benchmarks, the shell and the Java client were exempt from the rule.
 
 **Fix.** All of them use the cached platform threads of `BlockingTasks`.

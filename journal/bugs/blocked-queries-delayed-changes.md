@@ -1,6 +1,6 @@
 # Blocked queries delayed table changes
 
-**Found by** the [soak on four cores](soak.md#on-four-cores): five changes took 15 to 22 s during outages of the lookup store.
+**Found by** the [soak on four cores](../soak.md#on-four-cores): five changes took 15 to 22 s during outages of the lookup store.
 
 **Reproduction.** Two workers with `worker.memory_limit=200MB` and `lookup.timeout=30s` got 20 lookup queries a second while the simulator was paused.
 `table replace` of a dimension in use took 25.8 s, and ended when the first queries failed. With the default timeout and `node.memory=2GB`, it took 8.3 s.
