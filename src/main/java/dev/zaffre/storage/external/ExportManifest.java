@@ -2,19 +2,25 @@ package dev.zaffre.storage.external;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JacksonException;
+import com.google.common.io.ByteSource;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
 import dev.zaffre.common.StoredObject;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.file.DataFile;
 import dev.zaffre.storage.object.Locations;
-import dev.zaffre.storage.object.ObjectStore;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last object of an export. Its files are in the order of a sorted result.
@@ -38,24 +44,44 @@ public record ExportManifest(String writer, long rowCount, List<Entry> files) {
                 WRITER, files.stream().mapToLong(Entry::rowCount).sum(), files);
     }
 
-    /** Throws DATA_CORRUPT unless each export among {@code objects} has ended, and has exactly its own of {@code dataObjects}. */
-    public static void verifyExports(ObjectStore store, List<StoredObject> objects, List<StoredObject> dataObjects) {
-        Set<String> locations = objects.stream().map(StoredObject::location).collect(Collectors.toSet());
+    /**
+     * Throws DATA_CORRUPT unless each export in one listing has ended, and has exactly its own of {@code dataObjects}.
+     *
+     * @param otherObjects the remainder of the listing, without hidden directories
+     */
+    public static void verifyExports(
+            List<StoredObject> dataObjects,
+            List<StoredObject> otherObjects,
+            Function<StoredObject, ByteSource> openObject) {
+        Set<String> locations =
+                otherObjects.stream().map(StoredObject::location).collect(Collectors.toSet());
         NavigableMap<String, Long> sizesByLocation = new TreeMap<>();
-        dataObjects.forEach(object -> sizesByLocation.put(object.location(), object.size()));
-        for (StoredObject object : objects) {
+        for (StoredObject object : otherObjects) {
             String directory = Locations.getDirectory(object.location());
             String name = Locations.getFileName(object.location());
             if (name.startsWith(MARKER_PREFIX) && !locations.contains(directory + NAME)) {
                 throw createError(directory, "is incomplete: it has no " + NAME);
             }
-            if (name.equals(NAME)) {
-                String text = new String(store.readRange(object, 0, Math.toIntExact(object.size())), UTF_8);
-                if (OWN_MANIFEST.matcher(text).lookingAt()) {
-                    Json.parseText(text, ExportManifest.class)
-                            .verifyFiles(directory, sizesByLocation.subMap(directory, directory + Character.MAX_VALUE));
+            ExportManifest manifest = name.equals(NAME) ? readManifest(directory, openObject.apply(object)) : null;
+            if (manifest != null) {
+                if (sizesByLocation.isEmpty()) {
+                    dataObjects.forEach(data -> sizesByLocation.put(data.location(), data.size()));
                 }
+                manifest.verifyFiles(directory, sizesByLocation.subMap(directory, directory + Character.MAX_VALUE));
             }
+        }
+    }
+
+    /** Returns null for the manifest of another program. An interrupted copy may have left any prefix of {@code content}. */
+    private static @Nullable ExportManifest readManifest(String directory, ByteSource content) {
+        try {
+            String text = content.asCharSource(UTF_8).read();
+            Matcher start = OWN_MANIFEST.matcher(text);
+            return start.lookingAt() || start.hitEnd() ? Json.TEXT.readValue(text, ExportManifest.class) : null;
+        } catch (JacksonException _) {
+            throw createError(directory, "is incomplete: " + NAME + " is truncated or malformed");
+        } catch (IOException e) {
+            throw DataFile.createReadError(directory + NAME, e);
         }
     }
 
@@ -63,18 +89,21 @@ public record ExportManifest(String writer, long rowCount, List<Entry> files) {
         Map<String, Long> unlisted = new TreeMap<>(sizesByLocation);
         for (Entry file : files) {
             if (!unlisted.remove(directory + file.path(), file.size())) {
-                throw createError(directory, "is incomplete: " + file.path() + " was changed or deleted");
+                throw createError(
+                        directory,
+                        "is incomplete: %s was changed or deleted. Restore it, or remove %s to load the other files"
+                                .formatted(file.path(), NAME));
             }
         }
         if (!unlisted.isEmpty()) {
             throw createError(
                     directory,
-                    "does not list %s. Remove that object, or %s to load all objects"
+                    "does not list %s. Remove that file, or %s to load all files"
                             .formatted(unlisted.keySet().iterator().next(), NAME));
         }
     }
 
     private static ZaffreException createError(String directory, String reason) {
-        return new ZaffreException(ErrorCode.DATA_CORRUPT, "The export to " + directory + " " + reason);
+        return new ZaffreException(ErrorCode.DATA_CORRUPT, "The export in " + directory + " " + reason);
     }
 }

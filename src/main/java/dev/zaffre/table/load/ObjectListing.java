@@ -3,11 +3,11 @@ package dev.zaffre.table.load;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import com.google.common.io.ByteSource;
 import dev.zaffre.common.StoredObject;
 import dev.zaffre.plan.external.Deletion;
 import dev.zaffre.plan.external.ExternalFile;
 import dev.zaffre.plan.external.FileFormat;
-import dev.zaffre.storage.external.ExportManifest;
 import dev.zaffre.storage.external.ExternalFiles;
 import dev.zaffre.storage.file.ContentHash;
 import dev.zaffre.storage.lakehouse.Lakehouses;
@@ -32,12 +32,11 @@ record ObjectListing(
 
         String directory = isDirectory ? location : Locations.getDirectory(location);
         List<StoredObject> dataObjects = isDirectory
-                ? objects.stream()
-                        .filter(object ->
-                                SourceDirectory.isDataPath(Locations.getRelativePath(directory, object.location())))
-                        .toList()
+                ? SourceDirectory.selectDataObjects(
+                        directory,
+                        objects,
+                        object -> ByteSource.wrap(store.readRange(object, 0, Math.toIntExact(object.size()))))
                 : objects;
-        ExportManifest.verifyExports(store, objects, dataObjects);
         if (dataObjects.isEmpty()) {
             throw SourceDirectory.createEmptyPrefixError(location);
         }

@@ -1,8 +1,14 @@
 package dev.zaffre.table.load;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
+import com.google.common.io.ByteSource;
+import com.google.common.io.MoreFiles;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.StoredObject;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.external.ExportManifest;
 import dev.zaffre.storage.file.IoErrors;
 import dev.zaffre.storage.lakehouse.Lakehouses;
 import dev.zaffre.storage.object.Locations;
@@ -16,8 +22,10 @@ import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +49,6 @@ public final class SourceDirectory {
 
     /** Returns the data files below {@code source} in table order, or that path if it is a file. */
     public static List<Path> listFiles(Path source) {
-
         if (!Files.isDirectory(source) && !Files.isRegularFile(source)) {
             throw new ZaffreException(ErrorCode.INVALID_REQUEST, source + MISSING_SUFFIX);
         }
@@ -51,7 +58,35 @@ public final class SourceDirectory {
         } catch (IOException e) {
             throw createListError(source, e);
         }
-        return collector.files.stream().sorted().toList();
+        if (!Files.isDirectory(source)) {
+            return List.copyOf(collector.paths.values());
+        }
+        return selectDataObjects(
+                        source.toString(),
+                        List.copyOf(collector.paths.keySet()),
+                        object -> MoreFiles.asByteSource(requireNonNull(collector.paths.get(object))))
+                .stream()
+                .map(collector.paths::get)
+                .sorted()
+                .toList();
+    }
+
+    /**
+     * Returns the data files among {@code objects}, which are one listing of {@code directory} in any store. Throws DATA_CORRUPT if
+     * they are only a part of an export.
+     */
+    static List<StoredObject> selectDataObjects(
+            String directory, List<StoredObject> objects, Function<StoredObject, ByteSource> openObject) {
+        List<StoredObject> dataObjects = new ArrayList<>();
+        List<StoredObject> otherObjects = new ArrayList<>();
+        for (StoredObject object : objects) {
+            String relativePath = Locations.getRelativePath(directory, object.location());
+            if (!Iterables.any(Path.of("/" + Locations.getDirectory(relativePath)), SourceDirectory::isHidden)) {
+                (isDataName(Locations.getFileName(relativePath)) ? dataObjects : otherObjects).add(object);
+            }
+        }
+        ExportManifest.verifyExports(dataObjects, otherObjects, openObject);
+        return dataObjects;
     }
 
     /** Returns {@code source}, or its parent if it is a file. */
@@ -74,11 +109,8 @@ public final class SourceDirectory {
         return fileName.startsWith(".") || (fileName.startsWith("_") && !fileName.contains("="));
     }
 
-    /** Returns whether the file at {@code relativePath} below a source's directory has data. */
-    static boolean isDataPath(String relativePath) {
-        Path path = Path.of("/" + relativePath);
-        String name = Locations.getFileName(relativePath);
-        return !Iterables.any(path, SourceDirectory::isHidden)
+    private static boolean isDataName(String name) {
+        return !name.startsWith(".")
                 && !name.startsWith("_")
                 && !name.endsWith(DIRECTORY_MARKER_SUFFIX)
                 && !INCOMPLETE_NAME.matcher(name).matches()
@@ -143,7 +175,9 @@ public final class SourceDirectory {
     }
 
     private static final class FileCollector extends SimpleFileVisitor<Path> {
-        private final List<Path> files = new ArrayList<>();
+        /** Compares by identity, because two names that are not UTF-8 may have one location. */
+        private final IdentityHashMap<StoredObject, Path> paths = new IdentityHashMap<>();
+
         private final Set<Path> checkedAncestors = new HashSet<>();
         private final Path source;
 
@@ -165,8 +199,10 @@ public final class SourceDirectory {
         public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
             if (isDataFile(file)) {
                 checkAncestors(file);
-                files.add(file);
+            } else if (file.equals(source) || !attributes.isRegularFile()) {
+                return FileVisitResult.CONTINUE;
             }
+            paths.put(new StoredObject(file.toString(), attributes.size(), ""), file);
             return FileVisitResult.CONTINUE;
         }
 
@@ -187,7 +223,7 @@ public final class SourceDirectory {
 
         private boolean isDataFile(Path file) {
             String name = String.valueOf(file.getFileName());
-            return file.equals(source) ? !INCOMPLETE_NAME.matcher(name).matches() : isDataPath(name);
+            return file.equals(source) ? !INCOMPLETE_NAME.matcher(name).matches() : isDataName(name);
         }
     }
 }

@@ -4,6 +4,10 @@ import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Json;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.storage.external.ExportManifest;
 import dev.zaffre.table.load.SourceScanner.ListRequest;
 import dev.zaffre.table.load.TableAdministration.Append;
 import dev.zaffre.table.load.TableAdministration.Source;
@@ -26,6 +30,8 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SourceScannerTest {
     private static final BlobReader NO_BLOBS = blobId -> {
@@ -54,6 +60,38 @@ class SourceScannerTest {
         assertThat(listFiles("b.tmp", Instant.now())).hasSize(1);
         assertThatThrownBy(() -> listFiles("b.parquet._COPYING_", Instant.now()))
                 .hasMessageContaining("temporary file");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet", "csv"})
+    void aCopyOfAnExportIsListedOnlyIfItIsComplete(String extension) throws IOException {
+        Path export = Files.createDirectories(directory.resolve("copy/day=1"));
+        Path first = Files.copy(file, export.resolve("part-1." + extension));
+        Path second = Files.copy(file, export.resolve("part-2." + extension));
+        Files.createFile(export.resolve(ExportManifest.MARKER_PREFIX + "1"));
+        assertIsCorrupt("copy", "has no _manifest.json");
+
+        String manifest = Json.formatText(ExportManifest.of(List.of(
+                new ExportManifest.Entry("part-1." + extension, Files.size(first), 1),
+                new ExportManifest.Entry("part-2." + extension, Files.size(second), 1))));
+        for (int length = 0; length < manifest.length(); length++) {
+            Files.writeString(export.resolve(ExportManifest.NAME), manifest.substring(0, length));
+            assertIsCorrupt("copy", "is truncated");
+        }
+        Files.writeString(export.resolve(ExportManifest.NAME), manifest);
+        assertThat(listFiles("copy", Instant.now())).hasSize(2);
+
+        Path extra = Files.copy(file, export.resolve("part-3." + extension));
+        assertIsCorrupt("copy", "does not list " + extra);
+        Files.move(extra, export.resolve("part-3.partial"));
+        Files.writeString(second, "truncated");
+        assertIsCorrupt("copy", second.getFileName() + " was changed or deleted");
+        Files.delete(second);
+        assertIsCorrupt("copy/day=1", second.getFileName() + " was changed or deleted");
+
+        assertThat(listFiles(first.toString(), Instant.now())).hasSize(1);
+        Files.writeString(export.resolve(ExportManifest.NAME), "{\"entries\": []}");
+        assertThat(listFiles("copy", Instant.now())).hasSize(1);
     }
 
     @Test
@@ -128,6 +166,13 @@ class SourceScannerTest {
                 "the file's status is stable",
                 () -> listFiles("", Instant.now()).getFirst().statusHash() != null);
         return listFiles("", Instant.now());
+    }
+
+    private void assertIsCorrupt(String source, String message) {
+        assertThatThrownBy(() -> listFiles(source, Instant.now()))
+                .isInstanceOfSatisfying(
+                        ZaffreException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DATA_CORRUPT))
+                .hasMessageContaining(message);
     }
 
     private List<ListedFile> listFiles(String source, Instant now) {

@@ -9,6 +9,7 @@ import dev.zaffre.common.StoredObject;
 import dev.zaffre.storage.object.FaultyProxy;
 import dev.zaffre.storage.object.FaultyProxy.Fault;
 import dev.zaffre.storage.object.Locations;
+import dev.zaffre.storage.object.ObjectStore;
 import dev.zaffre.storage.object.S3Server;
 import dev.zaffre.testing.QueryRows;
 import java.io.IOException;
@@ -151,6 +152,32 @@ class UrlCopyTest {
 
         server.getStore().deleteObject(part.location());
         assertThatThrownBy(() -> cluster.addTable(table, prefix)).hasMessageContaining("was changed or deleted");
+    }
+
+    @Test
+    void aLocalCopyOfAnExportWithAMissingFileIsNotLoaded() {
+        cluster.fetchRows("COPY (%s) TO '%s'".formatted(LARGE_QUERY, prefix));
+        ObjectStore store = server.getStore();
+        String copy = root.resolve(table).toString();
+        for (StoredObject object : store.listObjects(prefix)) {
+            store.writeObject(copy + "/" + Locations.getFileName(object.location()), store.readRange(object, 0, (int)
+                    object.size()));
+        }
+        cluster.addTable(table, copy);
+        store.deleteObject(store.listObjects(copy).getLast().location());
+
+        QueryRows.assertFailure(ErrorCode.DATA_CORRUPT, () -> cluster.addTable(table + "_partial", copy));
+        QueryRows.assertFailure(ErrorCode.DATA_CORRUPT, () -> cluster.appendFiles(table, copy));
+        assertThat(cluster.fetchRows("SELECT count(*) FROM " + table)).containsExactly("[1210000]");
+    }
+
+    @Test
+    void anExportInAHiddenDirectoryIsIgnored() {
+        cluster.fetchRows("COPY items TO '" + prefix + "/_previous'");
+        cluster.fetchRows("COPY items TO '" + prefix + "/current'");
+        cluster.addTable(table, prefix);
+
+        assertThat(cluster.fetchRows("SELECT count(*) FROM " + table)).containsExactly("[4]");
     }
 
     @Test
