@@ -65,11 +65,14 @@ class QueryTemplate:
         self.sql = sql.strip().rstrip(";")
 
     def draw_query(self, generator, day_count=None):
+        return self.sql.format(**self.draw_parameters(generator, day_count))
+
+    def draw_parameters(self, generator, day_count=None):
         """Draws the parameters with the distributions of `zaffre bench`: recent dates and busy stores are likelier."""
         day_count = day_count or generator.randint(self.day_counts[0], self.day_counts[-1])
         end = LAST_DATE - timedelta(int((DAY_COUNT - day_count + 1) ** generator.random()) - 1)
         store_rank = int(20 * 51 ** generator.random()) - 20
-        return self.sql.format(
+        return dict(
             start=f"DATE '{end - timedelta(day_count - 1)}'",
             end=f"DATE '{end}'",
             store=store_rank * 2654435761 % 1000,

@@ -4,12 +4,14 @@ import http.client
 import io
 import json
 import subprocess
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pyarrow
-from environment import ZAFFRE
+from environment import ZAFFRE, Environment
 
 PAGE_SIZE = 1_000_000
 ARROW_HEADERS = {"Accept": "application/vnd.apache.arrow.stream"}
@@ -104,14 +106,23 @@ def get_state_directory(environment):
 @contextmanager
 def open_zaffre(environment, *settings):
     """Yields the URL of a newly started cluster. Each of `settings` is KEY=VALUE."""
-    state_directory = get_state_directory(environment)
     options = [f"--set={setting}" for setting in (*environment.zaffre_settings, *settings)]
     if (environment.data_directory / "customer_profile").exists():
         options.append("--lookup-table=customer_profile:customer_id")
+    with open_cluster(environment, get_state_directory(environment), options) as nodes:
+        yield get_coordinator_url(nodes)
+
+
+def get_coordinator_url(nodes: list[dict]) -> str:
+    return next(node["http_url"] for node in nodes if node["role"] == "coordinator")
+
+
+@contextmanager
+def open_cluster(environment: Environment, state_directory: Path, options: list[str]) -> Iterator[list[dict]]:
+    """Yields the nodes of cluster.json. `options` are further arguments of `zaffre cluster start`."""
     run_zaffre("cluster", "start", "--data", environment.data_directory, "--state-dir", state_directory, "--port", 0,
                "--server-cpus", environment.server_cpus, "--simulator-cpus", environment.simulator_cpus, *options)
     try:
-        nodes = json.loads((state_directory / "cluster.json").read_text())["nodes"]
-        yield next(node["http_url"] for node in nodes if node["role"] == "coordinator")
+        yield json.loads((state_directory / "cluster.json").read_text())["nodes"]
     finally:
         run_zaffre("cluster", "stop", "--state-dir", state_directory)
