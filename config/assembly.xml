@@ -12,12 +12,14 @@
       <includes>
         <include>*.md</include>
         <include>LICENSE</include>
+        <include>benchmarks/**</include>
         <include>bin/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
         <include>journal/**</include>
       </includes>
       <excludes>
+        <exclude>**/__pycache__/**</exclude>
         <exclude>bin/package</exclude>
         <exclude>bin/test</exclude>
       </excludes>

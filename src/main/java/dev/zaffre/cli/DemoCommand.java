@@ -16,7 +16,6 @@ import dev.zaffre.cli.cluster.Directories;
 import dev.zaffre.cli.cluster.LocalCluster;
 import dev.zaffre.cli.shell.Destination;
 import dev.zaffre.cli.shell.OutputFormat;
-import dev.zaffre.cli.shell.StatementRunner;
 import dev.zaffre.client.ZaffreClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,7 +32,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "demo",
-        description = "Generate a small dataset, start a cluster, run the main job and stop.",
+        description = "Generate a small dataset, start a cluster, show a materialized view, run the main job and stop.",
         showDefaultValues = true)
 final class DemoCommand implements Callable<Integer> {
     private static final long SEED = 1;
@@ -64,21 +63,35 @@ final class DemoCommand implements Callable<Integer> {
                 new LocalCluster(stateDirectory).start(arguments.parseOptions(), ClusterCommand::printWarning);
         try (ZaffreClient client = new ZaffreClient(cluster.getCoordinatorUrls())) {
             printExamples(client);
+            boolean isViewCorrect = printViewExample(client);
             Report report = runSteadyMix(new Benchmark(client, DATASET, cluster.getUrlsByNode()));
             System.out.print(ReportFormatter.formatReport(report));
-            return report.isSuccessful() ? ExitCode.OK : ExitCode.SOFTWARE;
+            return isViewCorrect && report.isSuccessful() ? ExitCode.OK : ExitCode.SOFTWARE;
         }
     }
 
     private static void printExamples(ZaffreClient client) throws IOException {
-        StatementRunner runner = SqlCommand.createRunner(client, OptionalLong.empty());
         for (QueryKind kind : List.of(QueryKind.D2, QueryKind.D3)) {
-            String sql = new QueryGenerator(DATASET)
-                    .drawQuery(kind, new SplittableRandom(SEED))
-                    .toSql();
-            System.out.printf("%n%s;%n%n", sql);
-            runner.runStatement(sql, Destination.openStandardOutput(OutputFormat.TABLE));
+            printQuery(
+                    client,
+                    new QueryGenerator(DATASET)
+                            .drawQuery(kind, new SplittableRandom(SEED))
+                            .toSql());
         }
+    }
+
+    /** Returns whether the query has the same answer with and without the view. */
+    private static boolean printViewExample(ZaffreClient client) throws IOException {
+        ViewDemo demo = new ViewDemo(client);
+        demo.createView();
+        printQuery(client, ViewDemo.QUERY);
+        return demo.compareAnswers();
+    }
+
+    private static void printQuery(ZaffreClient client, String sql) throws IOException {
+        System.out.printf("%n%s;%n%n", sql);
+        SqlCommand.createRunner(client, OptionalLong.empty())
+                .runStatement(sql, Destination.openStandardOutput(OutputFormat.TABLE));
     }
 
     private Report runSteadyMix(Benchmark benchmark) throws InterruptedException {

@@ -18,7 +18,7 @@ class DistributionIT {
         String archive = runProgram("bin/package").strip();
         runProgram("tar", "--extract", "--strip-components=1", "--file", archive, "--directory", home.toString());
 
-        assertThat(List.of("LICENSE", "README.md", "docs/api.md"))
+        assertThat(List.of("LICENSE", "README.md", "docs/api.md", "benchmarks/layout.sql"))
                 .allSatisfy(name -> assertThat(home.resolve(name)).isNotEmptyFile());
         assertThat(home.resolve("examples/query.sh")).isExecutable();
         assertThat(home.resolve("THIRD-PARTY.txt"))
@@ -26,7 +26,7 @@ class DistributionIT {
                 .contains("org.apache.commons:commons-text")
                 .doesNotContain("org.junit");
         assertThat(runProgram("env", "--chdir", directory.toString(), home + "/bin/zaffre", "demo", "--duration=1s"))
-                .contains("dashboard", "0 wrong");
+                .contains("rows of sales\n", "rows of sales_by_store\n", "answers are equal", "dashboard", "0 wrong");
     }
 
     private static String runProgram(String... command) throws IOException, InterruptedException {
