@@ -139,6 +139,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Benchmarks of the first release](first-release-benchmarks.md)
 - [77 queries before and after segments](query-regressions.md)
 - [Cost of the fixes](cost-of-the-fixes.md)
+- [The changes of two releases in detail](changes-in-detail.md)
 - [30, 300 and 1,000 machines, before segments and hedging](thousand-machines.md)
 - [100 machines, with segments and hedging](hundred-machines.md)
 - [30 machines at a tenth of the real density](thirty-machines.md)
@@ -156,3 +157,4 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [The promise audit](promise-audit.md)
 - [Audit figures of the first release](first-release-audit.md)
 - [Fault audit of views, layouts and lookup caches](fault-audit-of-views-and-lookups.md)
+- [Runs of the fault audit with views and live profiles](audit-runs.md)

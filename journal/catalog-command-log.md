@@ -43,3 +43,39 @@ With 5,000 tables, the release's `cluster start` had not returned after 280 s. T
   that writes an entry ends one now.
 - A change of the voters sent every entry to every worker, which took 14% of a coordinator's CPU with 300 workers and 5,000 tables.
   Workers that do not vote now receive the group without entries. That run was not repeated.
+
+## The commands and leases at cluster version 10
+
+The catalog is a map of entries, one for each table, [materialized view](../docs/views.md), worker and imported source. The log
+holds commands, which every voter validates:
+
+| command | effect |
+| --- | --- |
+| `Begin` | Opens a change. While it is open, no node deletes the files that it stores |
+| `Commit` | Writes any number of entries at once, unless the change was aborted or another commit has written an entry that this one used |
+| `Abort` | Ends a change for good, after a failure or the loss of its coordinator |
+
+So changes of different tables never conflict, and a commit sends and stores only the entries that it changes. Concurrent commands
+share disk writes. After a conflict, an append is applied to the table's new version without storing its files again. A command
+that changes nothing, such as a delete that finds no row, still counts as a write of its table: a command that was terminated
+earlier cannot take effect after it.
+
+A node keeps a snapshot in `tables/catalog`, and up to about 32 later log entries in `tables/catalog.log`.
+
+If the responsive voters name two racks or more, a change also waits until voters of two racks have stored its manifest and its
+log entry. A rack that stores neither within 3 s counts as lost. The timeouts of elections grow with the time that the voters take
+to write their logs.
+
+A coordinator plans from its own copy of the catalog, without a round trip, while it has a lease. The lease lasts 7 s, and a
+majority of the voters renew it twice a second, also without a leader and without a write to their disks. A change is confirmed
+once every lease holder uses it or its lease has expired. The voters relay that exchange between coordinators that cannot reach
+each other. A writer that counts on an expiry first has a majority stop renewing the leases that lack its change.
+
+The loss of a coordinator that leads costs a change both waits, about 10.5 s, before its own CPU time. Neither can be skipped,
+because a coordinator that is merely cut off keeps its lease. So on a machine whose cores are oversubscribed several times, the
+first changes after a start or such a loss take over 15 s.
+
+The voters cannot resume an interrupted recovery by themselves: if its coordinator is merely paused or cut off, it continues from
+the logs that it has read, and their later changes would be lost. Each node records the last 200 groups of voters, and so can tell
+which changes two histories share. With `storage.founding=on`, the first coordinator waits 15 s more for a coordinator whose port
+is closed.

@@ -69,3 +69,35 @@ a disk error as its result row, because a failed task would be retried on the sa
 
 Files are also mapped through the C library. Closing a shared `Arena` is a handshake with every thread. With 120 workers in one process
 and no virtual threads, `ManyWorkersTest` took 71 s, and 22 s with `munmap`.
+
+## The rules at cluster version 10
+
+| step | what happens |
+| --- | --- |
+| Selection | Each coordinator prepares the keys and columns that its queries used in the last 3 days and the last 3 versions. |
+| Build | The workers scan those columns of the whole new version as batch work with the memory thresholds of interactive queries, and a builder compares them with the previous image. |
+| Numbering | With a unique key that is never NULL, each key keeps its row number, so the stored join indexes of fact tables stay valid. A new numbering starts when over a quarter of the numbers belong to deleted keys. |
+| Transfer | An unchanged section is shared by both versions. If at most a quarter of a column's rows differ, only those travel, as do the added and deleted keys; each worker applies them and verifies the result. Otherwise, or if a worker lacks the previous version, the whole section travels. |
+| Priority | While a worker runs joins, encoding, patching and receiving use at most a quarter of its cores. |
+| Failure | The version is published all the same, and the first query builds what is missing. A build also fails once the workers have had no memory for it for 5 s, plus 1 s for each 100,000 rows. |
+
+A worker saves its sections in `images/saved` of its directory. Before it joins, it loads those that it was using and fetches
+those that the coordinators' queries are reading, for up to 10 s. A restarted coordinator finds the images on the workers. The
+saved files are verified when they are loaded, and deleting them only costs a transfer or a build.
+
+An image takes twice its size: one unlinked file that queries read, which no other process can change, and the saved copy. An
+outdated version is deleted after `broadcast.retention`, once a query on that worker has read the new one, and an unused image
+after 7 days or when `broadcast.disk_limit` is exceeded. A quarter of the free disk space limits them too; above it, outdated
+versions stay for only 2 s.
+
+The manual summarized the runs as follows.
+
+Two one-core workers on a shared machine, 4M products (a 262 MB image) and 8M sales, under 48 dashboard queries/s and 4% of the
+other clients of `bench steady`. Ranges are over three runs; the [journal](dimension-changes.md) has each.
+
+| event | duration | bytes to a worker | dashboard p99 in the worst 10 s |
+| --- | --- | --- | --- |
+| None | | | 35 to 79 ms |
+| Replacing `product`, 1% of rows changed | 36 to 41 s | 2.25 MB | 88 to 118 ms |
+| Replacing `product`, every row changed | 22 to 41 s | 213 MB | 50 to 105 ms |
+| A query of a new 68 MB column | 4 to 7 s | 68 MB | 55 to 91 ms |

@@ -36,3 +36,53 @@ Tasks never hold a thread while they wait. The coordinator's control flow (acqui
 release) is different: as a chain of futures its clean-up paths multiply, and as straight code it is one loop with a
 `finally`. It runs on a virtual thread that touches no rows and waits only through `QueryScope`, so the number of operating
 system threads is still fixed.
+
+## The design at cluster version 10
+
+A task is a single-threaded `Pipeline` of operators. Batches of up to 4,096 rows are off-heap and borrowed: each operator reuses
+its output memory, and whoever keeps rows copies them. An operator that waits returns a future, so the thread count does not
+depend on the query count. Vectors have four layouts (long, double, 128-bit integer, string), and strings stay dictionary-encoded,
+also across an exchange if a column has at most about 16,000 values that repeat within a frame.
+
+A scan filters packed [segments](../docs/storage.md#segments), and absorbs the many-to-one joins that follow it (`JoinedScan`): it
+reads each fact row's image row and the narrow dimension columns from files that earlier queries have derived. In a split that is
+ordered by a joined column, `BlockSelector` first skips blocks by a [summary](../docs/storage.md#derived-files) of that column.
+
+`OutputOperator` partitions rows and encodes them as checksummed, bit-packed frames. Each pair of tasks has its own stream with
+its own credit; the window starts at 64 KB and doubles while the receiver keeps up. A frame for a task on the same node bypasses
+the transport. If the root fragment has no steps, the coordinator appends the frames to the spool as they are. A fetch transcodes
+a row range of frames straight to Arrow or JSON.
+
+A result outlives its process if it is *persisted*: `ResultPersister` spills and syncs its segments on threads of its own, and
+then writes an index that names them. `DurableResults` does that at `SPOOLED` for a durable query, and at shutdown for the other
+HTTP queries. A starting spool deletes every segment that no index names.
+
+`coordinator/history` queues a record when a statement ends; one background thread adds the workers' usage and appends it to
+bounded logs. A query of `system.queries` collects the rows of all coordinators and plans them as constants.
+
+Every buffer belongs to a `MemoryContext` (operator, then query, then the node's pool) and is freed when that context closes. A
+pool returns freed blocks to the system after 30 s without reuse. `MemoryArbiter` applies the
+[pressure policy](../docs/workloads.md#a-workers-memory-and-disk) on workers and to the root tasks of a coordinator. An operator's
+input batch has at most 1 MB, or one row.
+
+`worker.cache_limit` is split among column chunks (48%), broadcast images (35%) and lookup rows (17%). An image that queries use
+stays mapped even beyond its share. `zaffre_cache_bytes` is the memory that the caches have allocated, and
+`zaffre_broadcast_mapped_bytes` the loaded image sections. Those within the share are verified copies in memory. The others are
+page cache, so each read uses a verified copy of its 256-byte block, which makes their joins several times slower. These checksums
+take 1.6% of the section in memory. The mapped files of large windows and partitioned joins are verified too. A mismatch fails the
+attempt with `DATA_CORRUPT`, and the query is retried.
+
+Rejected queries of each class try again one at a time, and one more for each new query of the same application. When workers have
+rejected a query for 1 s, the coordinator suspends its queries whose clients have been idle for 2 s: their tasks end, and a new
+attempt continues at the next fetch that needs rows, or after 30 s if the spool has space. A
+[deferred result](../docs/results.md#delivery-modes) that is partly delivered is never suspended; its rows wait in the workers'
+spill files until they are read, deleted or expired.
+
+Counts and sums by integer or dictionary keys use a `PackedTable`: a row's keys form one word and its addends usually another, so
+a row updates one cache line once. Other aggregations use a `GroupTable`. A partial aggregation emits its table when few rows find
+an existing group; a final one spills to hash partitions.
+
+A large `ORDER BY` is partitioned by ranges from a sample. If its first key is a scanned column, `SortRanges` also divides it into
+consecutive plans. `RangeSchedule` starts each when its client is about to need it, or else in its turn of the `BandwidthBudget`.
+A small limit first runs as `LimitTrials` on the files that sort first. [Limits and large sorts](../docs/layouts.md#small-limits)
+has the rules.

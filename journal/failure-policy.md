@@ -86,3 +86,58 @@ A write now abandons its copy to a suspected receiver if another worker can stor
 - **A queued query with a subquery does not fail in an outage until it starts.** The subquery may exclude the missing files, and running it is what the query queues for. `RecoveryTest` has both cases.
 - **Partly read deferred results can fail each other.** If two need more spill space than a worker has, one must give its space up, and a client already has rows that a new attempt need not repeat. Their size is unknown at admission, and
   [pausing them failed](bugs/spills-failed-admitted-queries.md).
+
+## The rules at cluster version 10
+
+A worker opens one connection to each coordinator and sends heartbeats on it. That connection is the lease on the coordinator's
+queries. Heartbeats are 200 ms apart, and up to 1 s in large clusters; suspicion is later by the difference.
+
+| event | reaction |
+| --- | --- |
+| The connection closes | The worker releases those queries; the coordinator starts a new attempt on replicas |
+| No message for `cluster.suspicion_timeout` | New work avoids the worker. A query moves if replicas allow it, unless it is delivering a deferred result |
+| No message for `cluster.lease_timeout` | The connection is closed |
+| A worker cannot reach another for twice the suspicion timeout, or six times on a new or idle connection | Queries move under the same rule; the others wait for the lease timeout. Until a probe succeeds, work avoids the end of the link that has more broken links, or that a third worker cannot reach |
+| A worker cannot reach the one that has rewritten a file, by a probe of 2 s | The change chooses other receivers, or another holder rewrites the file |
+| The root task cannot spill | If no row is delivered, the query runs again with the root's steps on one worker |
+| A relay does not acknowledge a release in 1 s | The coordinator releases that row directly. A worker also asks every 2 s whether its older attempts still run |
+| A worker joins a running cluster | It takes its share of splits gradually, over 40 s, where a replica can do the rest |
+| A worker gets SIGTERM | After 1 s, an attempt leaves it if it waits for its client or keeps its complete splits. With an idle client, it resumes only at the next fetch (`ShutdownHandover`) |
+| Two workers of a rack are absent | Retries avoid the whole rack where replicas allow it |
+
+`PlanExecution` is the state machine of one stage: the plan of the result, or of an image. It runs in its query's `EventQueue` on
+an injected `EventClock`, and holds no thread while it waits. `AttemptPlacer` chooses an attempt's workers, and `AttemptLauncher`
+runs it. `ControlSimulationTest` runs all of this from a seed, with 1,000 workers.
+
+`FailureRule` maps the error of an attempt to an action. A query fails once it has used both the attempts and the time of one row:
+
+| error | action | attempts | time |
+| --- | --- | --- | --- |
+| `BUSY` | Queue again | Any | Any |
+| A file has no live copy | Wait, also while queued | None | 16 s |
+| `WORKER_LOST` | Retry, with a doubling backoff | 8 | 16 s |
+| A worker lacks a file | Avoid it | 4 | 16 s |
+| `DATA_CORRUPT` | Avoid the worker, which withdraws and repairs its copy | 3 | 16 s |
+| `DISK_FULL` | Avoid the worker | 4 | None |
+| A lookup times out | Avoid the worker | 2 | Until the query is `lookup.timeout` old |
+| The store refuses a lookup | Avoid the worker | 2 | None |
+| Any other | Fail | 1 | None |
+
+All stages of a query share one `RetryBudget`, and new rows refill it. A failure more than 30 s after the last of its row starts
+the count again, at most seven times. If a worker is absent when a row with "avoid" is used up, the query waits up to 16 s for its
+return, which permits one more attempt. A query also fails if it needs a link that has been broken for 16 s.
+
+`WorkerHealth` holds a coordinator's absences and faults, which expire after 30 s. A retry avoids the workers on which any query
+has had the same error, the latest first, as far as replicas allow. A loss alone blames no query. A worker whose heap is about to
+run out names the attempt that allocates it (`HeapMonitor`), and only that query fails with the worker.
+
+Every message names its attempt, so late rows cannot reach another one. A result has a *checkpoint*: the rows from which another
+attempt is certain to continue. `Determinism` derives it from the plan: all rows of a
+[streamed result](../docs/results.md#delivery-modes), all but the last tie of a sort with lookup columns, and none of a deferred
+result, except the complete ranges of a sort. The spool withholds later rows, and a retry truncates them. `TieBreaker` gives a
+final sort further keys; no other plan changes.
+
+`RowLedger` holds the count and a hash of the spooled rows of each sequence: a split, another branch of a union, or the whole
+result. A new attempt skips complete splits, and its first rows of every other sequence are dropped if they have that hash. When
+withheld rows fill the spool, `SpoolTarget` has the workers exempt the attempt from preemption, and then releases them. A hash
+that differs after that is `WORKER_LOST`.

@@ -61,3 +61,48 @@ own set. A packed list in the plan, shared by the tasks, is untried.
 
 A query's control flow blocks a platform thread, so a backlog of thousands had as many. A query now takes a start permit before
 its thread. It cannot simply take its run permit first, because its subqueries need run permits too.
+
+## The shares at cluster version 10
+
+| resource | limit | how it is shared |
+| --- | --- | --- |
+| Planner | Threads, from `node.cpu_count` | Statements that were last planned within 20 ms, other statements, and those over 32,768 characters have separate threads. An [overload](../docs/workloads.md#overload-and-starts) refuses statements before they are planned. Planning stops when its client leaves, or as `QUERY_TIMEOUT` after 1 min |
+| Running queries | `coordinator.running_small_queries` (interactive), `coordinator.running_large_queries` (batch) | A fair queue by scanned rows. An interactive query that enters it more than 3 s after its start precedes the others of its application. Users and applications within their share start at once, up to twice the limit. For 20 s after an interactive query is rejected by a worker or exceeds 10 s, a third of `coordinator.running_small_queries` run. A query that waits for a [slow lookup store](../docs/lookup-tables.md#slow-and-throttling-stores) does not count |
+| Open queries | `query.max_open_count` | Headroom |
+| Large results that are not yet spooled | `query.max_export_count` | Headroom |
+| Statements, plans, and Flight and PostgreSQL requests | `query.heap_limit` | Headroom. A statement is charged for its expanded terms and constants while it is planned. A finished query keeps only a summary of its plan. One that needs half of the limit is `MEMORY_LIMIT_EXCEEDED` |
+| Spool | `spool.memory_limit`, `spool.disk_limit` | Headroom. Small results need no disk |
+| HTTP buffers | `http.buffer_limit` | Pages get 3MB each from half of the limit, with headroom, and 128KB otherwise. Above half, request bodies over 64KB are `BUSY`. PostgreSQL rows above 500KB wait for a share of a third of the limit, which each holds until it is sent or its client has stalled for 5 s. At the limit, the most stalled connection is reset; an HTTP fetch can be repeated |
+| Flight buffers | A quarter of `node.memory` | Headroom. Beyond a third of `http.buffer_limit`, a stream whose client does not read holds one batch. See [Flight SQL](../docs/flight-sql.md#results) |
+| HTTP, PostgreSQL and Flight connections | `http.max_connections` | A new connection closes the least active one; those with an open Flight call come last |
+
+*Headroom*: to take more, a query must leave free an eighth of what its user holds plus a sixteenth of what its application holds,
+divided by the priority. One application can therefore fill about 84% of a limit, and freed space goes to those that hold the
+least. Batch work also leaves a tenth of the limit free.
+
+Outside the spool's limits, a Flight stream holds its current batch and 2MB for the socket, or 16MB while all streams together
+hold less than 1/128 of `node.memory`.
+
+## Dashboards beside overloads
+
+[`benchmarks/isolation/run.py DATA --seconds 6`](../benchmarks/README.md#isolation), with all clients as one user. This is one run
+of 300 dashboard queries for each figure, on 24 cores of a machine that other work shared (load average 19 to 30).
+
+| load | p50 before / beside, ms | p99 before / beside, ms | ratio | failed dashboards | the load's requests |
+| --- | --- | --- | --- | --- | --- |
+| none | 16 / 12 | 28 / 18 | 0.7 | 0 |  |
+| backlog | 10 / 9 | 17 / 50 | 2.9 | 0 | 2000 admitted |
+| varied-backlog | 8 / 7 | 12 / 49 | 4.2 | 0 | 2000 admitted |
+| cheap-backlog | 7 / 5 | 10 / 29 | 2.8 | 0 | still submitting |
+| huge-lists | 6 / 12 | 16 / 167 | 10.3 | 0 | 6 admitted |
+| finished-lists | 6 / 7 | 13 / 27 | 2.1 | 0 | still submitting |
+| slow-plans | 6 / 6 | 8 / 11 | 1.5 | 0 | 100 admitted |
+| abandoned-sorts | 6 / 6 | 9 / 127 | 13.7 | 0 | still submitting |
+| full-spool | 7 / 7 | 10 / 35 | 3.7 | 0 | 40 admitted |
+| abandoned-exports | 6 / 8 | 8 / 25 | 3.2 | 0 | 452 admitted, 1548 BUSY |
+| regular-expression | 5 / 6 | 7 / 19 | 2.6 | 0 | 1 admitted |
+| unread-sockets | 5 / 5 | 8 / 11 | 1.4 | 0 | 400 opened |
+| idle-sockets | 6 / 5 | 14 / 54 | 3.8 | 0 | 5000 opened |
+| partial-bodies | 5 / 8 | 9 / 30 | 3.2 | 0 | 300 opened |
+
+Lists of 100,000 values cause collector pauses on every node. The first sort also builds the images of further dimension columns.

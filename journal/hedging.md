@@ -61,3 +61,33 @@ thread wake-ups 30%. None of that was reduced.
 
 Every node kept each finished attempt's stream table for 30 s. Dropping it after the last end marker took the survivor space from
 3 or 4 MB to 1 or 2; the pauses varied too much to show a gain.
+
+## The rules at cluster version 10
+
+An attempt is one try to run a plan on one layout. Workers retain a copy of what the tasks of an interactive attempt send: up to
+32 MB or 1/64 of `worker.memory_limit`, until the release or for 15 s. When a worker is late or fails, the coordinator starts a
+backup attempt beside this primary one. `BackupLayout` derives its tasks:
+
+| task of the primary attempt | in the backup |
+| --- | --- |
+| A scan on the replaced worker | The other holders of its splits scan them |
+| A relay, reducer or single task on that worker, or one that depends on its rows | Runs again, on another worker if need be |
+| Any other task that feeds those | Replays its retained output. A scan without one runs again |
+| The rest | Take no part |
+
+Each attempt has its own streams and its own root task, which holds back up to 256 KB of output. The first root that finishes, or
+that has more output and whose scans have all ended, commits; the other attempts are released. So a result never mixes two
+executions of a task.
+
+| decision | rule | class |
+| --- | --- | --- |
+| An attempt is late | Half of the coordinator's children have finished their scans at time `t`, and there is no result after a further `t / 2` plus three times the usual remaining time of that statement shape, or 10 ms if that is more | `HedgePolicy` |
+| Who is replaced | The workers whose scans have not ended, whose rows do not arrive, or that do not respond. If there are none, every relay, reducer and single task moves | `AttemptRace` |
+| A worker is lost, rejects its tasks, or fails on its disk, a file or a lookup | A backup starts at once. After three backups, the whole attempt is repeated | `AttemptRace` |
+| Budget | `query.hedge_budget` percent of the attempts, plus a burst of 100; a backup that commits counts half. The delay grows up to eightfold as the burst is used up | `HedgePolicy` |
+| A backup has committed | Interactive queries avoid the replaced worker for as long as that attempt took, and eight times as long, up to 20 s, each time it is late again within 30 attempts of its return. At most 1 + 1/16 of the workers are avoided | `StragglerPenalties` |
+
+A backup needs memory and spill space beside its primary attempt. So a query that starts again for lack of either has no further
+backup, and one that exceeds a limit beside a backup starts again. Batch queries, image builds (subqueries included) and
+`EXPLAIN ANALYZE` have no backups. `zaffre_backup_attempts_total` and `zaffre_backup_commits_total` count the backups of a
+coordinator.

@@ -40,3 +40,28 @@ The wrong guess was that the backlog forms before the workers. On two cores, the
 
 The capacity was not measured by itself, so the surge is only about 1.6 times what the cluster completed. Before these changes, a new cluster had 7.2 s and refused 173.
 The refusals that follow the first one in a cold start may be due to the new rule, which then cuts the backlog at once. That was not separated.
+
+## The thresholds at cluster version 10
+
+*Interactive* queries have their own queue, go first on workers, and have a reserved share of each resource. All others are
+*batch* queries. A query is interactive if it expects at most 100,000 result rows and scans at most three times as many rows as
+the 75th percentile of recent queries, or at most 500,000 for each worker. A row that a comparison with a literal is expected to
+reject counts a twentieth. A backlog or a high rate of one application hardly moves that percentile. For a coordinator's first few
+dozen queries, the limit is 5M rows. A worker demotes an interactive query that takes far more CPU than its rows suggest.
+
+## Overload and starts
+
+A burst of interactive queries, or a stall as after a start or the loss of a worker, only makes them queue, for up to a quarter of
+`coordinator.max_queue_wait`. An *overload* begins at the first refusal, or when a backlog keeps growing for 0.3 s although
+queries end as fast as before. Until 2 s after its last refusal, a query is `BUSY` if it would take longer than twice the usual
+response time plus a 200th of `coordinator.max_queue_wait` (0.3 s). The workers stay busy, since as many queries as
+`coordinator.running_small_queries` are always admitted. Users and applications with less than half of the mean demand are exempt.
+The same rules bound the wait for the planner.
+
+Beside interactive queries, `coordinator.running_large_queries` batch queries run at first. A small cluster raises that to its
+full limit over 10 s, and halves the excess whenever interactive queries fall behind. Builds of table images have their own queue.
+
+After its synthetic `node.warm_up`, a restarted coordinator runs samples of the interactive statements that its clients had
+repeated: for at most that time again, and 1,000 runs. That compiles their code, and loads their images, columns and lookup rows.
+It is ready afterwards, or at the first query of a client. The statements run as their users, in a default session, and their rows
+are discarded.

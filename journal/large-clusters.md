@@ -139,3 +139,39 @@ Not tried, in the order of their expected gain:
    on 30 workers. Packet loss is my guess; it was not measured.
 4. Check the lookup version beside the scan. D3, which waits for it and for the store, has a p50 100 ms above D1's at 1,000.
 5. Scan each small query on half of the workers. It would halve the fixed costs, but needs twice the column cache.
+
+## The design at cluster version 10
+
+A coordinator numbers its workers in a `ClusterView`. A worker fetches each view once, so a query's messages hold no addresses. A
+scan names each remaining part of its table by the id of a `PartPlacement`, whose files a worker fetches once for all table
+versions and views. `ReplicaIndex` keeps each worker's difference from its assignment, so a [report](../docs/storage.md#replicas)
+costs what it changes. `WorkerGrid` cuts the view into `exchange.fan_in` rows, and each query draws a column.
+
+| traffic | route |
+| --- | --- |
+| Start, progress and release | From the coordinator to the query's column, one worker in each row, and on along the rows |
+| Partial aggregates, top-N rows and sorted runs | The reverse; the workers of the column combine or merge their row's |
+| A partitioned aggregation or sort, above `exchange.max_partitions` workers | Along the row to a relay, which combines, then along the relay's column to the reducer. The number of relays and reducers follows the estimated rows |
+| The rows of a large unordered result | From each worker straight to the coordinator |
+| Heartbeats and failure reports | From each worker straight to each coordinator |
+
+So a coordinator exchanges a query's messages with at most `exchange.fan_in` workers, and a worker with its row and its column. A
+cluster of up to that many workers is flat, and one of more than its square gets further levels.
+
+In a tree, a packet costs more than a small task. So small queries that start together share their relays, and their messages wait
+up to `transport.batch_delay` for each other. A coordinator sends them once no other query is being planned, and a worker once its
+short tasks are done. Workers report how long their scans take, and one that takes 20% longer than the median is spared relaying
+where the grid has another choice.
+
+A hash exchange whose keys include the hash columns of its largest scan has its reducers on the workers that read those buckets
+(`BucketShuffle`). Each attempt decides this from the files' readers, and otherwise shuffles.
+[Distributed plans](../docs/architecture.md#planning) has the rules.
+
+An interactive attempt whose root has the end markers of all tasks gets no release. Each later start and heartbeat response has a
+bitmap of such attempts (`FinishedAttempts`), by which a worker frees their retained output. A satisfied limit, a failure, a
+backup or a request for statistics needs a release.
+
+A waiting task and a rejection cost something on every worker, so attempts wait on their coordinator (`AdmissionQueue`). It runs
+`coordinator.running_small_queries` and `coordinator.running_large_queries` at a time, and more in a small cluster. An attempt
+releases its permit when it waits for its client or the lookup store, or after 10 s. [Sharing a cluster](../docs/workloads.md) has
+the policy: `FairQueue` orders whatever waits, and `UsageLedger` divides whatever is held.

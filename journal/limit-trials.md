@@ -52,3 +52,23 @@ files of 5,000 rows, so D4 had `LIMIT 1`. Three hundred workers exceeded the tes
 | `SELECT * ... LIMIT 10` | 1 | 1 |
 
 D4's second worker runs the final sort and the lookups, probably because the layout moves those away from a worker whose scans have lately been slow.
+
+## The rules at cluster version 10
+
+A `LIMIT` and `OFFSET` of up to 100,000 rows and 2 MB first runs as a *trial* on a part of its table. If the trial fills the
+limit, that is the result. Otherwise its rows are dropped, and a larger trial follows, and at last the whole scan.
+
+| query | a trial reads |
+| --- | --- |
+| Without `ORDER BY` | The first splits that should have four times the rows needed |
+| With an `ORDER BY` that starts with columns of the table | The files whose bounds sort first, and of those only the rows that sort before every other file |
+
+A trial is skipped if the files overlap so much that it would read over 60% of the splits, or over 65,536. Files of the tail and
+of overlapping loads are read too, if their bounds sort early enough.
+
+A file that spans two stores has the late times of one and the early times of the other, so the manifest also records the bounds
+of each range column at the least and the greatest value of the previous one. A file that lacks them costs at most one needless
+read.
+
+A query has the [class](../docs/workloads.md#query-classes) of its first trial, and becomes a batch query if later ones are too
+large for that class.

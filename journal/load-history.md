@@ -75,3 +75,23 @@ separates the two: an older file is tested for overlap, and a newer one only for
 - The modification time alone was not enough for earlier releases: a copied or touched file of a compacted append was stored twice. A newer file that
   overlaps now has up to 64 rows searched in the overlapping data files. Refusing every file within their bounds was rejected, as it would refuse all
   later appends to a table without a time column. The search misses only a file whose sampled rows were all deleted.
+
+## Costs, and tables without a history
+
+The history takes about 190 bytes for each file on the disks of the coordinators and the voters, and no heap between loads. With
+two million files in it, the lookups and the update took 3 ms for an append of one file, and 0.9 s for one of 2,400
+(`LoadHistoryBenchmark`: medians of 41, without disk I/O, on three cores of a shared machine).
+
+Stored formats 3 and 4 recorded no source files. In a table that was converted from them, an exact repeat of an append of
+`64e145e1` is still recognized: by its id, or if its rows are complete and were not merged with others. A request id of `72eaf68`
+is refused. These files are ambiguous, and all others count as new:
+
+| file | condition |
+| --- | --- |
+| Any | Alone or with the source's other files, it has the names and contents of an earlier append; or it has the row count and the column bounds of an earlier data file |
+| Any | One of up to 64 evenly spaced rows equals an earlier appended row, or one of an imported file with its name |
+| Last modified before the conversion | Its column bounds overlap those of earlier appended rows, or of an imported file with its name |
+
+Each data file has a `Lineage`, a superset of the source numbers with rows in it. A rewrite takes the union of its inputs, and a
+delete adds the lineages of the files that lost rows to the history. So a source is intact, gone, or ambiguous. A column in which
+an earlier release stored a number outside its type is widened to hold it, up to 38 digits.

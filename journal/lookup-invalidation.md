@@ -102,3 +102,52 @@ misses more keys than the limit waits with the analysts; ordering the queue by e
 
 One run of 60 s from empty caches on the live simulator: 554 dashboards were refused in the first 50 s, and the last 10 s had a p50 of 27 ms and a p99 of 192 ms.
 The store served 44M keys, and only 4% of the rows missed, so this does not show a cache that mostly misses.
+
+## The rules at cluster version 10
+
+Two workers pull the store's stream of changed keys, and relay it through a tree (`lookup.change`). A pull is also a barrier: a
+cached row serves a query only behind one that was sent after the query began. Each worker keeps a position at a second parent, so
+losing one empties no cache. `KeyRouter` sends each missing key to its owner, which answers like a query, behind its own barrier,
+so falling back to the store is always right. `ShardQueue` limits bulk requests by latency and throttling. See
+[Lookup tables](../docs/lookup-tables.md).
+
+A barrier counts from the query's submission, and the coordinator starts it before planning. A worker that misses many keys copies
+all rows that the cluster has read, along a tree whose root collects them from the owners.
+
+A query never sees a value that was superseded before the query began. Lookups are read-committed and not a snapshot, so a change
+during the query may or may not show. Within a query, a worker requests a key once, unless the row changes or the cache has no
+room. Where the plan repeats one join of the SQL text, as for two references to a `WITH` query, every copy sees the same row for a
+key. One worker stores the rows that those copies look up. Above an eighth of `worker.memory_limit`, they are read from disk. If
+they are many and the `WITH` query aggregates or limits them, only its result is stored. If computing that result fails on a
+value, the query runs again with the filters and columns of each reference.
+
+Workers cache found and absent keys between queries. Two of them follow the store's stream of changed keys, and pass it on to the
+others, with the new rows if those are small. A cached row serves a query only behind a *barrier*: a request for all changes so
+far, sent after the query was submitted. Concurrent queries share barriers, and scan while they wait, so a query takes at least
+one round trip to the store. For a repeated interactive statement, the coordinator starts it before planning. A query that has
+queued usually needs no barrier of its own. A worker's first query of a table takes one more, to open the stream.
+
+Each key has one *owner* among `lookup.owner_count` workers (8), which reads it from the store and serves it to the others. So the
+store's load follows the new and changed keys, and not the number of queries or workers. A restarted owner first asks its peers.
+Workers read from the store themselves if the owner does not answer within half a second, or the store leaves the owner unanswered
+for a second (both longer while barriers or several owners are slow). They also do if rows exceed 1 KB, or if the store has no
+stream. Interactive queries also avoid an owner that has a backlog of over a second.
+
+A worker that has missed 32,768 keys copies all rows that the cluster has read, so that its queries soon wait for no owner. One
+worker collects them from the owners, and the others copy them along a tree, at about a million rows a second on each link. They
+then ask their parent for new rows four times a second, until a minute passes without a miss. Only rows of 8 bytes are copied, and
+only until the cache is 85% full, so a copy evicts no row of its table. Once a copy is complete, an interactive query reads up to
+256 missing keys of a batch from the store itself, and not through their owners.
+
+Filling empty caches can saturate the store. With 20M profiles in one Redis, the `steady` benchmark needs over two minutes, during
+which exports wait and dashboards with lookups take about 100 ms. In its first 30 s, dashboards take seconds, and some are
+refused. After a gap, a query takes two or three round trips to the store until the caches have refilled.
+
+The cache is 17% of `worker.cache_limit`, which holds 20M small rows on a worker with 4 GiB. A row takes 8 bytes if its key is an
+integer below about 2^49 and its columns are a few small numbers or strings with up to 8,192 values. Queries that read different
+columns of that kind share one entry, so a worker may also fetch columns that only an earlier query read. Any other row takes 16
+bytes or more for each set of columns.
+
+The simulator's `lookup_simulator.update_rate` adds one unit to the last integer or decimal column (up to 18 digits) other than
+the key, so an outdated row has a smaller value. Rows are drawn with the skew of the generated sales' customers. Every shard gets
+one request from each owner that misses its cache in a query.

@@ -96,3 +96,49 @@ behind the merge, which then took 10 ms of a bucket's 88 instead of about 1. On 
 
 `benchmarks/layout.sql` now has the hash view for D2. It puts that view on 16 workers and their replicas, and on a small cluster D2 reads from every
 worker, where the range layout reads from one.
+
+## The rules at cluster version 10
+
+| case | what happens |
+| --- | --- |
+| The key is renamed, is the other side of an inner join's equality, or passes a `UNION ALL` | The exchange stays local |
+| The key is computed or cast, or an append has widened its column | An ordinary shuffle |
+| The tail, the other inputs of a union or join, and the base rows that a view does not cover | Each row is sent to the reducer of its bucket. Above `exchange.max_partitions` workers, other inputs are first combined in each grid row |
+| A worker is lost, or a backup attempt replaces it | Another holder reads its buckets |
+| A bucket's files are on different workers, as during a move | The worker that reads most of them has the reducer, and the others send their rows to it |
+| Most rows have no bucket, or more than `exchange.max_partitions` workers read rows of other workers' buckets | An ordinary shuffle. Each attempt decides this, so a cached plan stays valid |
+| Fewer than about 1,700 groups for each worker | The groups are gathered by one task, which is cheaper than a task on each worker |
+
+A worker's scan tasks start in different buckets. Tasks that share a bucket each form most of its groups, so a bucket is divided
+only from 32 rows for each group and task, or from 3.2M rows for each task. To use every core of a worker for a smaller
+aggregation, set `bucket_count` to the cluster's cores. A lost worker's buckets go whole to other holders, so more buckets also
+spread that load better.
+
+`CostModel` estimates CPU time from rows, distinct keys and the workers of the pruned scan.
+
+| decision | usual outcome |
+| --- | --- |
+| Look up each row, or aggregate by the lookup key first | Aggregate first if the rows of a key are on one worker, if the keys are few, or if the query groups by the key and the lookup filters little. Otherwise look up first: a cache hit costs less than exchanging a row |
+| Merge local groups on their workers, or gather them | See above |
+| Which [view](../docs/views.md) answers a query | The one with the cheapest scan and joins |
+
+The model expects lookups to hit the workers' caches. With a store that allows no [caching](../docs/lookup-tables.md), looking up
+first requests a key once for each worker.
+
+A query whose scans touch few workers has its single tasks on those workers, and its reducers too up to 400,000 rows for each. The
+dimension columns of up to 100 top groups are fetched by each task that ranks groups, so that its rows go straight to the
+coordinator.
+
+Several rewrites need a join key without duplicates: fetching columns after an aggregation or top-N, dropping an unused
+`LEFT JOIN`, and some uses of views. A key's image shows whether it has any. Until that is built, the planner assumes a key to be
+unique if its estimated distinct values are over 90% of the rows, and the table has at most `planner.shared_image_row_limit` rows.
+The image is built before any other part of the query runs. If it has a duplicate, the statement is planned again, which costs a
+few milliseconds once for each table version and coordinator. Writes assume nothing.
+
+A filter on a dimension's long strings runs in one of three places:
+
+| case | who tests the strings |
+| --- | --- |
+| The fact rows are in hash buckets of the join key | Each worker tests the dimension rows that its own buckets match, once |
+| A selective filter, and each worker has at most twice as many fact rows as the dimension has rows | One scan of the dimension, whose matching keys are broadcast |
+| Otherwise | Each worker tests the rows that it matches, once, and the whole dimension when those reach a quarter |

@@ -64,3 +64,39 @@ The first query takes 1.6 to 2.5 s, for class loading. Without the tree cache, q
 
 - Shared evaluation of a `WITH` query that is used twice. Its references are made repeatable instead; see
   [query-shapes.md](query-shapes.md), which also has the results of TPC-H.
+
+## Rewrites and their thresholds at cluster version 10
+
+- The largest table probes. Selective joins come first and lookups last.
+- A build side that is a table uses the table's shared image, with its filter applied to the image's rows. Any other build side
+  gets a private image.
+- A join is hash-partitioned instead if its private image would be large and the other side has at most twice as many rows for
+  each worker, up to 64 times; only twice in all if the build side has a filter without statistics. If its rows are streamed to
+  the client, the image must be 50 times as large, because such a result starts later.
+- A join is also partitioned if its image is estimated to exceed `broadcast.max_size`. If an image proves too large, or the query
+  exceeds its memory before a row is delivered, it runs again with every large join partitioned. Joins without an equality are
+  always broadcast.
+- A partition whose build side exceeds an eighth of `worker.memory_limit` is split on disk. All rows of one key meet in one task.
+- The minimum and maximum of a subquery's result skip the splits of the table that it is compared with, as in
+  `sale_date > (SELECT max(sale_date) - 7 FROM sales)`. So do the keys of a small filtered dimension, such as a calendar.
+- Grouping sets and computed group keys are applied to finer groups instead of rows, where those are few.
+- `DISTINCT` aggregates with many values each scan their input, if that has only simple filters and shared images.
+- If a key is [unique](../docs/architecture.md#planning), columns that a query only carries are fetched after its aggregation or
+  its `LIMIT` of up to 10,000 rows. Left-joined lookups move after such a limit too.
+- An aggregation above a lookup join first groups by the lookup key, if that [costs less](../docs/architecture.md#planning).
+- An input that is aggregated or gets a private image is first reduced to the keys of a filtered table on the other side of its
+  join, if that is estimated to keep at most a quarter of them. If only the other side's joins with dimensions are that selective,
+  they are evaluated once more to get the keys.
+- Up to 10 rows of a table fetch their matches by a scan, if the shared image would exceed 1GB.
+- A filter on long strings of a large dimension runs as a scan of its own when many rows probe, and gives a private image of the
+  keys that pass.
+- `IN` and `[NOT] EXISTS` of a larger table mark the rows of the dimension's shared image, on up to 16 workers.
+- A scan below `ORDER BY ... LIMIT` of up to 10,000 rows reads the most promising splits first, and skips the splits and rows that
+  cannot enter the result, if the first key is an integer, a date, a timestamp or a decimal of up to 18 digits.
+- Windows and aggregations reuse the partitioning of their input, and windows its order.
+- A window that only aggregates whole partitions of 1,000 estimated rows or more becomes a join with their totals.
+- A bound of up to 1,000 on a rank, as in `DISTINCT ON`, drops rows before they are exchanged and sorted (`RankFilter`), if each
+  worker is estimated to have 8 rows for each one within the bound.
+- Up to 50,000 estimated groups are merged in one task; more are partitioned by hash.
+
+Percentiles sort only the distinct values if those are few, unless the query also has `DISTINCT` or other ordered aggregates.

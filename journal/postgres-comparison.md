@@ -10,7 +10,7 @@ did not equal its text, and an ambiguous name took its first match.
 
 `PostgresDifferentialTest` evaluates each expression with every pair of 14 column types and 7 untyped literals: 29,211
 combinations and 753,801 rows, of which PostgreSQL gives 157,480 a value. Types and texts must be equal, or both engines
-must fail. Every other row needs a `DocumentedDifference`, whose quotation must be in `docs/sql.md`.
+must fail. Every other row needs a `DocumentedDifference`, whose quotation must be in `docs/types.md`.
 
 A query for each row would take too long for the suite. PostgreSQL evaluates all combinations of an expression in one call,
 and Zaffre binds one parsed tree for each combination and runs the kernels directly. Both go row by row only after an

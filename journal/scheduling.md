@@ -109,3 +109,24 @@ Completions in 120 s at `3ba446a`, and what bounds them:
 | Analyst | 1,072 | 44 | The clients. Page sizes are log-uniform from 100 to 10,000, so a row is 0.00215 pages on average. A mean result of 46,400 rows is then 100 pages, or 20 s, and 180 clients average 1,080 with an engine that takes no time |
 | Fast export | 79 | 1 | CPU: each client read 2.2M rows/s, against 15M alone |
 | Slow export | 0 | 1 | The clients. At 10,000 rows/s only an export below about 1.6M rows, one in eight, can end within the run. Any engine averages at most 2, and none can exceed 16 |
+
+## The weights at cluster version 10
+
+`TaskScheduler` runs slices of 10 ms, or of 1 ms while an interactive query waits, on one thread for each core. It divides the CPU
+by weight down a tree (`FairQueue`), among the branches that have work:
+
+| branch | weight |
+| --- | --- |
+| [Class](../docs/workloads.md#query-classes) | 16 for interactive queries, 16 for builds of a table's image, 1 for batch queries. Interactive queries get 0.75 while their queue has had a backlog for 90% of the last seconds |
+| User | The `priority` of the user's resource group |
+| Application | 1; 0.25 for a batch query whose rows leave as they are scanned, so that sorts and aggregations finish first |
+| Level | 8 for the lowest level that has work, 1 for each other. A query moves up a level whenever its CPU time on the node quadruples |
+
+Within a level the oldest query runs first, for up to 5 s of CPU. Interactive queries also go first on the network and in the
+lookup queue. An operator whose cost for each row is unbounded, such as a regular expression, gets batches that are sized by its
+measured time and memory (`SliceSizer`), so it yields about every millisecond.
+
+While a node has had interactive work in the last 2 s, batch tasks leave a fifth of its threads, rounded down. For 8 ms after an
+interactive task was queued they get only a quarter, and at least one, unless such bursts fill over half of the time
+(`BatchThreadLimit`). The network, planning and lookup threads then find a core at once. On a coordinator, `InteractiveLoad` tells
+an [overload](../docs/workloads.md#overload-and-starts) from a burst or a stall, and sets the number of batch queries.

@@ -66,7 +66,7 @@ One worker with 4 GB, files in the page cache. The first two rows are from an ov
 | Compaction instead of gathers; 16 reads before a full cache admits a chunk | S3 730 to 338 ms. Admission at the second read had spent 5% in `malloc` and `madvise` |
 | With the packed lookup cache, on an idle machine | Core ratio 1.91 |
 | Files stay open between chunks | Removes `open` and `close` for most chunks; they were 8% of D1 |
-| All changes | See [scaling](../docs/scaling.md#one-cores-share-of-60-tb). The largest single costs are the lookup cache's random access (13%) and `preadv2` (7%) |
+| All changes | Core ratios of 1.28 and 1.51 without cached aggregates, and 1.23 and 1.78 with them (120 s each). The largest single costs are the lookup cache's random access (13%) and `preadv2` (7%) |
 
 ## Decisions
 
@@ -79,3 +79,41 @@ One worker with 4 GB, files in the page cache. The first two rows are from an ov
   for derived chunks and for aggregates. Its first version had one slot for each key: two colliding keys erased each other forever.
 - **Not built:** membership filters (S4 already costs 0.9 ns a row), shared scans, and deriving chunks in the background for splits
   that a worker holds but does not usually scan. A hedge's first use of such a split pays the probes.
+
+## The details at cluster version 10
+
+| values | encoding |
+| --- | --- |
+| Integers, decimals, dates, timestamps | Bit-packed offsets from the block's minimum, divided by their common step |
+| Floating-point numbers with up to 6 decimal places | Scaled to integers, without loss. Others keep their bits |
+| Strings, up to 16,384 distinct in a chunk | A sorted dictionary and bit-packed indexes |
+| Other strings | LZ4 for each block, which is decompressed when one of its rows is read |
+
+comparisons with literals, `IN`, `IS [NOT] NULL`, `AND` and `OR`. A coordinator has the statistics of each file and of a sample of
+the splits. It [prunes by them first](../docs/storage.md#pruning), so a worker reads only the indexes of the remaining files, and
+it estimates the rows of a scan from them. The sample has about 8,192 splits, and fewer above 24 columns, down to 32.
+
+Within a split, comparisons of integers, string equalities and NULL tests run first, on the packed values, and skip blocks by
+their bounds. Every later condition and the output read only the blocks that still have rows. There are no membership filters: a
+lookup by an unclustered column reads that whole column.
+
+A task reads what the kernel has in memory itself. Any other read goes to an I/O thread, while the task prepares up to 8 splits
+ahead, or 2 in a batch query. Every read verifies its checksums.
+
+A node caches the indexes of its files, at 200 to 400 bytes for each chunk, in an eighth of its Java heap, and the bounds of
+filtered columns in a sixteenth. Beyond that, a scan reads and decodes the whole index of each of its files again, and once more
+for each newly filtered column.
+
+The column cache, 53% of `worker.cache_limit`, holds chunks in their stored form. A chunk enters it at its second read, or at its
+16th if the cache is full, so one large scan evicts nothing. Concurrent queries share cached chunks and the kernel's pages, but
+not a scan.
+
+An integer key keeps its row number when the dimension changes, so only the rows without a live match are probed again; other keys
+all are. A joined column is computed again if its dimension column has changed. Long strings are not stored; they are read by row
+number, and a recurring filter on them becomes a bitmap.
+
+If a key has several rows and the join also compares columns, as with `sale_date >= valid_from AND sale_date < valid_to`, the
+worker stores each fact row's one match. A batch in which a row has several is probed as usual.
+
+A search with `=` or `IN` in a column of many distinct strings, such as UUIDs, likewise stores a 24-bit *fingerprint* of each row.
+Later searches read those, and only the blocks of strings in which one matches.

@@ -67,3 +67,23 @@ With warm caches, a lone D3 takes one round trip (4.1 s), and at 20 a second p50
 **Open.** After that restart, with 2M profiles, D3 and D4 take 15 to 24 s at p50 for 30 s, and about 230 of them are refused. The restart is a gap, and until the next barrier,
 about 8 s later, queries share no rows. One worker sent 1.85M keys where its first warm-up needed 0.44M, and 256 requests in flight carry only 64,000 keys a second at that
 latency. The requests of those queries could be merged while they are queued.
+
+## The thresholds at cluster version 10
+
+A worker starts with `lookup.max_in_flight_requests` and `lookup.max_in_flight_bytes`, and lowers both for batch queries while the
+store throttles, or while even its fastest responses take twice their usual time plus 10 ms. Interactive queries have a reserved
+quarter and go first, until a join has requested 16,384 keys on that worker. It then gets seven of eight turns beside batch
+queries. A join of a repeated statement starts with the mean count of its earlier runs. Throttled requests are repeated one at a
+time, interactive ones first, and fail only if the store gives that worker no row for `lookup.timeout`.
+
+A query that has waited 100 ms for the store gives up its slot among the [running queries](../docs/workloads.md), so queries
+without lookups do not queue behind it. A worker that waits for the store gets no backup attempt, unless at most half of the
+query's workers wait, and for over 1 s plus four times the time of the others.
+
+After 64 failures without an answer, a worker's requests share one retry every 50 ms. Once any store has left a worker's requests
+unanswered for 1.5 times `lookup.timeout`, further lookups fail within a second, so that queued queries do not wait for a timeout
+each. Two lookups a second still go to the store, and its first answer ends that state. In a Redis Cluster, that state is separate
+for each set of primaries that a request needs. A quarter of `lookup.max_in_flight_requests` is reserved for requests that avoid
+the primaries of those in flight, so a silent primary does not block them. A limit of 1 allows one such request in addition. Such
+a query waits on its coordinator, and tries again when another query's lookups succeed, when it is `lookup.timeout` old, or as the
+one query a second that probes the store.

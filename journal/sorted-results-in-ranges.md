@@ -55,3 +55,11 @@ E2 over 5.0M of 30M sales, on three clusters that ran alternately on the same fo
 | Ranges, and fewer packed keys | 731, 675 | 72, 84 | 2.06, 1.88 |
 
 Over 14.9M rows, `64e145e1` took 2,963 ms and 8.9 s of CPU, and the last build 1,791 ms and 5.6 s.
+
+## The sizes of ranges at cluster version 10
+
+The first range has about 250,000 rows. Each later one has four times as many, up to one second of `spool.background_rate` or a
+twelfth of the result, whichever is more. Users share that rate by their priorities. The ranges may scan at most half of the rows
+twice, plus 16 for each result row; once they have used that up, the next range is the last. An aggregation or a subquery in the
+input would run again for each range, so such a sort has none. A query's progress counts the splits of the whole scan, in
+proportion to the ranges that are done, and a drain does not wait between ranges.

@@ -67,3 +67,31 @@ By the sizes of its objects, a coordinator keeps about 2 KB for each file and 60
 256 MB (240,000 files, 14M to 57M splits) then needs 1.3 to 3.9 GB of heap, above the default of 2 GB; this is modelled. A selective
 scan still makes the coordinator prune all splits. The effect of
 `storage.repair_rate` on dashboards is unmeasured.
+
+## The structure and its costs at cluster version 10
+
+| blob | content |
+| --- | --- |
+| Root | The schema, the table's properties, the workers of its buckets, and the ids of the other blobs |
+| Part | Up to 1,024 consecutive files with their workers, row counts and bounds. From 256 files on, a part ends with its partition |
+| Moves | The files that one drain, addition or rack repair reassigned. A part is rewritten once a quarter of its files have moved, or after 16 such changes |
+| Load history | The source files and request ids that the table has loaded |
+
+A coordinator keeps each part as arrays. Names and bounds stay compressed, column by column, until a filter needs them.
+
+A worker reports all of its files once for each connection, and afterwards only the changes. The coordinator keeps each worker's
+difference from its assignment, so it answers a report without visiting the other files.
+
+For each scan, the coordinator prunes by the bounds of parts, then of files, then of [sampled splits](../docs/storage.md#pruning).
+It starts tasks only on workers with remaining splits, and sends them ranges of splits for each remaining part. A worker fetches
+its files of a part when a query first reads that part, and again only after their holders have changed. Which workers are alive
+travels with each query, so a worker's loss or return, or a change of another table, invalidates nothing.
+
+| event | cost on the coordinator |
+| --- | --- |
+| A query | The remaining parts and files |
+| An append, a delete or a compaction | The changed parts, and the table's list of parts |
+| A worker's loss or return | That worker's files |
+| A round of compaction or repair | The tables that have changed, or have work left |
+| A drain or an addition | One pass over the resident arrays to choose the files; writes and messages only for those that move |
+| A start | Every part, and every worker's first report |

@@ -2,7 +2,7 @@
 
 ## Method
 
-[`bin/retail-cluster`](../docs/deployment.md#the-retail-workload-on-a-host-list) set up the clusters, and that section has the
+[`bin/retail-cluster`](../docs/bench.md#on-separate-machines) set up the clusters, and that section has the
 command of each measure. Each worker has 20M sales, one core and 4 GiB; 16 of the 1,000 shared two-core machines in pairs. The
 machines are virtual and share their hosts. Their traffic passes through a tunnel that uses their own cores, and the same work
 takes up to twice as long on one as on another.

@@ -70,7 +70,7 @@ Subtracting deleted rows would avoid that for `count` and exact sums, but not fo
 Units of 16 files' rows left a view with few groups one tiny file for each bucket and day once a day had 10M rows: 297 files of 800 rows in a
 scaled test. Neighbors are now merged up to four times that while their buckets are small. On the miniature that took the view by customer from 144
 files (12 units of 12 buckets) to 48 or 72, and makes a delete aggregate up to 24 days of it instead of 8. That cost is part of the 440,000 to
-540,000 rows for each CPU second in `docs/views.md`. Before the change, two workers on four cores reached 610,000 to 640,000; the two setups
+540,000 rows for each CPU second below. Before the change, two workers on four cores reached 610,000 to 640,000; the two setups
 were not compared with each other.
 
 ## Writing the states
@@ -87,3 +87,39 @@ layout directly would save perhaps a fifth there, and nothing measurable where a
   file. It now ends at the first failure after which its view has other usable states: 75 ms in the test.
 - Leaving out every unit without a live copy would send all queries to the fact table after an outage of all workers, or a coordinator's
   restart. A unit now stays if all of its fact files are unavailable too, and workers have 10 s to join a new coordinator.
+
+## Units and the cost of changes at cluster version 10
+
+A unit is one partition. Small neighboring partitions share one, up to the rows of 16 fact files, or of two for each worker if
+that is more; and up to four times that while each bucket of the view has less than a sixteenth of `file_rows`. So a query reads
+few tiny files.
+
+Up to eight units of a view are aggregated at once, if one would not occupy the workers.
+
+One coordinator merges the units of a partition in the background, every fifth of `storage.compaction_interval`. New groups are
+merged into a large unit once they are a tenth of it, so until then a group may have several stored rows.
+
+`benchmarks/view-changes.sh` ran three times on a 32-core AMD EPYC virtual machine. A coordinator and six workers shared 16 cores.
+The data was the miniature (192M sales of 96 days, 10,000 products) under `benchmarks/layout.sql`, with two replicas. CPU time is
+that of all nodes.
+
+| write | elapsed | CPU | rows for each CPU second |
+| --- | --- | --- | --- |
+| Replacing the last 8 days (16M rows), without views | 2.5 to 3.9 s | 18 to 26 s | 610,000 to 890,000 |
+| The same with the four views | 3.1 to 4.0 s | 30 to 36 s | 440,000 to 540,000 |
+| Creating the four views | 14 to 20 s | 133 to 179 s | 1.1M to 1.4M |
+
+The views take 108 MB beside the 3.1 GB of `sales`. With 1M products and 41,000 sales a day, they would instead keep 46 to 77% of
+the rows, and together take more space than the table: a view pays only if its groups have many rows.
+
+Under `bench steady`, the dashboard p99 of 10 s, in milliseconds:
+
+| period | duration of the write | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- | --- |
+| No write: the median of four periods, and the worst | | 47, 71 | 85, 161 | 52, 70 |
+| Replacing one day (2M rows) | 2.8 to 4.2 s | 61 | 195 | 112 |
+| Deleting one store's rows of a day | 1.8 to 2.3 s | 79 | 99 | 95 |
+| Replacing `product` with 1% of its rows changed | 4.6 to 8.2 s | 104 | 112 | 74 |
+| Appending 100,000 late rows every 10 s | 0.2 to 0.9 s | 89 | 87 | 67 |
+
+Each write has its worst period. Nine of the twelve are within twice the median without writes, and the others within 2.3 times.

@@ -55,3 +55,38 @@ A virtual thread that loads a class pins its carrier. If all carriers wait for a
 thread, nothing runs again. Loading the known classes early would leave every other lock that a static initializer takes, and
 256 carriers only made the deadlock unlikely. Nodes now run blocking work on a cached pool of platform threads, and
 `ArchitectureTest` forbids virtual threads in them.
+
+## The thresholds at cluster version 10
+
+`worker.memory_limit` bounds all queries together. The same policy applies to a resource group's `memory_limit`. A query's *fair
+share* is 65% of the limit, divided equally among users, then classes, applications and queries.
+
+| reaction, at this use of the limit | above its share | within it | interactive, within it |
+| --- | --- | --- | --- |
+| Flow-control windows shrink, and queries with slow clients spill after 1 s instead of 10 s | 50% | 50% | 50% |
+| Sorts, aggregations and joins spill | 65% | 70% | 85% |
+| A new query waits on its coordinator. After 10 s of that, further ones are `BUSY` | 70% | 75% | 97% |
+| A query that grows is paused. The youngest paused queries start again later, and the oldest goes on | 78% | 82% | 98% |
+| An allocation fails, and its query starts again later | 90% | 90% | 100% |
+
+That failure is final, as `MEMORY_LIMIT_EXCEEDED`, only if the query is alone or needs about 80% of the limit by itself. A sort or
+an aggregation whose client is idle moves all its rows and buffers to disk. An idle unordered export keeps the buffers of its scan
+until its coordinator suspends it.
+
+The image of a subquery counts as its query's memory while a task reads it. Between stages, it is only a file on its builder.
+
+The evaluators of all queries' expressions, with their compiled patterns, may use a third of a node's Java heap. Beyond that, a
+query starts again later, or is `MEMORY_LIMIT_EXCEEDED` if it alone needs over seven eighths of it. The arrays of joins and
+lookups take up to another quarter of the heap. As that fills, new joins work in smaller batches.
+
+`execution.spill_limit` bounds a node's spill files (`zaffre_spill_bytes`), and its last tenth is for users who hold less than an
+equal share. Spill files also leave 1 GB of the disk free, or a tenth of a small disk. A query that reaches either bound takes the
+space of queries that were submitted later, unless their user holds less; those start again. Failing that, it starts again later
+itself, or is `MEMORY_LIMIT_EXCEEDED` if it alone needs over 90% of the limit. A worker whose disk would be full without the other
+queries' files reports `DISK_FULL`, and replicas do its work. A worker does the work of such a coordinator.
+
+A query whose [deferred result](../docs/results.md#delivery-modes) exceeds the spool and is partly delivered is never restarted to
+make room. It has the interactive thresholds, may use all of both limits, and then takes the memory or spill space of any query
+that can start again. It is restarted only if queries of its own kind fill a limit. Until the restarted queries have ended, the
+use may exceed a limit by what they hold. Any other query whose client has been idle for 2 s is suspended once the workers have
+rejected a query of the same coordinator for 1 s, and continues at its next fetch.

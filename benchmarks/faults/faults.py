@@ -1,6 +1,6 @@
 """The faults. Each function injects one for about `seconds`, undoes it, and returns its labels for the history.
 
-A label is a kind, a target and a list of nodes, as in docs/guarantees.md.
+A label is a kind, a target and a list of nodes, as in docs/bench.md.
 """
 import contextlib
 import itertools

@@ -1,0 +1,58 @@
+# Runs of the fault audit with views and live profiles
+
+## The checker's tables and rules
+
+The audit adds tables of its own, named `audit_*`, and drops them at the end.
+
+| table | changes | reads |
+| --- | --- | --- |
+| `lifecycle` | Add, replace, append and drop | A query, `SHOW TABLES` and `EXPLAIN ANALYZE` |
+| `partitions` | Four concurrent clients append, delete and `--replace-where`. They also send earlier appends again, before and after their rows are deleted. | A scan, and a join to `store` |
+| `dimension` | Replacements with changed, deleted, new, returning and duplicate keys | Four joins to an unchanged fact table |
+
+Two further tables are read through materialized views: one whose partitions change, and one with a replaced dimension. Each
+change goes to a random coordinator, and after an error to the next. One append in three goes to two coordinators at once. Every
+coordinator is read right after each confirmation, and every 400 ms.
+
+`RecordedRowsTest`, `HistoryCheckerTest` and `TableHistoryTest` give the checker histories that break each promise.
+`FaultsCommandIT` is a short run in CI.
+
+Faults of the lookup store count as one if it serves for less than a second between them, but the earlier ones only from the
+query's submission. A Flight SQL stream cannot ask for a smaller batch, so `PAGE_TOO_LARGE` is a violation there, and so is the
+status `CANCELLED` for a stream that its client did not cancel. The audit's deferred results have a total order, so the checker
+does not permit `WORKER_LOST` for them.
+
+When the load ends, every open export is read to its end, so that unordered results are checked too. One more export then stays
+open and unread while the workers' gauges must be zero, so no other client may use the cluster.
+
+## Runs
+
+These runs had the `small` dataset, two coordinators, two replicas, 8 dashboards a second, 500 profile changes a second, and HTTP,
+CSV and Flight SQL clients. All but seed 103 had `benchmarks/layout.sql`. Up to three clusters shared six cores, so the runs show
+correctness and not latency. No row was wrong, no read or profile was stale, and no change was lost, partial or duplicated.
+
+| seed | commit | workers | faults | fault count | queries | table changes | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 101 | `eddec1cc` | 4 | Kills, SIGTERM, pauses, and old, empty or damaged disks | 17 | 15,567 | 2,062 | None |
+| 102 | `7cd67651` | 5; trees, every query hedged | The same and outages, overlapping | 21 | 13,002 | 1,033 | None |
+| 103 | `dc1ae20e` | 4 | Partitions, full disks, files damaged while in use, a full restart | 16 | 17,571 | 2,145 | 1 of `CHANGE_PROGRESS`: 16.2 s, when a worker was cut off 6 s after the full restart |
+| 104 | `2e0301ff` | 4; beside two other clusters | As 101 | 13 | 13,775 | 1,151 | 15 of `CHANGE_PROGRESS`. Dashboards had a p99 of 5.6 s without a fault |
+| 105 | `2e0301ff` | 4; beside two other clusters | Kills, pauses, old or empty disks and outages, overlapping | 26 | 12,745 | 635 | 9 of `CHANGE_PROGRESS`, with the same p99 |
+| 104 | `2e0301ff` | 4; alone, for 3 of its 5 minutes | As 101 | 11 | 10,986 | 1,802 | None. That p99 was 0.7 s |
+
+The [journal](fault-audit-of-views-and-lookups.md) has further runs with power loss, drains, layout changes and large sorted
+results. It also has the [runs on earlier commits](promise-audit.md), the defects that they found, and the
+[45-minute soaks](soak.md#on-eight-cores). The latest had no violation in 122,891 queries and 172 faults.
+
+- [Seed 71](bugs/worker-cut-off-from-peers.md#runs) fails with ten nodes on six shared cores. When a coordinator was cut off just
+  after their start, changes took up to 18 s. After all of them restarted under load in other runs, changes took up to 23 s.
+- When all nodes start under the full load without `node.warm_up`, the first dashboards take 5 to 22 s.
+
+## Power loss
+
+`benchmarks/durability.py` is a smaller client for crashes. It inserts and deletes batches under a materialized view, submits
+durable queries, and at the end compares the table, the view and each result with what was confirmed. On `7163a156`, two
+coordinators and four workers on separate machines lost their power and unsynced writes eight times in 330 s, three times all at
+once. All 2,076 confirmed writes and 230 durable results were intact, and 9 writes got no response. The three writers each waited
+60 s for those, so some faults met no write. Two loads failed without effect when they lost a worker with their source files. A
+third was confirmed, and all machines lost their power within seconds; its 64M rows and seven checked answers were then right.
