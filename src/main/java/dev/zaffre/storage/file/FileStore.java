@@ -18,7 +18,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -125,26 +124,23 @@ public final class FileStore {
         }
     }
 
-    /** Verifies every copy at up to the current {@code bytesPerSecond}, until the thread is interrupted. */
-    public void verifyAll(LongSupplier bytesPerSecond) {
-        for (LocalFile file : heldFiles.values()) {
-            LockSupport.parkNanos((long) (1e9 * (double) file.getStoredSize() / (double) bytesPerSecond.getAsLong()));
-            try {
-                file.verify();
-            } catch (IOException e) {
-                if (Thread.currentThread().isInterrupted()) {
-                    return;
-                }
-                if (IoErrors.isTransient(e)) {
-                    LOGGER.warn("Cannot verify the copy of {}: {}", file.describeFile(), e.toString());
-                } else {
-                    withdrawFile(file, e);
-                }
-            } catch (ZaffreException e) {
-                if (Thread.currentThread().isInterrupted()) {
-                    return;
-                }
-                LOGGER.warn("Cannot verify the copy of {}: {}", file.describeFile(), e.getMessage());
+    /** Verifies the copy, if it is held, and withdraws a damaged one. {@code pacer} gets the size of each read before it. */
+    void verifyFile(long fileId, LongConsumer pacer) {
+        LocalFile file = heldFiles.get(fileId);
+        if (file == null) {
+            return;
+        }
+        try {
+            file.verify(byteCount -> {
+                pacer.accept(byteCount);
+                // An open file that has been deleted keeps its disk space.
+                return file.equals(heldFiles.get(fileId));
+            });
+        } catch (IOException | ZaffreException e) {
+            if (e instanceof IOException error && !IoErrors.isTransient(error)) {
+                withdrawFile(file, error);
+            } else if (!Thread.currentThread().isInterrupted()) {
+                LOGGER.warn("Cannot verify the copy of {}: {}", file.describeFile(), e.toString());
             }
         }
     }
@@ -157,7 +153,7 @@ public final class FileStore {
             if (index == null) {
                 return false;
             }
-            createFile(index).verify();
+            createFile(index).verify(_ -> true);
             addFile(index);
             return true;
         } catch (IOException | UncheckedIOException e) {

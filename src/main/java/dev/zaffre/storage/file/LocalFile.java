@@ -1,9 +1,9 @@
 package dev.zaffre.storage.file;
 
 import com.google.common.primitives.ImmutableIntArray;
+import com.sun.nio.file.ExtendedOpenOption;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.FileChannels;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
@@ -12,18 +12,23 @@ import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.storage.segment.ByteSource;
 import dev.zaffre.storage.statistics.BoundsFilter;
 import dev.zaffre.storage.statistics.SplitPruner;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -133,17 +138,28 @@ public final class LocalFile {
         }
     }
 
-    /** Reads and verifies the whole copy. */
-    void verify() throws IOException {
-        try (FileChannel channel = FileChannel.open(getPath());
+    /** Verifies the copy as it is on the disk, while {@code shouldRead} accepts the size of the next read. */
+    void verify(LongPredicate shouldRead) throws IOException {
+        try (FileChannel channel = openUncached();
                 Arena arena = Arena.ofConfined()) {
-            MemorySegment buffer = arena.allocate(VERIFICATION_BUFFER_SIZE);
+            MemorySegment buffer = arena.allocate(VERIFICATION_BUFFER_SIZE, VERIFICATION_BUFFER_SIZE);
             long size = getFile().size();
             if (channel.size() != size) {
                 throw new IOException("the copy has " + channel.size() + " bytes, expected " + size);
             }
             for (long offset = 0; offset < size; offset += buffer.byteSize()) {
-                readBlocks(channel, offset, buffer.asSlice(0, Math.min(buffer.byteSize(), size - offset)));
+                long byteCount = Math.min(buffer.byteSize(), size - offset);
+                if (!shouldRead.test(byteCount)) {
+                    return;
+                }
+                // Direct I/O needs an aligned length, so the last read also requests the whole buffer.
+                ByteBuffer target = buffer.asByteBuffer();
+                while (target.position() < byteCount) {
+                    if (channel.read(target, offset + target.position()) < 0) {
+                        throw new EOFException("the file ends at offset " + channel.size());
+                    }
+                }
+                getFile().verifyBlocks(offset, buffer.asSlice(0, byteCount));
             }
         }
     }
@@ -217,8 +233,15 @@ public final class LocalFile {
         return index;
     }
 
-    private void readBlocks(FileChannel channel, long offset, MemorySegment blocks) throws IOException {
-        FileChannels.readFully(channel, offset, blocks.asByteBuffer());
-        getFile().verifyBlocks(offset, blocks);
+    /** Bypasses the page cache, whose pages belong to queries, unless the file system does not support that. */
+    private FileChannel openUncached() throws IOException {
+        try {
+            if (VERIFICATION_BUFFER_SIZE % Files.getFileStore(getPath()).getBlockSize() == 0) {
+                return FileChannel.open(getPath(), StandardOpenOption.READ, ExtendedOpenOption.DIRECT);
+            }
+        } catch (IOException | UnsupportedOperationException _) {
+            // An error that concerns the file itself recurs below.
+        }
+        return FileChannel.open(getPath());
     }
 }

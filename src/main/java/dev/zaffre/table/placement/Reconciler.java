@@ -8,6 +8,7 @@ import dev.zaffre.storage.file.ChangeTracker;
 import dev.zaffre.storage.file.DiskMonitor;
 import dev.zaffre.storage.file.FileStore;
 import dev.zaffre.storage.file.FileTransfer;
+import dev.zaffre.storage.file.Scrubber;
 import dev.zaffre.storage.file.StorageDirectory;
 import dev.zaffre.table.placement.StorageMessages.FileCopy;
 import dev.zaffre.table.placement.StorageMessages.Garbage;
@@ -65,6 +66,7 @@ public final class Reconciler {
     private final BlobStore blobs;
     private final GarbageCollector<Long> collector;
     private final FileStore files;
+    private final Scrubber scrubber;
     private final DiskMonitor disk;
     private final Reporter reporter;
     private final Semaphore roundRequests = new Semaphore(0);
@@ -101,6 +103,7 @@ public final class Reconciler {
             reporter.reportToAll();
             requestRound();
         });
+        scrubber = new Scrubber(files, repairRate);
     }
 
     /** Starts the verification of every copy and the rounds. Interrupting the executor's threads stops them. */
@@ -113,9 +116,9 @@ public final class Reconciler {
                 .thenRun(this::requestRound);
         executor.execute(() -> {
             files.loadIndexes();
-            // Once the worker serves, its queries need the disk.
-            files.verifyAll(() -> verified.isDone() ? repairRate : UNLIMITED_RATE);
+            scrubber.runPass(verified::isDone);
             verified.complete(true);
+            scrubber.repeatPasses();
         });
         executor.execute(() -> runRounds(roundInterval));
         executor.execute(() -> pullBlobsDuringLongRounds(roundInterval));
@@ -123,6 +126,10 @@ public final class Reconciler {
 
     public FileStore getFiles() {
         return files;
+    }
+
+    Scrubber getScrubber() {
+        return scrubber;
     }
 
     public CompletableFuture<?> whenCaughtUp() {

@@ -120,6 +120,7 @@ public final class WorkerStorage implements AutoCloseable {
      * DATA_UNAVAILABLE or DATA_CORRUPT after the coordinators have learned that this worker no longer holds the file.
      */
     public List<ScanSplit> resolveSplits(List<Split> splits) {
+        reconciler.getScrubber().recordScan();
         return Lists.transform(splits, this::resolveSplit);
     }
 
