@@ -2,6 +2,20 @@
 
 ## The checker's tables and rules
 
+| name in the report | promise | check |
+| --- | --- | --- |
+| `EXACT_ROWS` (1) | A query returns exactly its rows, in `ORDER BY` order, or fails with an explicit error. | Each page of an ordered result, and the sum of the pages of an unordered one, has the hash that an oracle computes from the data generator's parameters. |
+| `EXACT_PAGES` (2) | A page has exactly the requested rows unless the result ends, and only the last has the end flag. | Size and flag agree with the request, the status and the oracle. Every eighth fetch is repeated and must return the same rows. |
+| `SPOOLED_RESULT` (3) | After `SPOOLED`, all workers and the lookup store may die. A coordinator's death fails its queries cleanly, unless they are [durable](../docs/results.md#restarts-of-the-coordinator). | After `SPOOLED`, only a fault of the query's own coordinator permits an error. |
+| `RELEASE` (4) | Workers free a query within 5 s of `SPOOLED`, whatever the client's pace, and within 15 s of losing its coordinator. | The release time in each query's status. For an interactive query that is the end of its tasks; its retained output follows within one heartbeat. The nodes' memory, task and spool gauges must be zero whenever no query needs them. |
+| `ADMISSION` (5) | A full spool refuses new queries with `BUSY`, and drops no admitted one. | No admitted query fails for lack of space or memory. After `PAGE_TOO_LARGE`, a smaller page succeeds. No query is refused while none is open. |
+| `NO_HANG` | No request waits forever. A query that cannot run fails after at most 30 s of waiting, plus a [bounded number of attempts](../docs/architecture.md#failures). | No wait for a response or a page reaches `--timeout`, or 30 s during an outage of the workers or the lookup store. |
+| `RECOVERY` | With a replica of each file alive, a query survives the loss of a worker. A node with an old, empty or damaged disk catches up. | Every error needs a fault that permits it. Every restarted node must serve again, and every coordinator must answer after the last fault. |
+| `CURRENT_READS` | Every statement on every coordinator sees each change that was confirmed before it, or gets a retryable error. | A query, `SHOW TABLES`, `EXPLAIN ANALYZE` or "table not found" never shows a version older than the last confirmed one. |
+| `ATOMIC_CHANGES` | A statement sees all of a change or none. An append appears exactly once, however often it is [repeated](../docs/tables.md#appending-and-deleting-rows) while it has rows. | Each read has the row count and checksum of a version that a client requested. At most one attempt of a change reports an effect, with the right row counts. |
+| `CHANGE_PROGRESS` | Any coordinator accepts changes. They resume within 15 s of losing a node. | No change stays unconfirmed for 15 s without a new fault, not counting outages and the wait for a failed coordinator's own response. An error must be retryable or `COMMIT_UNKNOWN`, and needs a fault. |
+| `CURRENT_LOOKUPS` | A query never sees a lookup row that was superseded before it began. | Two clients query the 500 busiest profiles. Each value lies between those that the store had before and after the query. |
+
 The audit adds tables of its own, named `audit_*`, and drops them at the end.
 
 | table | changes | reads |
