@@ -99,9 +99,13 @@ public final class LocalAttempt {
         return getUsage();
     }
 
+    public Work getWork() {
+        return fragment.cpuAccount().computeWork();
+    }
+
     public Usage getUsage() {
         return new Usage(
-                fragment.cpuAccount().computeWork(),
+                getWork(),
                 assemblers.stream()
                         .mapToLong(PipelineAssembler::countCompletedSplits)
                         .sum(),

@@ -27,13 +27,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /** The threads, memory and streams with which a node runs tasks. */
 public final class TaskHost implements AutoCloseable {
-    private static final int MIN_IO_THREAD_COUNT = 4;
 
     private static final int IDLE_SECONDS_BEFORE_TRIM = 120;
     private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(1);
@@ -47,7 +45,7 @@ public final class TaskHost implements AutoCloseable {
     private final MemoryArbiter arbiter;
     private final TaskScheduler scheduler;
     private final ExchangeService exchanges;
-    private final ExecutorService ioExecutor;
+    private final IoThreads ioThreads;
     private final SpillSpace spillSpace;
     private final int batchSize;
     private final Set<LocalAttempt> attempts = ConcurrentHashMap.newKeySet();
@@ -66,9 +64,7 @@ public final class TaskHost implements AutoCloseable {
         arbiter = new MemoryArbiter(pool);
         scheduler = new TaskScheduler(threadCount);
         exchanges = new ExchangeService(transport, threadCount);
-        ioExecutor = Executors.newFixedThreadPool(
-                Math.max(MIN_IO_THREAD_COUNT, threadCount),
-                Thread.ofPlatform().name("query-io-", 0).daemon().factory());
+        ioThreads = new IoThreads(threadCount);
         metrics.registerGauge(
                 "zaffre_active_tasks",
                 "Tasks of any query, running or blocked.",
@@ -142,13 +138,7 @@ public final class TaskHost implements AutoCloseable {
         lastStartNanos = startNanos;
         int taskCount = groups.stream().mapToInt(TaskGroup::taskCount).sum();
         QueryMemory memory = memorySource.openQuery(workload, taskCount);
-        FragmentContext fragment = new FragmentContext(
-                attemptId,
-                batchSize,
-                memory,
-                new CpuAccount(workload, workClass),
-                ioExecutor,
-                spillSpace.createAccount(memory));
+        FragmentContext fragment = createFragment(attemptId, memory, workload, workClass);
         LocalAttempt attempt =
                 new LocalAttempt(fragment, exchanges.openAttempt(attemptId), groups, bindings, scheduler, isTimed);
         SpanEvent.recordSpan("creation", attemptId, startNanos);
@@ -158,6 +148,22 @@ public final class TaskHost implements AutoCloseable {
             exchanges.removeIfDrained(attemptId);
         });
         return attempt;
+    }
+
+    public FragmentContext createFragment(
+            String attemptId, QueryMemory memory, Workload workload, WorkClass workClass) {
+        CpuAccount account = new CpuAccount(workload, workClass);
+        return new FragmentContext(
+                attemptId,
+                batchSize,
+                memory,
+                account,
+                operation -> ioThreads.getExecutor(account.isInteractive()).execute(operation),
+                spillSpace.createAccount(memory));
+    }
+
+    public boolean hasIdleThread() {
+        return scheduler.hasIdleThread();
     }
 
     /** See {@link ExchangeService#acquireRetainedOutputs}. */
@@ -183,7 +189,7 @@ public final class TaskHost implements AutoCloseable {
         attempts.forEach(LocalAttempt::cancel);
         Futures.whenAllEnd(attempts.stream().map(LocalAttempt::getEnd).toList()).join();
         scheduler.close();
-        ioExecutor.shutdown();
+        ioThreads.close();
         pool.trim();
         writeReserve.trim();
     }
@@ -191,6 +197,7 @@ public final class TaskHost implements AutoCloseable {
     private void reclaimMemory() {
         attempts.forEach(LocalAttempt::checkBackpressure);
         if (System.nanoTime() - lastStartNanos > TimeUnit.SECONDS.toNanos(IDLE_SECONDS_BEFORE_TRIM)) {
+            Executor ioExecutor = ioThreads.getExecutor(/* isInteractive= */ false);
             ioExecutor.execute(pool::trim);
             ioExecutor.execute(writeReserve::trim);
         }

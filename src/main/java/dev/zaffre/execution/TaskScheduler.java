@@ -115,6 +115,16 @@ public final class TaskScheduler implements AutoCloseable {
         LockSupport.unpark(idleThread);
     }
 
+    /** Returns whether a thread waits for a task. */
+    public boolean hasIdleThread() {
+        lock.lock();
+        try {
+            return !idleThreads.isEmpty();
+        } finally {
+            lock.unlock();
+        }
+    }
+
     /** Lets the threads end once no task is queued. */
     @Override
     public void close() {

@@ -12,5 +12,6 @@ record TaskServices(
         DataServices data,
         PeerMonitor monitor,
         ScanTimer scanTimer,
+        SlowScanLog slowScans,
         LargePlans largePlans,
         RecordCache planRecords) {}

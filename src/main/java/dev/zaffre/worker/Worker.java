@@ -63,6 +63,7 @@ public final class Worker implements Node {
                 services,
                 new PeerMonitor(transport, peerTimeout, configuration.get(TransportSettings.LEASE_TIMEOUT)),
                 scanTimer,
+                new SlowScanLog(),
                 new LargePlans(Runtime.getRuntime().maxMemory() / 8, threadCount),
                 new RecordCache()));
         transport.start();

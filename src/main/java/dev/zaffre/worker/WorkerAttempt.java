@@ -213,11 +213,24 @@ final class WorkerAttempt {
                             spec.createLayout().listGroups(view.getOwnIndex(), inputs, spec.boundsByFragment());
                     OutputRetention retention = spec.retainsOutputs() ? retainOutputs(groups, primaryOutputs) : null;
                     LocalAttempt attempt = startGroups(groups, spec, view, retention);
-                    var _ = (retention == null ? CompletableFuture.completedFuture(null) : retention.whenSourcesEnd())
-                            .thenRun(() -> ownAcknowledgement.complete(null));
+                    acknowledgeOwnTasks(attempt, retention);
                     return attempt;
                 },
                 fetch.isDone() ? Runnable::run : executor);
+    }
+
+    private void acknowledgeOwnTasks(LocalAttempt attempt, @Nullable OutputRetention retention) {
+        if (retention == null) {
+            ownAcknowledgement.complete(null);
+            return;
+        }
+        long preparationNanos = System.nanoTime() - arrivalNanos;
+        var _ = retention.whenSourcesEnd().thenRun(() -> {
+            ownAcknowledgement.complete(null);
+            services.slowScans()
+                    .recordScans(
+                            start.attemptId(), System.nanoTime() - arrivalNanos, preparationNanos, attempt::getWork);
+        });
     }
 
     private OutputRetention retainOutputs(List<TaskGroup> groups, RetainedOutputs primaryOutputs) {
