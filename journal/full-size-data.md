@@ -51,3 +51,33 @@ fraction of the rates (`--client-scale`) for 80 s:
 | `sale_date,store_id` | 0.2 | 449 / 2,298 | 75 | 0.55 |
 
 Each of them imported 1.7M sales a second, or 1.3M with the key; the target is 3M.
+
+## The miniature
+
+`benchmarks/miniature.sh` runs all of `steady` on 96 days with 1/1,200 of the sales, products and customers, on six local workers
+with 16 cores of a busy host. One run of `5e1c24bd` had the declared layout, but D2's view in `range(category, product_id)`. Its
+dashboards had a p50 of 12 ms and a p99 of 43 ms, and the analysts' first pages a p99 of 58 ms. No query was refused or failed,
+and all 145 checked answers were right. It shows correctness and regressions, not the core ratio: its dimensions fit the CPU's
+caches, and its exports have their full size.
+
+## The capacity model of plain tables
+
+This section is modelled, not measured. It multiplies each query's cost for a row, measured on one worker at `64e145e1` with
+partitions of the real density, by the rows and rates of `steady` on the preset `full`: 1.75 trillion sales, 80 dashboards a
+second, and 570 analysts who submit every 60 s. Each of the 300 workers has 16 cores, 30 GB of cache and disks of 1.5 GB/s.
+
+| query | D1 | D2 | D3 | D4 | A1 | A2 | A3 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Rows scanned, billions | 9.6 | 9.6 | 17 | 2.4 | 216 | 72 | 19 |
+| CPU, s | 54 | 51 | 52 | 9 | 1,490 | 6,620 | 128 |
+
+Plain tables so need 25,500 cores instead of 4,800, and each worker would read 12 GB/s. The results, mostly A3's, would reach the
+coordinators at 5.9 GB/s. A worker stores about 380 GB with three replicas.
+
+## The cost of the oracle
+
+`generate --preset full` with [`--last-days` or `--slice`](../docs/bench.md#generating-data) writes a part of the 60 TB with its
+real rows, and `bench` checks the answers on it. The oracle reads no file: it evaluates the generator's functions for every sale
+of a query's dates. For each date that takes about 15 CPU seconds for D3 and D4, 45 to 120 for D1, D2, A3 and an export, 200 for
+A2 and 440 for A1 (one run each, on a busy 32-core machine). So save the report of a large run, and give `bench check-report` a
+large machine.

@@ -1,6 +1,6 @@
 # 100 machines, with segments and hedging
 
-All runs used the same 103 machines, one after another, once each. [Scaling](../docs/scaling.md) has the method.
+All runs used the same 103 machines, one after another, once each. [The last section](#the-method-and-the-final-figures) has the method.
 
 | build | runs |
 | --- | --- |
@@ -46,3 +46,43 @@ Untried: refusing batch queries while interactive ones are congested, and a shor
 Its 8 s included the setup of its private cluster, which segments and the catalog had made longer. On four shared cores it ran 4 queries, against
 21 in 4a2007b, and the SIMD kernels for wide integers were never compiled. It now counts from its first query. 100 one-core workers are ready
 64 s after they start.
+
+## The method and the final figures
+
+The machines are virtual and share their hosts. Their traffic passes through a tunnel that uses their own cores, and the same work
+takes up to twice as long on one as on another. Each figure is from one run; a semicolon separates two.
+
+[`bin/retail-cluster`](../docs/bench.md#on-separate-machines) set up one coordinator, two lookup shards and 100 workers, each with
+20M sales, one core and 4 GiB. The load is `bench steady --analyst-period 300s`, with default settings. The
+[journal](hundred-machines.md) has the builds and a comparison with the previous release.
+
+| load | dashboard p50 / p99, ms | target |
+| --- | --- | --- |
+| `steady`, 60 s | 101 / 449; 112 / 498 | p99 of 100: missed |
+| 200 dashboards a second alone, 20 s | 80 / 229 | |
+| 400 dashboards a second alone, 15 s | 2,236 / 8,569 | Sustained: missed |
+
+These faults each hit one worker during 330 s of `steady`. No query was refused or failed, and all 366 checked answers were right.
+The target is twice the undisturbed p99.
+
+| fault | dashboard p99 in the worst 10 s, ms |
+| --- | --- |
+| None | 650; 319 in the best |
+| 200 ms of added delay, for 30 s | 845 |
+| 5% packet loss, for 30 s | 522 |
+| A link of 20 Mbit/s, for 30 s | 1,461: missed |
+| A pause of 5 s | 1,009 |
+| No link to the lookup store, for 30 s | 475 |
+| Power loss | 627 |
+
+Analysts' queries waited up to 14 s for their first page in that run.
+
+| event in `steady` | duration | dashboards | target |
+| --- | --- | --- | --- |
+| Appending 100,000 rows every 10 s | 0.24 to 0.62 s; the first 1.8 s | Worst p99 440 ms before the replacement below | 1 s |
+| Replacing `product`, with 1% of 12M rows changed | 116 s | Worst p99 3.8 s; none failed | Twice the p99: missed |
+| Full load on a restarted cluster | Over 150 s to recover | Of 12,000, 1,130 were refused and 330 exceeded 60 s | No failure: missed |
+| Full load on a cluster without images | 200 s to recover | Of 19,200, 2,565 were refused and 2,367 exceeded 60 s | No failure: missed |
+
+On one core, compilation, image transfers and queries compete, so raise the load of a new cluster gradually. Only the previous
+release has been measured on [300 and 1,000 workers](thousand-machines.md).

@@ -12,7 +12,7 @@ separate page caches and links for the following, so only machines can answer th
 
 30 workers are the fewest that keep that share at a tenth of the density. The scripts were rehearsed with three local workers.
 
-[Scaling](../docs/scaling.md#30-workers-at-a-tenth-of-the-density) has the method and the final figures. The machines were held for two hours, or 118 core-hours,
+[The last section](#the-method-and-the-final-figures) has the method and the final figures. The machines were held for two hours, or 118 core-hours,
 half of that for loading. Every figure is one run. The hosts withheld 5 to 50% of a worker's busy time, more in some minutes than in others, so only
 large differences mean anything.
 
@@ -66,3 +66,50 @@ put the time in the search. A copy of both loops on such a machine took 13 ns fo
 | `b86511df` | 10 | 5 | 112 s |
 
 Generating a day took 7 to 13 s. A load that was terminated after three days left the workers' tables at their earlier size.
+
+## The method and the final figures
+
+The machines are virtual and share their hosts. Their traffic passes through a tunnel that uses their own cores, and the same work
+takes up to twice as long on one as on another. Each figure is from one run; a semicolon separates two.
+
+## 30 workers at a tenth of the density
+
+30 workers of one core and 4 GiB, in ten racks, stored 30 days of 240M sales with two replicas. The layout was
+[`layout.sql`](../benchmarks/layout.sql) and [a view for D3](../benchmarks/store-customer-view.sql): 133 GB of `sales` and 49 GB
+of views, or 12 GB on each worker. A day took 90 to 112 s to load. Two coordinators had eight cores each, and 1,000 profiles
+changed each second. The build was `7e8c6e3a`, with `worker.aggregate_cache=off`.
+
+```sh
+run_step() { bin/retail-cluster ... --sales-rows-per-worker 5840000000 --last-days 30 --replicas 2 --set lookup_simulator.update_rate=1000 "$@"; }
+run_step --dates 2026-12-02..2026-12-02 start    # then load, and apply both SQL files
+run_step --dates 2026-12-03..2026-12-12 generate # then load, and so on
+run_step bench steady --dashboard-rate 5 --client-scale 0.0125
+```
+
+The views hardly shrink with the density, so a fifth of the analysts
+[gives a worker about its load](thirty-machines.md#a-wrong-premise) among 300.
+
+| load | dashboard p50 / p99, ms | analyst first page p99, s | workers' cores | refused or failed |
+| --- | --- | --- | --- | --- |
+| Target | p99 of 250 | 3 | | 0 |
+| 5 dashboards a second, 8 analysts and 2 exports; the first 150 s after a restart | 1,270 / infinite | Over 60 | 13.7 | 73 of 750 dashboards |
+| The same, 90 s from the fourth minute | 260 / 1,394 | 50 | 9.7 | 0 |
+| The same, 300 s with the faults below | 226 / 1,667 | 20 | 8.0 | 0 |
+| 36 analysts, 60 s from the 15th minute | 166 / 781 | Over 60 | 13.4 | 0 |
+| Dashboards alone: 5 a second | 135 / 1,249; 146 / 650 | | 1.9; 1.8 | 0 |
+| 20 a second; 60 a second | 137 / 780; 175 / 1,962 | | 4.3; 9.2 | 0 |
+| 1 a second with views off, 40 queries | 1,241 / 14,058 | | 8.9 | 0 |
+
+**Every latency target is missed.** The [journal](thirty-machines.md#what-remains-by-its-expected-gain) has the causes.
+
+| fault | worst dashboard p99 of 10 s, ms |
+| --- | --- |
+| None | 490 to 1,750 |
+| One link of 20 Mbit/s and 100 ms, for 20 s | 1,510 |
+| A worker is killed, and restarted after 15 s | 990 |
+| A rack of three workers is cut off for 25 s | 3,200 |
+| SIGTERM to one coordinator, and its restart | 2,390 |
+
+The longest release after `SPOOLED` in that run took 4.7 s, against a target of 1 s; the p99 was 140 ms or less in each class.
+Every page's row count was checked. The oracle checked 34 answers of dashboards alone, 25 of the first run and 75 of the run with
+faults, and all were right; the other samples exceeded its time.
