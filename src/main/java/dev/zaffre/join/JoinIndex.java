@@ -25,6 +25,7 @@ import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,11 @@ public final class JoinIndex implements AutoCloseable {
     /** Returns an operator that waits for the image and then runs {@code operator}, which may create the mappers. */
     public Operator runWhenLoaded(Supplier<Operator> operator) {
         return new ImageOperator(handle, _ -> operator.get());
+    }
+
+    /** Returns a future after which the mappers may be created. */
+    public CompletableFuture<?> whenLoaded() {
+        return handle.getImage().copy();
     }
 
     /** Returns a mapper from keys to INTEGER image rows. */

@@ -13,6 +13,7 @@ import dev.zaffre.transport.IdleTimeout;
 import dev.zaffre.transport.Transport;
 import dev.zaffre.transport.TransportSettings;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -82,8 +83,11 @@ final class CoordinatorLink {
     }
 
     boolean isJoined() {
-        Connection connection = joinedConnection;
-        return connection != null && connection.isOpen();
+        return findJoinedConnection().isPresent();
+    }
+
+    Optional<Connection> findJoinedConnection() {
+        return Optional.ofNullable(joinedConnection).filter(Connection::isOpen);
     }
 
     private void scheduleRestart(Connection closedConnection) {

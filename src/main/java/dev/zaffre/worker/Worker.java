@@ -14,15 +14,20 @@ import dev.zaffre.dispatch.TaskHost;
 import dev.zaffre.exchange.PeerMonitor;
 import dev.zaffre.lookup.LookupService;
 import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.storage.StorageSettings;
 import dev.zaffre.storage.StorageSettings.CacheMode;
 import dev.zaffre.table.placement.WorkerStorage;
+import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Transport;
 import dev.zaffre.transport.TransportSettings;
 import dev.zaffre.transport.codec.RecordCache;
 import dev.zaffre.transport.http.HttpServer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** A node that holds data files and runs tasks for any coordinator. */
@@ -35,6 +40,7 @@ public final class Worker implements Node {
     private final TaskHost host;
     private final DataServices services;
     private final WorkerShutdown shutdown;
+    private final BackgroundSummaries summaries;
     private final HttpServer httpServer;
 
     public Worker(NodeOptions options) {
@@ -84,14 +90,18 @@ public final class Worker implements Node {
                 .map(address ->
                         new CoordinatorLink(address, transport, storage, attempts, heartbeats, join, configuration))
                 .toList();
-        httpServer = new HttpServer(
-                options,
-                metrics,
-                () -> jitWarmUp.isDone()
-                        && !shutdown.isStopping()
-                        && storage.whenCaughtUp().isDone()
-                        && !storage.hasDiskFailed()
-                        && links.stream().anyMatch(CoordinatorLink::isJoined));
+        BooleanSupplier isReady = () -> jitWarmUp.isDone()
+                && !shutdown.isStopping()
+                && storage.whenCaughtUp().isDone()
+                && !storage.hasDiskFailed()
+                && links.stream().anyMatch(CoordinatorLink::isJoined);
+        summaries = new BackgroundSummaries(
+                services,
+                host,
+                () -> isReady.getAsBoolean() ? chooseCoordinator(links) : Optional.empty(),
+                configuration.get(StorageSettings.REPORT_INTERVAL),
+                metrics);
+        httpServer = new HttpServer(options, metrics, isReady);
         services.images().loadActiveImages(options.coordinators()).join();
         links.forEach(CoordinatorLink::start);
     }
@@ -119,6 +129,7 @@ public final class Worker implements Node {
     @Override
     public void close() {
         httpServer.close();
+        summaries.close();
         transport.close();
         host.close();
         services.lookups().close();
@@ -129,6 +140,10 @@ public final class Worker implements Node {
     @VisibleForTesting
     TaskHost getTaskHost() {
         return host;
+    }
+
+    private static Optional<Connection> chooseCoordinator(List<CoordinatorLink> links) {
+        return links.get(ThreadLocalRandom.current().nextInt(links.size())).findJoinedConnection();
     }
 
     private static DataServices createDataServices(

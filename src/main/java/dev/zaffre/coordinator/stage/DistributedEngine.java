@@ -21,6 +21,7 @@ import dev.zaffre.coordinator.query.PreparedQuery;
 import dev.zaffre.coordinator.query.QueryCatalog;
 import dev.zaffre.coordinator.query.QueryEngine;
 import dev.zaffre.coordinator.retry.WorkerHealth;
+import dev.zaffre.coordinator.routing.FileOrderService;
 import dev.zaffre.coordinator.scheduling.AttemptPlanner;
 import dev.zaffre.coordinator.scheduling.ViewRegistry;
 import dev.zaffre.coordinator.stage.DistributedQuery.PinnedPlan;
@@ -91,6 +92,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
                 new AdmissionController(configuration, memoryPressure, clock),
                 new BandwidthBudget(configuration.get(SpoolSettings.BACKGROUND_RATE), clock::getNanos));
         storage.setVersionPreparer(this::prepareImages);
+        new FileOrderService(storage, images).registerHandler(transport);
         storage.setLookupTables(lookups::hasTable);
         catalog = new ClusterCatalog(
                 lookups, images, membership, storage.getReplicaLocations(), authenticator, systemTables);

@@ -35,6 +35,7 @@ public final class FileStore {
     private final Map<Long, LocalFile> heldFiles = new ConcurrentHashMap<>();
     private final Map<Long, String> damagedFileNames = new ConcurrentHashMap<>();
     private final ChangeTracker<Long> changes = new ChangeTracker<>(heldFiles.keySet());
+    private volatile LongConsumer additionListener = _ -> {};
 
     /**
      * {@code storeListener} gets the id of each file before it is stored or restored. {@code withdrawalListener} runs on the
@@ -64,6 +65,16 @@ public final class FileStore {
             throw new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "The worker has no intact copy of file " + name);
         }
         return file;
+    }
+
+    public boolean hasFile(long fileId) {
+        return heldFiles.containsKey(fileId);
+    }
+
+    /** Gives {@code listener} the id of each held file, and of each later one once it is held. */
+    public void followFiles(LongConsumer listener) {
+        additionListener = listener;
+        heldFiles.keySet().forEach(listener::accept);
     }
 
     /** Stores a copy durably, and holds it. */
@@ -213,6 +224,7 @@ public final class FileStore {
         Optional.ofNullable(heldFiles.put(index.file().id(), createFile(index))).ifPresent(LocalFile::clearUnloaded);
         changes.recordChange(index.file().id());
         damagedFileNames.remove(index.file().id());
+        additionListener.accept(index.file().id());
     }
 
     private LocalFile createFile(FileIndex index) {

@@ -11,7 +11,8 @@ record ScanMetrics(
         LongAdder aggregateMisses,
         LongAdder derivedChunks,
         LongAdder scannedRows,
-        LongAdder skippedBlocks) {
+        LongAdder skippedBlocks,
+        LongAdder summarizedSplits) {
     static ScanMetrics register(Metrics metrics) {
         return new ScanMetrics(
                 metrics.registerCounter(
@@ -26,6 +27,8 @@ record ScanMetrics(
                         "zaffre_derived_chunks_total", "Join indexes and joined columns computed for a whole split."),
                 metrics.registerCounter("zaffre_scanned_rows_total", "Rows of the splits that scans started."),
                 metrics.registerCounter(
-                        "zaffre_skipped_blocks_total", "Blocks that scans skipped by the summary of a joined column."));
+                        "zaffre_skipped_blocks_total", "Blocks that scans skipped by the summary of a joined column."),
+                metrics.registerCounter(
+                        "zaffre_summarized_splits_total", "Splits whose summaries were computed in the background."));
     }
 }

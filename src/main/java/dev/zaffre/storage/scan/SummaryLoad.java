@@ -66,7 +66,7 @@ final class SummaryLoad extends ColumnLoad {
         int rowCount = load.getSplit().getRowCount();
         if (rowCount <= BlockValues.BLOCK_ROW_COUNT
                 || !supportsColumn(column, input.column)
-                || !hasLongRuns(values, rowCount)) {
+                || countValueChanges(values, rowCount, getMaxRunCount(rowCount)) == getMaxRunCount(rowCount)) {
             return;
         }
         BlockValues.Writer summary = new BlockValues.Writer();
@@ -76,8 +76,9 @@ final class SummaryLoad extends ColumnLoad {
             summary.addBlock(values.slice(block * BlockValues.BLOCK_ROW_COUNT, rows.getCount()), rows.getCount());
             indexSummary.addBlock(input.readRows(rows), rows.getCount());
         }
-        storeSummary(load, input.column, indexSummary.encodeBlocks(memory));
-        storeSummary(load, column, summary.encodeBlocks(memory));
+        storeSummary(
+                load.getResources().derivedStore, load.getSplit(), input.column, indexSummary.encodeBlocks(memory));
+        storeSummary(load.getResources().derivedStore, load.getSplit(), column, summary.encodeBlocks(memory));
     }
 
     @Override
@@ -128,7 +129,7 @@ final class SummaryLoad extends ColumnLoad {
                 }
             }
             Chunk chunk = summary.encodeBlocks(memory);
-            storeSummary(load, joinedColumn, chunk);
+            storeSummary(load.getResources().derivedStore, load.getSplit(), joinedColumn, chunk);
             cacheChunk(chunk);
         }
     }
@@ -139,40 +140,47 @@ final class SummaryLoad extends ColumnLoad {
 
     private CompletableFuture<Optional<StoredSummary>> readSummary(
             ScanColumn source, LongPredicate acceptsMapperVersion) {
-        DerivedStore.Slot slot = getSlot(load, source);
+        DerivedStore.Slot slot = getSlot(load.getResources().derivedStore, load.getSplit(), source);
         MemoryContext memory = load.getMemory();
         return load.readDerivedFile(slot.path(), bytes -> {
             DerivedStore.Entry entry = slot.readEntry(bytes).orElse(null);
-            return entry == null
-                            || entry.inputVersion() != getDerivation(source).inputVersion()
-                            || !acceptsMapperVersion.test(entry.mapperVersion())
+            return entry == null || !isUsable(entry, source, acceptsMapperVersion)
                     ? Optional.empty()
                     : Optional.of(
                             new StoredSummary(entry.extent().readChunk(bytes, null, memory), entry.mapperVersion()));
         });
     }
 
-    private static void storeSummary(SplitLoad load, ScanColumn source, Chunk summary) {
-        load.getResources()
-                .derivedStore
-                .storeChunk(
-                        getSlot(load, source),
-                        getDerivation(source).inputVersion(),
-                        getMapperVersion(source),
-                        summary,
-                        /* isSummary= */ true);
+    static boolean isUsable(DerivedStore.Entry entry, ScanColumn source, LongPredicate acceptsMapperVersion) {
+        return entry.inputVersion() == getDerivation(source).inputVersion()
+                && acceptsMapperVersion.test(entry.mapperVersion());
     }
 
-    private static boolean hasLongRuns(Vector values, int rowCount) {
-        int runCount = 1;
-        for (int row = 1; row < rowCount && runCount <= rowCount / MIN_RUN_LENGTH; row++) {
-            runCount += values.isNull(row) || values.getLong(row) == values.getLong(row - 1) ? 0 : 1;
+    static void storeSummary(DerivedStore store, ScanSplit split, ScanColumn source, Chunk summary) {
+        store.storeChunk(
+                getSlot(store, split, source),
+                getDerivation(source).inputVersion(),
+                getMapperVersion(source),
+                summary,
+                /* isSummary= */ true);
+    }
+
+    /** Returns the most runs of equal values with which {@code rowCount} rows count as ordered. */
+    static int getMaxRunCount(int rowCount) {
+        return rowCount / MIN_RUN_LENGTH;
+    }
+
+    /** Counts the non-NULL values that differ from their predecessor, up to {@code maxCount}. */
+    static int countValueChanges(Vector values, int rowCount, int maxCount) {
+        int count = 0;
+        for (int row = 1; row < rowCount && count < maxCount; row++) {
+            count += values.isNull(row) || values.getLong(row) == values.getLong(row - 1) ? 0 : 1;
         }
-        return runCount <= rowCount / MIN_RUN_LENGTH;
+        return count;
     }
 
-    private static DerivedStore.Slot getSlot(SplitLoad load, ScanColumn source) {
-        return load.getResources().derivedStore.getSlot(getIdentity(source).family(), load.getSplit());
+    static DerivedStore.Slot getSlot(DerivedStore store, ScanSplit split, ScanColumn source) {
+        return store.getSlot(getIdentity(source).family(), split);
     }
 
     private static Derivation getDerivation(ScanColumn column) {

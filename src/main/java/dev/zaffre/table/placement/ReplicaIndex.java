@@ -9,6 +9,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import dev.zaffre.table.metadata.AssignedFile;
+import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestIndex;
 import dev.zaffre.table.metadata.PartFiles;
 import dev.zaffre.table.metadata.PartIndex;
@@ -59,6 +60,10 @@ final class ReplicaIndex {
     private static final class PartState {
         PartIndex index;
         int replicaCount;
+
+        @Nullable
+        String tableName;
+
         int referenceCount;
         int currentVersionCount;
         volatile boolean isPlacementStale = true;
@@ -103,7 +108,7 @@ final class ReplicaIndex {
 
     /** Lets a retained {@code table} decide the assignment of its files, until {@link #deactivateTable}. */
     void activateTable(ManifestIndex table) {
-        table.getParts().forEach(part -> activatePart(part, table.getManifest().replicaCount()));
+        table.getParts().forEach(part -> activatePart(part, table.getManifest()));
     }
 
     void deactivateTable(ManifestIndex table) {
@@ -157,6 +162,16 @@ final class ReplicaIndex {
     synchronized List<String> listRequiredHolders(long fileId) {
         FileState file = findFile(fileId);
         return file != null && isComplete(file) ? file.assignedIds : listHolders(fileId);
+    }
+
+    synchronized @Nullable String findTableName(long fileId) {
+        FileState file = findFile(fileId);
+        for (PartState part : file == null ? List.<PartState>of() : file.parts) {
+            if (part.currentVersionCount > 0) {
+                return part.tableName;
+            }
+        }
+        return null;
     }
 
     synchronized boolean isReferenced(long fileId) {
@@ -321,11 +336,13 @@ final class ReplicaIndex {
         }
     }
 
-    private synchronized void activatePart(PartIndex index, int replicaCount) {
+    private synchronized void activatePart(PartIndex index, Manifest manifest) {
+        int replicaCount = manifest.replicaCount();
         PartState part = getPart(index);
         PartIndex previous = part.currentVersionCount++ > 0 ? part.index : null;
         part.index = index;
         part.replicaCount = replicaCount;
+        part.tableName = manifest.schema().name();
         if (index.getMinWorkerCount() < replicaCount) {
             underAssignedParts.add(part);
         }

@@ -127,6 +127,11 @@ public final class ReplicaLocations implements TablePins.Listener {
                 .reduce(table.getManifest().replicaCount(), Math::min);
     }
 
+    /** Returns the name of a current table that lists the file, if there is one. */
+    public @Nullable String findTableName(long fileId) {
+        return replicas.findTableName(fileId);
+    }
+
     /** Returns the workers that hold a file. */
     public List<Worker> listHolders(long fileId) {
         return getHolders(fileId).stream()

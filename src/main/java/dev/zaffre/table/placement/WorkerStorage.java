@@ -13,6 +13,7 @@ import dev.zaffre.storage.StorageSettings.CacheMode;
 import dev.zaffre.storage.external.ExternalFiles;
 import dev.zaffre.storage.file.BlockingHandlers;
 import dev.zaffre.storage.file.DiskMonitor;
+import dev.zaffre.storage.file.FileStore;
 import dev.zaffre.storage.file.FileTransfer;
 import dev.zaffre.storage.file.StorageDirectory;
 import dev.zaffre.storage.scan.ColumnCache;
@@ -126,6 +127,10 @@ public final class WorkerStorage implements AutoCloseable {
 
     public boolean hasDiskFailed() {
         return disk.hasFailed();
+    }
+
+    public FileStore getFiles() {
+        return reconciler.getFiles();
     }
 
     public WriteOperators getWriteOperators() {

@@ -80,15 +80,22 @@ record DimensionJoin(ImageSpec.TableImage image, List<Integer> probeKeys) {
 
     /** Returns the step that emits {@code input}, followed by {@link #listAddedColumns}. */
     PlanNode createStep(PlanNode input) {
-        return new PlanNode.BroadcastJoin(
+        return createStep(
                 input,
                 JoinType.LEFT_ANY,
+                IntStream.range(0, input.getOutputTypes().size()).boxed().toList());
+    }
+
+    PlanNode createStep(PlanNode input, JoinType joinType, List<Integer> probeOutputs) {
+        return new PlanNode.BroadcastJoin(
+                input,
+                joinType,
                 image.id(),
                 image.columns().stream().map(Column::type).toList(),
                 probeKeys,
                 null,
                 null,
-                IntStream.range(0, input.getOutputTypes().size()).boxed().toList(),
+                probeOutputs,
                 IntStream.range(probeKeys.size(), image.columns().size())
                         .boxed()
                         .toList());

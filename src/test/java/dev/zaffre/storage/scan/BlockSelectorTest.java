@@ -9,6 +9,7 @@ import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.Source;
 import dev.zaffre.table.load.TableAdministration.TableChange;
 import dev.zaffre.testing.DuckDb;
+import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.QueryRows;
 import dev.zaffre.testing.TestCluster;
 import dev.zaffre.transport.TestNodes;
@@ -30,6 +31,7 @@ final class BlockSelectorTest {
     private static final String WORKER = "worker-0";
     private static final String SKIPPED_BLOCKS = "zaffre_skipped_blocks_total";
     private static final String DERIVED_CHUNKS = "zaffre_derived_chunks_total";
+    private static final String SUMMARIZED_SPLITS = "zaffre_summarized_splits_total";
     private static final int BLOCK_COUNT = 32;
 
     private static final String FACTS = """
@@ -67,7 +69,11 @@ final class BlockSelectorTest {
         DuckDb.writeParquet(root.resolve("data/f/rows.parquet"), FACTS, "ROW_GROUP_SIZE 65536");
         DuckDb.writeParquet(root.resolve("data/d/rows.parquet"), dimension);
         cluster = TestCluster.start(
-                root.resolve("data"), root.resolve("state"), 1, List.of(), Map.of("worker.aggregate_cache", "off"));
+                root.resolve("data"),
+                root.resolve("state"),
+                1,
+                List.of(),
+                Map.of("storage.report_interval", "100ms", "worker.aggregate_cache", "off"));
         verifyQueries();
         restartWorker(/* damagesFiles= */ false);
     }
@@ -99,6 +105,63 @@ final class BlockSelectorTest {
     void damagedSummariesAreNotUsed() throws IOException {
         restartWorker(/* damagesFiles= */ true);
         verifyQueries();
+    }
+
+    @Test
+    void theFirstQueryOfAClusterJoinSkipsBlocksAndComputesNoColumn() throws IOException {
+        declareOrder("d.kind, code");
+
+        assertSkipsBlocks(BLOCK_COUNT - 3);
+        verifyQueries();
+    }
+
+    @Test
+    void backgroundSummariesServeALaterDimensionAfterARestart() throws IOException {
+        declareOrder("d.kind, code");
+        replaceDimension(DIMENSION.formatted(MOVED_GROUP, "range < 3000"));
+        restartWorker(/* damagesFiles= */ false);
+        awaitSummaries();
+
+        assertThat(cluster.sumMetric(SUMMARIZED_SPLITS)).isZero();
+        assertSkipsBlocks(BLOCK_COUNT - 6);
+        verifyQueries();
+    }
+
+    @Test
+    void aRestartedWorkerReplacesLostSummaries() throws IOException {
+        declareOrder("d.kind, code");
+        cluster.stopNode(WORKER);
+        MoreFiles.deleteRecursively(cluster.getDirectory(WORKER).resolve("derived"));
+        cluster.startWorker(WORKER);
+        awaitSummaries();
+
+        assertSkipsBlocks(BLOCK_COUNT - 3);
+    }
+
+    @Test
+    void aFileThatTheJoinedColumnHardlyOrdersIsSummarizedOnce() throws IOException {
+        declareOrder("amount, d.kind");
+        restartWorker(/* damagesFiles= */ false);
+        awaitSummaries();
+
+        assertThat(cluster.sumMetric(SUMMARIZED_SPLITS)).isZero();
+        verifyQueries();
+    }
+
+    /** Rewrites the fact table, so that no query has read its files. */
+    private void declareOrder(String columns) throws IOException {
+        try (ZaffreClient client = cluster.createClient()) {
+            var _ = QueryRows.fetchAll(
+                    client,
+                    "ALTER TABLE f SET (cluster_join = 'd USING (code)', cluster_by = '%s')".formatted(columns));
+        }
+        awaitSummaries();
+        assertThat(cluster.sumMetric(SUMMARIZED_SPLITS)).isPositive();
+        restartWorker(/* damagesFiles= */ false);
+    }
+
+    private void awaitSummaries() {
+        Polling.waitUntil("no file is pending", () -> cluster.sumMetric("zaffre_summary_pending_files") == 0);
     }
 
     private void assertSkipsBlocks(int minBlockCount) throws IOException {
