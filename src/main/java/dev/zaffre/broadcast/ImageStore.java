@@ -37,6 +37,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,6 +119,16 @@ public final class ImageStore implements AutoCloseable {
      */
     public CompletableFuture<?> loadActiveImages(List<NodeAddress> coordinators) {
         return prefetcher.loadActiveImages(coordinators);
+    }
+
+    /**
+     * Lets the images in use take up to {@code maxByteCount} of another cache, because a join reads a section without a resident copy
+     * ten times more slowly; journal/image-memory.md. {@code listener} periodically gets the bytes that they have taken.
+     */
+    public void borrowMemory(long maxByteCount, LongConsumer listener) {
+        sections.setMaxBorrowedBytes(maxByteCount);
+        Timers.scheduleRepeatedly(
+                backgroundExecutor, EVICTION_INTERVAL, () -> listener.accept(sections.getBorrowedBytes()));
     }
 
     /** Returns the factory of a join, whose operators throw WORKER_LOST if no worker can send the image. */

@@ -163,6 +163,8 @@ public final class Worker implements Node {
                 "Allocated memory of the column, image and lookup caches, without zaffre_broadcast_mapped_bytes.",
                 () -> columnPool.getUsedBytes() + images.getAllocatedBytes() + lookups.getCachedBytes());
         WorkerStorage storage = new WorkerStorage(options, transport, columnPool, metrics);
+        images.borrowMemory(
+                columnPool.getLimit() / 2, storage.getScanResources().getCache()::setLentBytes);
         boolean isJoinIndexOn = configuration.get(WorkerSettings.JOIN_INDEX) == CacheMode.ON;
         return new DataServices(
                 storage,

@@ -110,6 +110,10 @@ public final class SectionCache implements AutoCloseable {
     @GuardedBy("this")
     private long residentBytes;
 
+    /** How far {@link #residentBytes} may exceed the memory limit. */
+    @GuardedBy("this")
+    private long maxBorrowedBytes;
+
     /** Creates a cache that knows the sections which an earlier process has saved in {@code directory}. */
     public SectionCache(
             Path directory, Limits limits, SectionDownloader downloader, SectionFormat format, Throttle throttle) {
@@ -134,6 +138,15 @@ public final class SectionCache implements AutoCloseable {
     /** With {@code readsFile}, the section gets no resident copy, so the caller need not reserve its size. */
     public Reference acquire(SectionId id, SectionOrigin origin, MemoryPool queryPool, boolean readsFile) {
         return addReference(id, origin, id.shared() ? sharedPool : queryPool, readsFile ? Purpose.SCAN : Purpose.QUERY);
+    }
+
+    /** Lets the resident copies of sections in use exceed the memory limit by {@code byteCount}. Idle ones are still unloaded. */
+    public synchronized void setMaxBorrowedBytes(long byteCount) {
+        maxBorrowedBytes = byteCount;
+    }
+
+    public synchronized long getBorrowedBytes() {
+        return Math.max(0, residentBytes - limits.memoryBytes());
     }
 
     /** Starts to load a shared section. Without an {@code origin}, it must be on this worker. */
@@ -172,8 +185,9 @@ public final class SectionCache implements AutoCloseable {
             section.lastUseMillis = System.currentTimeMillis();
         }
         if (section.view == null) {
-            boolean isResident =
-                    id.shared() ? id.size() <= limits.memoryBytes() - residentBytes : purpose != Purpose.SCAN;
+            boolean isResident = id.shared()
+                    ? id.size() <= limits.memoryBytes() + maxBorrowedBytes - residentBytes
+                    : purpose != Purpose.SCAN;
             View view =
                     new View(new CompletableFuture<>(), pool.createContext(), isResident ? new ResidentCopy() : null);
             section.view = view;
@@ -245,7 +259,7 @@ public final class SectionCache implements AutoCloseable {
             if (section.referenceCount == 0
                     && section.view != null
                     && section.view.copy() == null
-                    && loadedBytes <= limits.memoryBytes()) {
+                    && loadedBytes <= limits.memoryBytes() + maxBorrowedBytes) {
                 // Its next load has room for a resident copy.
                 var _ = unload(section);
             }

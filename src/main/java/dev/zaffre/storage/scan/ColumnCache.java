@@ -24,7 +24,10 @@ public final class ColumnCache implements AutoCloseable {
     private static final int ENTRY_OVERHEAD = 2 << 10;
 
     private final MemoryPool pool;
-    private final long limit;
+    private final long ownLimit;
+
+    /** {@link #ownLimit} without the lent bytes. */
+    private volatile long limit;
 
     @GuardedBy("this")
     private final Map<Key<?>, Entry<?>> entries = new HashMap<>();
@@ -89,10 +92,23 @@ public final class ColumnCache implements AutoCloseable {
     public ColumnCache(MemoryPool pool, long limit) {
         this.pool = pool;
         this.limit = limit;
+        ownLimit = limit;
     }
 
     public long getLimit() {
         return limit;
+    }
+
+    /** Lowers the limit by {@code byteCount} until the next call, and returns the evicted memory to the system. */
+    public void setLentBytes(long byteCount) {
+        long previousLimit = limit;
+        synchronized (this) {
+            limit = Math.max(0, ownLimit - byteCount);
+            evictUntilFree(0);
+        }
+        if (limit < previousLimit) {
+            pool.trim();
+        }
     }
 
     long getMaxEntrySize() {

@@ -41,6 +41,10 @@ public final class ScanResources implements AutoCloseable {
                 derivedStore::getUsedBytes);
     }
 
+    public ColumnCache getCache() {
+        return cache;
+    }
+
     @Override
     public void close() {
         derivedStore.close();

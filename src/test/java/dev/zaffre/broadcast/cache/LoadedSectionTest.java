@@ -32,6 +32,25 @@ class LoadedSectionTest {
     }
 
     @Test
+    void sectionAboveTheCacheLimitBorrowsMemoryWhileItIsInUse() {
+        try (CacheNode node = new CacheNode(directory, SIZE / 4)) {
+            node.cache.setMaxBorrowedBytes(SIZE);
+            SectionFile file = SectionFile.write(directory, SIZE, Buffer::size);
+            try (SectionCache.Reference reference = node.acquire(node.addSection(file), node)) {
+                Buffer content = (Buffer) reference.getView().join();
+                file.getBuffer().setLong(0, -1);
+
+                assertThat(content.getLong(0)).isZero();
+                assertThat(node.cache.getBorrowedBytes()).isEqualTo(SIZE * 3L / 4);
+            }
+            Polling.waitUntil("the idle section is unloaded", () -> {
+                node.cache.evictIdleSections(Long.MAX_VALUE);
+                return node.cache.getBorrowedBytes() == 0;
+            });
+        }
+    }
+
+    @Test
     void damageOfALoadedSectionAboveTheCacheLimitFailsItsReader() {
         try (CacheNode node = new CacheNode(directory, SIZE - 1);
                 MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {

@@ -93,6 +93,17 @@ class ColumnCacheTest {
         assertThat(loadCount).isEqualTo(2);
     }
 
+    @Test
+    void lentMemoryIsFreedUntilItReturns() {
+        useRange(0, 100);
+        cache.setLentBytes(LIMIT / 2);
+        assertThat(pool.getUsedBytes()).isBetween(LIMIT / 4L, LIMIT / 2L);
+
+        cache.setLentBytes(0);
+        useRange(100, 200);
+        assertThat(pool.getUsedBytes()).isBetween(LIMIT * 3L / 4, (long) LIMIT);
+    }
+
     private void useRange(int firstId, int endId) {
         for (int id = firstId; id < endId; id++) {
             cache.release(acquire(id));
