@@ -43,30 +43,27 @@ beyond its share of the cache.
 
 The first refresh that I tried gave 0.17 for most subcategories and over 4 for two. Its two hashes were correlated, so it moved all products into a few subcategories.
 
-The first query of a split still reads its keys, once for each worker that scans it. The writer could store both summaries, but they depend on a numbering of the
-dimension that the file would outlive.
+## Before the first query
 
-## The rules and the bytes read at cluster version 10
+On 30 machines, the first A3 of each split still read its keys, and took seconds of each one-core worker.
 
-In a table that is [ordered by a dimension's column](../docs/layouts.md#properties), a filter on that column leaves few blocks.
-The order is only a hint: a block is skipped only if none of its values, under the dimension version that the query reads, passes
-the filter. That works for comparisons with literals, `IN` and `IS [NOT] NULL`, on integers, decimals of up to 18 digits, dates,
-timestamps and strings with few values.
-
-When a worker stores a joined column whose equal values are adjacent, it also stores two *summaries* of the split in `derived/`:
-the distinct values of that column in each block, and the distinct rows of the dimension in each block. After a change of the
-dimension, the first query of a split computes the former from the latter. It reads none of the table's keys.
-
-Measured on 42M sales in files of 1M rows, ordered by the 400 subcategories of 12M products, with empty caches. The query selects
-one subcategory.
-
-| state of the split | bytes read from disk for each of its rows |
+| option | verdict |
 | --- | --- |
-| Never queried on this worker, so that its keys are read once | 4.4 |
-| Summarized | 0.2 |
-| 1% of the products have changed their subcategory: the first query; later ones | 2.05; 1.05 to 1.6 |
+| The writer stores both summaries in the file | They depend on a numbering of the dimension that the file outlives, and existing files have none |
+| The writer puts them into `derived/` | The other replicas, repaired copies and existing files get none |
+| The coordinator runs a scan after each change | A scan reads one replica of each file, and the coordinator would track what each worker has |
+| **Each worker asks which of its files have a `cluster_join`, and summarizes them while an execution thread is idle** | Chosen. A request costs the coordinator its up to 256 files |
 
-- Each row whose product has changed costs the read of one more block. To restore the order,
-  [repeat the table's `ALTER TABLE SET`](../docs/layouts.md#changing-a-layout).
-- If a change adds or deletes keys of the dimension, the blocks with an unmatched or deleted key are read by every query. If those
-  are over a quarter of a split, it is summarized again from its keys.
+The idle test is in the process, before each block. `SCHED_IDLE` was rejected on paper: when another process takes the core, such a thread delays every safepoint.
+It stores neither the join index nor the joined column, which a sparse split does not need.
+
+One worker with one core and `node.memory=4GB`, 113M sales of three stores and four days, 12M products. The page cache was emptied before each query, and
+the images were loaded. One run each; both builds gave the same row counts and first pages. The query is A3 over 85M rows that no query had read.
+
+| build | first page, s | bytes read for each row | `derived/`, bytes for each row |
+| --- | --- | --- | --- |
+| `a0f03ee6` | 11.8 | 5.6 | 4.7 |
+| With background summaries | 1.3 | 0.19 | 0.97 |
+
+Later queries took 0.6 to 1.0 s before and 0.8 to 1.0 s after, when the compiler was still busy: their rows are probed instead of read from a join index.
+Summarizing took 6.3 s of the worker's CPU, or 56 ns for each row and replica.
