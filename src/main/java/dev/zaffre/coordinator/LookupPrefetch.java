@@ -9,8 +9,10 @@ import dev.zaffre.coordinator.query.QueryEngine;
 import dev.zaffre.lookup.BarrierPrefetcher;
 import dev.zaffre.lookup.PeerTopology;
 import dev.zaffre.lookup.change.Submission;
+import dev.zaffre.transport.Connection;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 
 /** Puts a {@link BarrierPrefetcher} before the planner. */
 final class LookupPrefetch {
@@ -20,12 +22,8 @@ final class LookupPrefetch {
 
     /** Returns an engine that prefetches the barriers of interactive applications. */
     static QueryEngine prefetchBarriers(QueryEngine engine, Membership membership) {
-        BarrierPrefetcher prefetcher = new BarrierPrefetcher(Suppliers.memoizeWithExpiration(
-                () -> membership.listWorkers().stream()
-                        .filter(WorkerSession::isResponsive)
-                        .min(Comparator.comparingLong(worker -> PeerTopology.computeRank(worker.getId())))
-                        .map(WorkerSession::getConnection),
-                ROOT_REFRESH_INTERVAL));
+        BarrierPrefetcher prefetcher = new BarrierPrefetcher(
+                Suppliers.memoizeWithExpiration(() -> listConnections(membership), ROOT_REFRESH_INTERVAL));
         return (user, statement, owner, replanner) -> {
             prefetcher.prefetchBarriers(
                     owner.application(), new Submission(QueryOwner.CLOCK_ID, owner.submissionMicros()));
@@ -35,5 +33,15 @@ final class LookupPrefetch {
             }
             return query;
         };
+    }
+
+    private static List<Connection> listConnections(Membership membership) {
+        return membership.listWorkers().stream()
+                .filter(WorkerSession::isResponsive)
+                .sorted(Comparator.comparingLong(worker -> PeerTopology.computeRank(worker.getId())))
+                .limit(PeerTopology.getPrefetchingWorkerCount(
+                        membership.listWorkers().size()))
+                .map(WorkerSession::getConnection)
+                .toList();
     }
 }

@@ -9,7 +9,6 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.MessageType;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -17,31 +16,30 @@ import java.util.function.Supplier;
  * planning, admission and dispatch. A message that is lost or needless costs time only. Thread-safe.
  */
 public final class BarrierPrefetcher {
-    /** Coordinator to the worker that the others follow. */
+    /** Coordinator to the workers that others follow. */
     static final MessageType<Prefetch> PREFETCH_BARRIER = new MessageType<>("lookup.prefetch_barrier", Prefetch.class);
 
     record Prefetch(FeedId id, Submission submission) {}
 
     private static final int MAX_APPLICATION_COUNT = 10_000;
 
-    private final Supplier<Optional<Connection>> rootConnection;
+    private final Supplier<List<Connection>> connections;
 
     private final Cache<Integer, List<FeedId>> feedsByApplication =
             CacheBuilder.newBuilder().maximumSize(MAX_APPLICATION_COUNT).build();
 
-    /** {@code rootConnection} leads to the worker with the lowest {@link PeerTopology#computeRank}. */
-    public BarrierPrefetcher(Supplier<Optional<Connection>> rootConnection) {
-        this.rootConnection = rootConnection;
+    /** {@code connections} lead to the workers of {@link PeerTopology#getPrefetchingWorkerCount}. */
+    public BarrierPrefetcher(Supplier<List<Connection>> connections) {
+        this.connections = connections;
     }
 
     /** Starts a barrier for each lookup table that the last plan of {@code application} has joined. */
     public void prefetchBarriers(int application, Submission submission) {
         List<FeedId> feedIds = feedsByApplication.getIfPresent(application);
         if (feedIds != null) {
-            rootConnection
-                    .get()
-                    .ifPresent(
-                            root -> feedIds.forEach(id -> root.send(PREFETCH_BARRIER, new Prefetch(id, submission))));
+            for (Connection connection : connections.get()) {
+                feedIds.forEach(id -> connection.send(PREFETCH_BARRIER, new Prefetch(id, submission)));
+            }
         }
     }
 

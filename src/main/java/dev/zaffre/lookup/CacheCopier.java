@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.CopyProtocol.Copy;
 import dev.zaffre.lookup.CopyProtocol.CopyRows;
 import dev.zaffre.lookup.CopyProtocol.Position;
-import dev.zaffre.lookup.change.ChangeFeed;
 import dev.zaffre.lookup.change.Frames;
 import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.lookup.table.RowBlock;
@@ -15,6 +15,7 @@ import dev.zaffre.lookup.table.RowHeader;
 import dev.zaffre.lookup.table.ScanPosition;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.transport.Priority;
+import dev.zaffre.transport.TransportException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -29,9 +30,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fills a packed cache that misses many keys with all rows that the cluster has read, while it has room. One worker collects
- * them from the owners, and the others copy them along a tree: first by a scan, and then as their parent gains more. A copy
- * that fails or omits a key costs only a later miss. Methods that are not private are thread-safe, and the others run on
- * {@link CacheResources#copyExecutor}.
+ * them from the owners, and the others copy them along a tree: first by a scan, and then as their parent gains more. The keys that
+ * no owner has seen travel up that tree, and the collector reads them. A copy that fails or omits a key costs only a later miss.
+ * Methods that are not private are thread-safe, and the others run on {@link CacheResources#copyExecutor}.
  */
 final class CacheCopier {
     /** Requesting a key costs about ten times as much as copying it. */
@@ -39,32 +40,65 @@ final class CacheCopier {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(CacheCopier.class);
     private static final long POLL_INTERVAL_MILLIS = 250;
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
     /** Without a miss or a follower for this long, new rows are not worth copying. */
     private static final long MAX_IDLE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+    private static final long RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** An ancestor, or with {@code isOwner}, an owner from which this worker collects. */
+    private record SourceId(NodeAddress address, boolean isOwner) {}
+
     private static final class Source {
+        final SourceId id;
+
         @Nullable
         Position position;
 
         boolean isInFlight;
 
-        /** A source that has failed does not hold up the followers. */
-        boolean isScanned;
+        /** Whether the last call got no response. */
+        boolean isLost;
+
+        long responseNanos;
+
+        Source(SourceId id) {
+            this.id = id;
+        }
+
+        boolean isScanning() {
+            return position != null && !position.scan().equals(ScanPosition.END);
+        }
+
+        void recordOutcome(@Nullable Throwable failure) {
+            isInFlight = false;
+            isLost = failure != null && ZaffreException.from(failure) instanceof TransportException;
+            responseNanos = System.nanoTime();
+        }
     }
+
+    /** A row that was current at {@code nanos} reflects the changes up to {@code changeSequence}. */
+    private record Checkpoint(long nanos, long changeSequence) {}
 
     private final CacheResources resources;
     private final RowCache cache;
+    private final RequestedKeys requestedKeys;
     private final AtomicLong missCount = new AtomicLong();
     private final AtomicBoolean isPolling = new AtomicBoolean();
-    private final Map<NodeAddress, Source> sourcesByAddress = new HashMap<>();
+    private Map<SourceId, Source> sourcesById = Map.of();
+
+    /** That of the poll before the last. A source rarely needs another barrier to cover it. */
+    private @Nullable Checkpoint checkpoint;
+
+    private @Nullable Checkpoint nextCheckpoint;
     private volatile long lastDemandNanos;
-    private volatile boolean isComplete;
+    private volatile boolean hasStarted;
 
     CacheCopier(CacheResources resources, RowCache cache) {
         this.resources = resources;
         this.cache = cache;
+        requestedKeys = new RequestedKeys(resources, cache);
     }
 
     /** Counts the keys that a query of this worker has missed. */
@@ -74,20 +108,19 @@ final class CacheCopier {
         }
     }
 
-    /** Records that another worker copies this cache, and returns whether its own scans have ended. */
-    boolean recordFollower() {
-        startPolling();
-        return isComplete;
+    /** Asks the cluster to cache the row of {@code key}, and to send it here. */
+    void requestKey(long key) {
+        requestedKeys.addKey(key);
     }
 
-    /** Returns whether the cache has all rows of the cluster that fit. */
-    boolean isComplete() {
-        return isComplete;
+    boolean hasStarted() {
+        return hasStarted;
     }
 
-    private void startPolling() {
+    void startPolling() {
         lastDemandNanos = System.nanoTime();
         if (cache.getFeed() != null && isPolling.compareAndSet(false, true)) {
+            hasStarted = true;
             resources.copyExecutor().execute(this::pollSources);
         }
     }
@@ -97,63 +130,107 @@ final class CacheCopier {
         if (nowNanos - lastDemandNanos > MAX_IDLE_NANOS
                 || !cache.getFreshness().isTrackedAt(nowNanos)
                 || !cache.getPackedCache().isOpen()) {
+            nextCheckpoint = null;
             isPolling.set(false);
             return;
         }
         var _ = resources.copyExecutor().schedule(this::pollSources, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        List<NodeAddress> addresses = resources.owners().getTopology().listCopySources();
-        sourcesByAddress.keySet().retainAll(addresses);
-        addresses.forEach(
-                address -> requestRows(address, sourcesByAddress.computeIfAbsent(address, _ -> new Source())));
-        isComplete = !cache.getPackedCache().hasRoom()
-                || sourcesByAddress.values().stream().allMatch(source -> source.isScanned);
+        if (!requireNonNull(cache.getFeed()).whenStarted().isDone()) {
+            return;
+        }
+        advanceCheckpoint();
+        boolean isCollector = updateSources();
+        sourcesById.values().forEach(this::requestRows);
+        if (isCollector) {
+            requestedKeys.fetchRows();
+        }
     }
 
-    private void requestRows(NodeAddress address, Source source) {
-        ChangeFeed feed = requireNonNull(cache.getFeed());
-        PackedCache packedCache = cache.getPackedCache();
+    private void advanceCheckpoint() {
+        // The changes up to this one precede the time that is read after it.
+        long changeSequence = cache.getChangeSequence();
+        Checkpoint current = new Checkpoint(System.nanoTime(), changeSequence);
+        checkpoint = nextCheckpoint != null ? nextCheckpoint : current;
+        nextCheckpoint = current;
+    }
+
+    /** Chooses the ancestors up to the first that is not lost. If there is none, it adds the owners and returns true. */
+    private boolean updateSources() {
+        PeerTopology topology = resources.owners().getTopology();
+        Map<SourceId, Source> previousSources = sourcesById;
+        sourcesById = new HashMap<>();
+        for (NodeAddress address : topology.listCopyAncestors()) {
+            if (!addSource(new SourceId(address, false), previousSources).isLost) {
+                return false;
+            }
+        }
+        topology.listOtherOwners().forEach(address -> addSource(new SourceId(address, true), previousSources));
+        return true;
+    }
+
+    private Source addSource(SourceId id, Map<SourceId, Source> previousSources) {
+        return sourcesById.computeIfAbsent(id, _ -> previousSources.getOrDefault(id, new Source(id)));
+    }
+
+    private void requestRows(Source source) {
         if (source.isInFlight
-                || !feed.whenStarted().isDone()
-                || !feed.isAvailable()
-                || !packedCache.hasRoom()
+                || (source.isLost && System.nanoTime() - source.responseNanos < RETRY_INTERVAL_NANOS)
+                || !requireNonNull(cache.getFeed()).isAvailable()
+                || !(source.isScanning() || cache.getPackedCache().hasRoom())
                 || !cache.tryRetain()) {
             return;
         }
         source.isInFlight = true;
+        Checkpoint sentCheckpoint = requireNonNull(checkpoint);
         long sendNanos = System.nanoTime();
-        long changeSequence = cache.getChangeSequence();
-        boolean isCollector = resources.owners().getTopology().isCopyCollector();
-        CopyRows request = new CopyRows(
-                cache.getProjection(), feed.getServerSetId(), isCollector, source.position, packedCache.countEntries());
-        var _ = CompletableFuture.completedFuture(address)
-                .thenCompose(_ -> resources
-                        .owners()
-                        .connect(address)
-                        .call(CopyProtocol.COPY_ROWS, request, Priority.BULK, CALL_TIMEOUT))
-                .thenApplyAsync(copy -> storeRows(copy, sendNanos, changeSequence), resources.copyExecutor())
-                .whenComplete((_, _) -> cache.release())
-                .whenCompleteAsync(
+        var _ = CompletableFuture.completedFuture(source)
+                .thenCompose(_ -> sendRequest(source, sendNanos - sentCheckpoint.nanos()))
+                .handleAsync(
                         (copy, failure) -> {
-                            source.isInFlight = false;
+                            source.recordOutcome(failure);
                             if (failure != null) {
-                                LOGGER.debug("A copy of lookup rows from {} failed: {}", address, failure.getMessage());
-                                source.isScanned |= isCollector;
-                                return;
+                                throw ZaffreException.from(failure);
                             }
                             source.position = copy.position();
-                            source.isScanned = copy.position().scan().equals(ScanPosition.END);
-                            if (copy.hasMore() && source.equals(sourcesByAddress.get(address))) {
-                                requestRows(address, source);
+                            // The source prepares its next response while this one is stored.
+                            if ((copy.hasMore() || (!source.id.isOwner() && requestedKeys.hasFullRequest()))
+                                    && source.equals(sourcesById.get(source.id))) {
+                                requestRows(source);
                             }
+                            storeRows(copy, sendNanos, sentCheckpoint.changeSequence());
+                            return copy;
                         },
-                        resources.copyExecutor());
+                        resources.copyExecutor())
+                .whenComplete((_, failure) -> {
+                    cache.release();
+                    if (failure != null) {
+                        LOGGER.debug("A copy of lookup rows from {} failed: {}", source.id, failure.getMessage());
+                    }
+                });
     }
 
-    private Copy storeRows(Copy copy, long sendNanos, long changeSequence) {
+    private CompletableFuture<Copy> sendRequest(Source source, long ageNanos) {
+        CopyRows request = new CopyRows(
+                cache.getProjection(),
+                requireNonNull(cache.getServerSetId()),
+                source.id.isOwner(),
+                source.position,
+                cache.getPackedCache().countEntries(),
+                ageNanos,
+                source.id.isOwner() || source.isLost ? null : requestedKeys.takeFrame());
+        return resources
+                .owners()
+                .connect(source.id.address())
+                .call(CopyProtocol.COPY_ROWS, request, Priority.BULK, CALL_TIMEOUT);
+    }
+
+    private void storeRows(Copy copy, long sendNanos, long changeSequence) {
         OwnerProtocol.Rows response = copy.rows();
         if (response == null) {
-            return copy;
+            return;
         }
+        // A scan delivers one range of keys after another, and the first ranges would take all pages of the budget.
+        cache.getPackedCache().growTable(copy.pageCount());
         Projection projection = cache.getProjection();
         try (MemoryContext memory = resources.client().bufferMemory().createChild()) {
             Batch keys = Frames.decodeBatch(copy.keyFrame(), List.of(projection.keyType()), memory);
@@ -167,9 +244,8 @@ final class CacheCopier {
             response.expiringRows().forEach(row -> rows.setHeader(row, RowHeader.EMPTY));
             cache.getFreshness().limitExpiry(sendNanos + response.cacheTtlNanos());
             cache.recordRowSizes(keys.rowCount(), rows.getHeap().getByteCount());
+            resources.copyProber().addRows(cache, keys.getColumn(0), rows, changeSequence, this::requestKey);
             resources.owners().countCopiedKeys(keys.rowCount());
-            resources.copyProber().addRows(cache, keys.getColumn(0), rows, changeSequence);
         }
-        return copy;
     }
 }

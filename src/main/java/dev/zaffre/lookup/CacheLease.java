@@ -47,8 +47,9 @@ final class CacheLease implements AutoCloseable {
         RowCache cache = current.cache();
         boolean hasOtherColumns =
                 cache.getProjection().columns().size() > projection.columns().size();
-        boolean isOutdated =
-                (current.barrier().isDone() && !isFresh(cache)) || (hasOtherColumns && !cache.isShareable());
+        boolean isOutdated = (current.barrier().isDone() && !isFresh(cache))
+                || cache.isReplaced()
+                || (hasOtherColumns && !cache.isShareable());
         return isOutdated ? replaceBinding(current) : current;
     }
 

@@ -1,6 +1,7 @@
 package dev.zaffre.lookup;
 
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.common.Metrics;
 import dev.zaffre.lookup.change.RecentChanges;
 import dev.zaffre.lookup.table.PartitionedKeys;
 import dev.zaffre.lookup.table.RowHeader;
@@ -9,6 +10,8 @@ import java.util.List;
 
 /** One task's access to a {@link RowCache}, a batch at a time. */
 final class CacheProber {
+    private static final LookupMetrics UNREGISTERED_METRICS = LookupMetrics.register(new Metrics());
+
     private final LookupMetrics metrics;
 
     private final KeyClaims claims = new KeyClaims();
@@ -19,6 +22,11 @@ final class CacheProber {
 
     CacheProber(LookupMetrics metrics) {
         this.metrics = metrics;
+    }
+
+    /** Returns a prober for the keys of other workers, which are not this one's hits and misses. */
+    static CacheProber createUncounted() {
+        return new CacheProber(UNREGISTERED_METRICS);
     }
 
     /** Fills {@code result} with cached and pending rows, and requests the keys that are neither. */
@@ -34,7 +42,7 @@ final class CacheProber {
                 partitionProber.probeKeys(keys, rowCount, result);
             }
             if (claims.getClaimedCount() > 0) {
-                cache.getRouter().addGroup(claims.openOwnGroup(result));
+                cache.getRouter().addGroup(claims.openOwnGroup(result), rowCount);
             }
         } catch (RuntimeException | Error e) {
             KeyGroup ownGroup = result.getOwnGroup();

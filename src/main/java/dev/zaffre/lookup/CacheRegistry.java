@@ -9,6 +9,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -21,6 +23,9 @@ import java.util.function.Predicate;
 final class CacheRegistry implements AutoCloseable {
     /** More caches are kept only while they are in use, which bounds the memory of their dictionaries. */
     private static final int MAX_CACHE_COUNT = 16;
+
+    /** Joins stay with a cache while it has more than this many times the pages of one with more columns. */
+    private static final int MAX_PAGE_RATIO = 4;
 
     private record CacheId(Projection projection, boolean isTracked) {}
 
@@ -51,6 +56,7 @@ final class CacheRegistry implements AutoCloseable {
         ChangeFeed feed = openFeed(new FeedId(required.tableName(), required.keyType()));
         removeCaches(cache -> cache.getProjection().tableName().equals(required.tableName())
                 && cache.getFreshness().isStaleAt(nanos));
+        removeReplacedCaches();
         boolean hasBarriers = mayTrack && feed.isAvailable();
         CacheId id = chooseCache(
                 required, true, cache -> hasBarriers || cache.getFreshness().isFreshAt(nanos));
@@ -120,26 +126,55 @@ final class CacheRegistry implements AutoCloseable {
         removeCaches(unusedCaches::contains);
     }
 
+    /** Two caches of one table would each be copied, and would halve each other's memory. */
+    @GuardedBy("this")
+    private void removeReplacedCaches() {
+        List<RowCache> replacedCaches = caches.values().stream()
+                .filter(cache -> caches.values().stream().anyMatch(other -> replacesCache(other, cache)))
+                .toList();
+        replacedCaches.forEach(RowCache::markReplaced);
+        removeCaches(replacedCaches::contains);
+    }
+
+    private static boolean replacesCache(RowCache wider, RowCache cache) {
+        return !wider.equals(cache)
+                && wider.getCopier().hasStarted()
+                && Objects.equals(wider.getFeed(), cache.getFeed())
+                && wider.isShareable()
+                && cache.isShareable()
+                && wider.getProjection()
+                        .columns()
+                        .containsAll(cache.getProjection().columns())
+                && !isMuchLarger(cache, wider);
+    }
+
+    private static boolean isMuchLarger(RowCache cache, RowCache other) {
+        return cache.getPackedCache().getPageCount()
+                > MAX_PAGE_RATIO * other.getPackedCache().getPageCount();
+    }
+
     /** Joins that read different columns share one cache while all those columns fit one word. */
     @GuardedBy("this")
     private CacheId chooseCache(Projection required, boolean isTracked, Predicate<RowCache> isUsable) {
-        List<Projection> candidates = caches.values().stream()
+        List<RowCache> candidates = caches.values().stream()
                 .filter(cache -> (cache.getFeed() != null) == isTracked && cache.isShareable() && isUsable.test(cache))
-                .map(RowCache::getProjection)
-                .filter(other -> other.tableName().equals(required.tableName())
-                        && other.keyType().equals(required.keyType()))
-                .sorted(Comparator.comparingInt(other -> -other.columns().size()))
+                .filter(cache -> cache.getProjection().tableName().equals(required.tableName())
+                        && cache.getProjection().keyType().equals(required.keyType()))
+                .sorted(Comparator.comparingInt(
+                        cache -> -cache.getProjection().columns().size()))
                 .toList();
-        for (Projection candidate : candidates) {
-            if (candidate.columns().containsAll(required.columns())) {
-                return new CacheId(candidate, isTracked);
-            }
+        Optional<RowCache> chosen = candidates.stream()
+                .filter(cache -> cache.getProjection().columns().containsAll(required.columns()))
+                .reduce((wider, cache) -> isMuchLarger(cache, wider) ? cache : wider);
+        if (chosen.isPresent()) {
+            return new CacheId(chosen.get().getProjection(), isTracked);
         }
         CacheId requiredId = new CacheId(required, isTracked);
         if (candidates.isEmpty() || !PackedCache.supportsTypes(required) || caches.containsKey(requiredId)) {
             return requiredId;
         }
-        CacheId unionId = new CacheId(required.withColumns(candidates.getFirst().columns()), isTracked);
+        CacheId unionId = new CacheId(
+                required.withColumns(candidates.getFirst().getProjection().columns()), isTracked);
         RowCache earlierUnion = caches.get(unionId);
         return earlierUnion == null || earlierUnion.isShareable() ? unionId : requiredId;
     }

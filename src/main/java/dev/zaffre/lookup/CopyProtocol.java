@@ -1,14 +1,21 @@
 package dev.zaffre.lookup;
 
+import dev.zaffre.columnar.BatchEncoder;
 import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.lookup.table.ScanPosition;
 import dev.zaffre.transport.RequestType;
+import dev.zaffre.transport.codec.Ignorable;
 import org.jspecify.annotations.Nullable;
 
 /** The request with which a worker copies the packed cache of another. */
 final class CopyProtocol {
     static final RequestType<CopyRows, Copy> COPY_ROWS =
             new RequestType<>("lookup.copy_rows", CopyRows.class, Copy.class);
+
+    /** The most keys of a response, which include the requested ones. */
+    static final int MAX_KEY_COUNT = BatchEncoder.MAX_ROW_COUNT;
+
+    static final int MAX_REQUESTED_KEY_COUNT = MAX_KEY_COUNT / 4;
 
     /** The caller has the keys before {@code logCount} in one {@link KeyLog}, and of the earlier ones those before {@code scan}. */
     record Position(long logId, long logCount, ScanPosition scan) {}
@@ -20,17 +27,27 @@ final class CopyProtocol {
      * @param isOwnedOnly whether the caller collects the keys that the receiver owns
      * @param position absent in the first request
      * @param entryCount the size of the caller's cache
+     * @param ageNanos the rows must have been current this long before the request, or later
+     * @param requestedKeyFrame keys that the response includes if the receiver has them, and that it otherwise requests in turn
      */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record CopyRows(
             Projection projection,
             String serverSetId,
             boolean isOwnedOnly,
             @Nullable Position position,
-            long entryCount) {}
+            long entryCount,
+            @Ignorable long ageNanos,
+            @Ignorable byte @Nullable [] requestedKeyFrame) {}
 
-    /** {@code rows} is absent if there is no key. With {@code hasMore}, the next request follows at once. */
+    /** {@code rows} is absent if there is no key. With {@code hasMore}, the next request follows at once. {@code pageCount} is that of the cache. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record Copy(Position position, boolean hasMore, byte[] keyFrame, OwnerProtocol.@Nullable Rows rows) {}
+    record Copy(
+            Position position,
+            boolean hasMore,
+            byte[] keyFrame,
+            OwnerProtocol.@Nullable Rows rows,
+            @Ignorable int pageCount) {}
 
     private CopyProtocol() {}
 }

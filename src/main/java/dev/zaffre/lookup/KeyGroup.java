@@ -100,6 +100,37 @@ final class KeyGroup {
         return !isSentAfter(nanos) && expiryNanos - nanos <= 0;
     }
 
+    /** Returns whether the cached rows are as fresh as a response to this group would be. */
+    boolean acceptsCachedRows() {
+        return isPacked && cache.getFreshness().isFreshAt(creationNanos);
+    }
+
+    /** Stores the cached rows of the keys at {@code keyIndexes}, and returns the other keys. Requires {@link #acceptsCachedRows}. */
+    int[] storeCachedRows(int[] keyIndexes) {
+        if (completion.isDone() || !tryRetain()) {
+            return NO_INDEXES;
+        }
+        try (MemoryContext scratch = memory.createChild()) {
+            Vector selectedKeys =
+                    new ScratchVector(keys.getType(), scratch).gather(getKeys(), keyIndexes, keyIndexes.length);
+            CachedRows cached = CachedRows.readRows(
+                    cache,
+                    selectedKeys,
+                    keyIndexes.length,
+                    cache.getProjection().columns(),
+                    scratch);
+            if (cached.hitIndexes().length > 0) {
+                var _ = storeRows(selectIndexes(keyIndexes, cached.hitIndexes()), new LookupResult(cached.rows()), 0);
+            }
+            return selectIndexes(keyIndexes, cached.missIndexes());
+        } catch (ZaffreException _) {
+            // Without memory for the scratch space, the owner is asked for all keys.
+            return keyIndexes;
+        } finally {
+            release();
+        }
+    }
+
     long getExpiryNanos() {
         return expiryNanos;
     }
@@ -233,6 +264,10 @@ final class KeyGroup {
             }
         }
         cache.getFreshness().limitExpiry(nowNanos + minCachedTtlNanos);
+    }
+
+    private static int[] selectIndexes(int[] keyIndexes, int[] positions) {
+        return Arrays.stream(positions).map(position -> keyIndexes[position]).toArray();
     }
 
     private Vector flattenKeys(Vector source, int[] sourceRows, int keyCount) {

@@ -1,6 +1,7 @@
 package dev.zaffre.lookup;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.lookup.change.ChangeFeed;
 import dev.zaffre.lookup.table.PartitionedKeys;
@@ -19,8 +20,11 @@ final class KeyRouter {
 
     private static final int MIN_REFILL_HIT_DIVISOR = 10;
 
-    /** The owners rarely have what a complete copy lacks, so a dashboard reads this many keys without waiting for the slowest of them. */
+    /** The owners rarely have what a copy lacks. An interactive batch reads this many keys without waiting for the slowest of them. */
     private static final int MAX_DIRECT_KEY_COUNT = 256;
+
+    /** So does any batch that misses at most this fraction of its rows, which would cost a message to an owner for each key. */
+    private static final int MAX_DIRECT_ROW_DIVISOR = 64;
 
     private final StoreClient client;
     private final OwnerLinks owners;
@@ -47,10 +51,21 @@ final class KeyRouter {
         backlog = feed == null ? CompletableFuture.completedFuture(true) : feed.whenStarted();
     }
 
-    /** Requests the keys of {@code group}. */
-    void addGroup(KeyGroup group) {
+    /** Requests the keys of {@code group}, which a batch of {@code rowCount} rows has missed. */
+    void addGroup(KeyGroup group, int rowCount) {
         if (group.isPacked() && group.getRoute() == ProbeOptions.Route.OWNERS) {
-            cache.getCopier().recordMisses(group.getRows().getRowCount());
+            int keyCount = group.getRows().getRowCount();
+            boolean isDirect = cache.getCopier().hasStarted()
+                    && backlog.isDone()
+                    && keyCount
+                            <= (group.getPriority().isInteractive()
+                                    ? MAX_DIRECT_KEY_COUNT
+                                    : rowCount / MAX_DIRECT_ROW_DIVISOR);
+            cache.getCopier().recordMisses(keyCount);
+            if (isDirect) {
+                readDirectly(group);
+                return;
+            }
         }
         if (backlog.isDone()) {
             routeKeys(group);
@@ -94,6 +109,16 @@ final class KeyRouter {
         }
     }
 
+    /** The other workers get these rows from the collector, which reads them once more. */
+    private void readDirectly(KeyGroup group) {
+        int keyCount = group.getRows().getRowCount();
+        packer.addKeys(group, RequestPacker.listIndexes(keyCount));
+        Vector keys = group.getKeys();
+        for (int index = 0; index < keyCount; index++) {
+            cache.getCopier().requestKey(keys.getLong(index));
+        }
+    }
+
     private void routeDelayedGroup(KeyGroup group) {
         if (group.tryRetain()) {
             try {
@@ -114,9 +139,6 @@ final class KeyRouter {
         if (feed == null
                 || !feed.isAvailable()
                 || group.getRoute() == ProbeOptions.Route.STORE
-                || (group.getPriority().isInteractive()
-                        && keyCount <= MAX_DIRECT_KEY_COUNT
-                        && cache.getCopier().isComplete())
                 || addresses.size() < (topology.getOwnIndex() == 0 ? 2 : 1)
                 || cache.estimateRowBytes() > OwnerProtocol.MAX_ROW_BYTES) {
             packer.addKeys(group, RequestPacker.listIndexes(keyCount));
@@ -134,15 +156,13 @@ final class KeyRouter {
             }
             NodeAddress address = addresses.get(destination % addresses.size());
             OwnerLink link = owners.getLink(address);
-            if (destination == storeIndex
-                    || !link.checkAvailability()
-                    || (group.getPriority() != KeyPriority.BULK && link.hasBacklog())) {
+            if (destination == storeIndex || !link.checkAvailability()) {
                 packer.addKeys(group, keyIndexes);
             } else {
                 OwnerQueue.Target target = new OwnerQueue.Target(
                         address, topology.getFingerprint(), group.getPriority(), destination >= addresses.size());
                 queuesByTarget
-                        .computeIfAbsent(target, _ -> new OwnerQueue(client, cache, target, link))
+                        .computeIfAbsent(target, _ -> new OwnerQueue(client, cache, target, link, topology))
                         .addKeys(group, keyIndexes);
             }
         }

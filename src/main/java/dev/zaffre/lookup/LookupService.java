@@ -125,7 +125,7 @@ public final class LookupService implements AutoCloseable {
                         configuration.get(LookupSettings.TIMEOUT),
                         FeedServices.Counters.register(metrics)));
         server = new OwnerServer(registry, owners, client, configuration, metrics);
-        copyServer = new CopyServer(registry, resources, server);
+        copyServer = new CopyServer(registry, resources);
         maxOwnerCount = configuration.get(LookupSettings.OWNER_COUNT);
         maxStalenessByTable = configuration.get(LookupSettings.MAX_STALENESS);
         taskWindowBytes = configuration.get(LookupSettings.TASK_WINDOW);

@@ -31,11 +31,12 @@ public final class LookupSettings {
             _ -> Map.of());
     public static final Setting<Integer> OWNER_COUNT = Setting.ofInteger(
             "lookup.owner_count",
-            "Workers that read keys from a store with a change stream, and serve them to the others. With 0, each worker"
-                    + " reads its own.",
+            "The most workers that read keys from a store with a change stream, and serve them to the others. A quarter of"
+                    + " the workers do, and at least 8. With 0, each worker reads its own.",
             0,
             64,
-            _ -> 8);
+            _ -> 64);
+
     public static final Setting<Duration> TIMEOUT = Setting.ofDuration(
             "lookup.timeout",
             "Time without an answer from the store, retries included, after which a worker gives up. Replicas then try"

@@ -27,7 +27,6 @@ final class OwnerLink {
     private static final long MIN_PING_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long MAX_PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
     private static final int LATENCY_FACTOR = 4;
-    private static final long MIN_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** With this many other owners late too, the cause is overload, which fallbacks would increase. */
     private static final int MIN_OVERLOADED_OWNER_COUNT = 2;
@@ -67,12 +66,6 @@ final class OwnerLink {
             scheduleCheck();
         }
         return isAvailable;
-    }
-
-    /** Returns whether a call has waited far longer than a barrier, as it does at an owner whose CPU is saturated. */
-    boolean hasBacklog() {
-        long backlogStartNanos = System.nanoTime() - Math.max(MIN_BACKLOG_NANOS, lateNanos);
-        return calls.stream().anyMatch(call -> call.sendNanos() - backlogStartNanos < 0);
     }
 
     /** {@code barrierLatencyNanos} shows how slow the workers or the store are in general, when a fallback would not help. */

@@ -21,10 +21,20 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The keys of one cache for one owner. They leave at once while few requests are in flight, and share one otherwise. Thread-safe. */
+/**
+ * The keys of one cache for one owner. They leave at once while few requests are in flight, and share one otherwise.
+ * A key that has waited is first sought in the cache again, so that a copy empties the queue at its own speed. Thread-safe.
+ */
 final class OwnerQueue {
     private static final Logger LOGGER = LoggerFactory.getLogger(OwnerQueue.class);
     private static final int MAX_IN_FLIGHT_KEY_COUNT = 32 * OwnerProtocol.MAX_KEY_COUNT;
+
+    /** Each worker gets a share of this many keys in flight, which bounds the queues of the owners. */
+    private static final int MAX_CLUSTER_KEY_COUNT = 4 << 20;
+
+    /** Its share is at least this, so that a join of as many keys takes one round trip. */
+    private static final int MIN_WORKER_KEY_COUNT = 1 << 16;
+
     private static final long MAX_HOLD_MILLIS = 10;
     private static final int MAX_SMALL_KEY_COUNT = 128;
 
@@ -38,6 +48,7 @@ final class OwnerQueue {
     private final RowCache cache;
     private final Target target;
     private final OwnerLink link;
+    private final int maxInFlightKeyCount;
 
     @GuardedBy("this")
     private final Deque<Part> queuedParts = new ArrayDeque<>();
@@ -54,11 +65,14 @@ final class OwnerQueue {
     @GuardedBy("this")
     private boolean isTimerScheduled;
 
-    OwnerQueue(StoreClient client, RowCache cache, Target target, OwnerLink link) {
+    OwnerQueue(StoreClient client, RowCache cache, Target target, OwnerLink link, PeerTopology topology) {
         this.client = client;
         this.cache = cache;
         this.target = target;
         this.link = link;
+        int workerKeyCount = Math.max(MIN_WORKER_KEY_COUNT, MAX_CLUSTER_KEY_COUNT / topology.getWorkerCount());
+        maxInFlightKeyCount = Math.min(
+                MAX_IN_FLIGHT_KEY_COUNT, workerKeyCount / topology.listOwners().size());
     }
 
     void addKeys(KeyGroup group, int[] keyIndexes) {
@@ -74,9 +88,10 @@ final class OwnerQueue {
 
     private void sendRequests(boolean mayHold) {
         for (List<Part> parts = takeParts(mayHold); !parts.isEmpty(); parts = takeParts(mayHold)) {
-            int keyCount =
-                    parts.stream().mapToInt(part -> part.keyIndexes().length).sum();
-            CompletableFuture<?> completion = sendRequest(parts);
+            List<Part> missedParts = storeCachedRows(parts);
+            int keyCount = countKeys(missedParts);
+            countCachedKeys(countKeys(parts) - keyCount);
+            CompletableFuture<?> completion = sendRequest(missedParts);
             if (completion.isDone()) {
                 finishRequest(keyCount);
             } else {
@@ -88,9 +103,27 @@ final class OwnerQueue {
         }
     }
 
+    /** Returns the keys that the cache has not gained since they were queued. */
+    private List<Part> storeCachedRows(List<Part> parts) {
+        return parts.stream()
+                .map(part -> cache.getCopier().hasStarted() && part.group().acceptsCachedRows()
+                        ? new Part(part.group(), part.group().storeCachedRows(part.keyIndexes()))
+                        : part)
+                .filter(part -> part.keyIndexes().length > 0)
+                .toList();
+    }
+
+    private static int countKeys(List<Part> parts) {
+        return parts.stream().mapToInt(part -> part.keyIndexes().length).sum();
+    }
+
+    private synchronized void countCachedKeys(int keyCount) {
+        inFlightKeyCount -= keyCount;
+    }
+
     private synchronized List<Part> takeParts(boolean mayHold) {
         List<Part> parts = new ArrayList<>();
-        if (queuedParts.isEmpty() || inFlightKeyCount >= MAX_IN_FLIGHT_KEY_COUNT) {
+        if (queuedParts.isEmpty() || inFlightKeyCount >= maxInFlightKeyCount) {
             return parts;
         }
         if (mayHold && queuedKeyCount <= MAX_SMALL_KEY_COUNT && inFlightCount >= client.maxSmallRequestCount()) {
@@ -104,6 +137,7 @@ final class OwnerQueue {
         }
         int keyCount = 0;
         while (!queuedParts.isEmpty()
+                && inFlightKeyCount + keyCount < maxInFlightKeyCount
                 && keyCount + queuedParts.element().keyIndexes().length <= OwnerProtocol.MAX_KEY_COUNT) {
             parts.add(queuedParts.remove());
             keyCount += parts.getLast().keyIndexes().length;

@@ -1,22 +1,22 @@
 package dev.zaffre.lookup;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Batch;
-import dev.zaffre.columnar.ScratchVector;
-import dev.zaffre.columnar.Type;
-import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeSettings;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.change.Frames;
-import dev.zaffre.lookup.source.LookupResult;
 import dev.zaffre.lookup.table.LookupRows;
 import dev.zaffre.lookup.table.RowHeader;
-import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -31,13 +31,8 @@ final class OwnerServer implements AutoCloseable {
     private final OwnerLinks owners;
     private final MemoryContext memory;
     private final LongAdder servedKeyCount;
-    private final ExecutorService interactiveExecutor;
-    private final ExecutorService bulkExecutor;
-
-    /** Served keys are not counted as this worker's hits and misses. */
-    private final ThreadLocal<CacheProber> probers =
-            ThreadLocal.withInitial(() -> new CacheProber(LookupMetrics.register(new Metrics())));
-
+    private final Map<KeyPriority, ExecutorService> executorsByPriority;
+    private final ThreadLocal<CacheProber> probers = ThreadLocal.withInitial(CacheProber::createUncounted);
     private final RetryingCall.Policy retryPolicy;
 
     OwnerServer(
@@ -54,15 +49,12 @@ final class OwnerServer implements AutoCloseable {
         int threadCount = Math.ceilDiv(configuration.get(NodeSettings.CPU_COUNT), 2);
         ThreadFactory threads =
                 Thread.ofPlatform().name("zaffre-lookup-owner-", 0).daemon().factory();
-        interactiveExecutor = Executors.newFixedThreadPool(threadCount, threads);
-        bulkExecutor = Executors.newFixedThreadPool(threadCount, threads);
+        executorsByPriority =
+                Maps.toMap(EnumSet.allOf(KeyPriority.class), _ -> Executors.newFixedThreadPool(threadCount, threads));
     }
 
     CompletableFuture<OwnerProtocol.Rows> serveRows(OwnerProtocol.GetRows request) {
-        return serveRows(request, request.priority() == KeyPriority.BULK ? bulkExecutor : interactiveExecutor);
-    }
-
-    CompletableFuture<OwnerProtocol.Rows> serveRows(OwnerProtocol.GetRows request, Executor executor) {
+        Executor executor = requireNonNull(executorsByPriority.get(request.priority()));
         long arrivalNanos = System.nanoTime();
         return CompletableFuture.completedFuture(request)
                 .thenComposeAsync(_ -> startCall(request, arrivalNanos, executor), executor);
@@ -78,8 +70,7 @@ final class OwnerServer implements AutoCloseable {
 
     @Override
     public void close() {
-        interactiveExecutor.shutdown();
-        bulkExecutor.shutdown();
+        executorsByPriority.values().forEach(ExecutorService::shutdown);
     }
 
     private CompletableFuture<OwnerProtocol.Rows> startCall(
@@ -186,21 +177,10 @@ final class OwnerServer implements AutoCloseable {
             probers.get().installRows(result);
             result.resolveRows();
             RowCache cache = result.getCache();
-            List<Vector> columns = new ArrayList<>();
-            for (int index :
-                    cache.getProjection().findColumnIndexes(request.projection().columns())) {
-                Type type = cache.getProjection().columns().get(index).type();
-                columns.add(rows.decodeColumn(index, new ScratchVector(type, callMemory)));
-            }
-            Buffer statuses = callMemory.allocate(8L * keys.rowCount());
-            for (int row = 0; row < keys.rowCount(); row++) {
-                boolean isFound = RowHeader.getState(rows.getHeader(row)) == RowHeader.FOUND;
-                statuses.setLong(row, isFound ? LookupResult.FOUND : LookupResult.ABSENT);
-            }
-            columns.add(new Vector(Type.INTEGER, statuses, null, null));
             servedKeyCount.add(keys.rowCount());
             return new OwnerProtocol.Rows(
-                    Frames.encodeBatch(new Batch(keys.rowCount(), columns), callMemory),
+                    Frames.encodeBatch(
+                            cache.decodeRows(rows, request.projection().columns(), callMemory), callMemory),
                     hitCount,
                     cache.getFreshness().getExpiryNanos() - options.freshNanos(),
                     expiringRows,

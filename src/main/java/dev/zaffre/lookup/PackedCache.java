@@ -63,9 +63,24 @@ final class PackedCache implements CacheBudget.Member, AutoCloseable {
         return keyLog;
     }
 
-    /** Returns whether further rows would evict none. */
+    /** Returns whether most further rows would evict none. */
     boolean hasRoom() {
         return writeTable(PackedRowTable::hasRoom);
+    }
+
+    /** Adds pages, evenly over all keys, until the table has {@code minPageCount} or the budget has none. */
+    void growTable(int minPageCount) {
+        boolean hasGrown = true;
+        while (hasGrown && pageCount.get() < minPageCount) {
+            hasGrown = runLocked(writerLock, open -> {
+                if (!open.canSplitWidestPage() || !budget.tryAcquirePage(this)) {
+                    return false;
+                }
+                pageCount.incrementAndGet();
+                open.splitWidestPage();
+                return true;
+            });
+        }
     }
 
     long countEntries() {

@@ -10,6 +10,8 @@ import dev.zaffre.lookup.table.PartitionedKeys;
 import dev.zaffre.lookup.table.RowBlock;
 import dev.zaffre.lookup.table.RowHeader;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One task's access to the {@link PackedCache} of a {@link RowCache}. Only a batch with misses takes the writer's lock. */
 final class PackedProber {
@@ -71,14 +73,20 @@ final class PackedProber {
             if (!group.isFullyCacheable()) {
                 omitUncacheableEntries(group);
             }
+            if (cache.getKeyLog().isOpen()) {
+                table.peekEntries(packedKeys, rows.getRowCount(), codes);
+                cache.getKeyLog().appendKeys(packedKeys, codes, entries, rows.getRowCount());
+            }
             table.putEntries(packedKeys, rows.getRowCount(), entries);
-            cache.getKeyLog().appendKeys(packedKeys, entries, rows.getRowCount());
             return true;
         });
     }
 
-    /** Caches those of {@code rows} that are missing, and that no change after {@code changeSequence} may have superseded. */
-    void addRows(RowCache rowCache, Vector keys, RowBlock rows, long changeSequence) {
+    /**
+     * Caches those of {@code rows} that are missing and have room. A key that a change after {@code changeSequence} may have superseded
+     * goes to {@code changedKeys} instead.
+     */
+    void addRows(RowCache rowCache, Vector keys, RowBlock rows, long changeSequence, LongConsumer changedKeys) {
         PackedCache cache = rowCache.getPackedCache();
         int rowCount = rows.getRowCount();
         loadKeys(keys, rowCount);
@@ -88,19 +96,11 @@ final class PackedProber {
                 return false;
             }
             table.getLayout().packRows(rows, codes, entries);
-            table.findEntries(packedKeys, rowCount, codes);
-            RecentChanges changes = rowCache.findChangesSince(changeSequence);
-            for (int row = 0; row < rowCount; row++) {
-                if (RowHeader.isResolved(codes[row])
-                        || !RowHeader.isResolved(entries[row])
-                        || (changes != null
-                                && changes.hasChangedSince(
-                                        PartitionedKeys.hashKey(packedKeys.getKey(row)), changeSequence))) {
-                    entries[row] = 0;
-                }
+            omitChangedEntries(rowCache.findChangesSince(changeSequence), changeSequence, rowCount, changedKeys);
+            table.addMissingEntries(packedKeys, rowCount, entries, codes);
+            if (cache.getKeyLog().isOpen()) {
+                cache.getKeyLog().appendKeys(packedKeys, codes, entries, rowCount);
             }
-            table.putEntries(packedKeys, rowCount, entries);
-            cache.getKeyLog().appendKeys(packedKeys, entries, rowCount);
             return true;
         });
     }
@@ -141,6 +141,17 @@ final class PackedProber {
             }
             return true;
         });
+    }
+
+    private void omitChangedEntries(
+            @Nullable RecentChanges changes, long changeSequence, int rowCount, LongConsumer changedKeys) {
+        for (int row = 0; changes != null && row < rowCount; row++) {
+            long key = packedKeys.getKey(row);
+            if (changes.hasChangedSince(PartitionedKeys.hashKey(key), changeSequence)) {
+                entries[row] = 0;
+                changedKeys.accept(key);
+            }
+        }
     }
 
     private void omitUncacheableEntries(KeyGroup group) {

@@ -3,6 +3,7 @@ package dev.zaffre.lookup;
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.common.NodeAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -10,27 +11,31 @@ import java.util.stream.IntStream;
 
 /**
  * The roles of the workers in lookups, which each worker derives from the ids of the members. Workers are ranked by a hash
- * of their id, so a change of membership moves few roles. The first two follow the store's change stream, and the first few
+ * of their id, so a change of membership moves few roles. The first two follow the store's change stream, and a quarter
  * own the keys. A worker's parents precede it in every view, so workers with different views form no cycle. Immutable.
  */
 public final class PeerTopology {
     public static final PeerTopology ALONE =
             new PeerTopology(List.of(""), List.of(new NodeAddress("localhost", 1)), 0, 1);
 
-    static final int SLOT_COUNT = 256;
+    static final int SLOT_COUNT = 4096;
 
     /** Up to this count, all workers follow the first two. */
     private static final int MAX_FLAT_WORKER_COUNT = 32;
 
     private static final int ROOT_COUNT = 2;
 
-    /** Each level of the tree of copies has this many times the workers of the previous one. */
-    private static final int COPY_FAN_OUT = 4;
+    private static final int MIN_OWNER_COUNT = 8;
+    private static final int WORKERS_PER_OWNER = 4;
+    private static final int NO_OWNER = -1;
+
+    /** A parent sends its whole cache to each child, so its link limits this. */
+    private static final int COPY_FAN_OUT = 3;
 
     private final List<Optional<NodeAddress>> parents = new ArrayList<>();
     private final List<NodeAddress> owners;
-    private final boolean isCopyCollector;
-    private final List<NodeAddress> copySources;
+    private final List<NodeAddress> copyAncestors = new ArrayList<>();
+    private final int workerCount;
     private final int ownIndex;
     private final long fingerprint;
 
@@ -46,8 +51,7 @@ public final class PeerTopology {
                 .sorted(Comparator.comparingLong(index -> hashes[index]))
                 .toList();
         int rank = ranking.indexOf(workerIndex);
-        int relayEnd =
-                hashes.length <= MAX_FLAT_WORKER_COUNT ? hashes.length : ROOT_COUNT + (int) Math.sqrt(hashes.length);
+        int relayEnd = hashes.length <= MAX_FLAT_WORKER_COUNT ? hashes.length : getFirstOwnerRank(hashes.length);
         List<Integer> candidates = rank < relayEnd
                 ? ranking.subList(0, Math.min(rank, ROOT_COUNT))
                 : rankByAffinity(ranking.subList(ROOT_COUNT, relayEnd), hashes, hashes[workerIndex]);
@@ -55,24 +59,30 @@ public final class PeerTopology {
         if (rank < ROOT_COUNT) {
             parents.add(Optional.empty());
         }
-        List<Integer> ownerWorkers = ranking.subList(0, Math.min(maxOwnerCount, hashes.length));
+        int firstOwnerRank = getFirstOwnerRank(hashes.length);
+        int ownerCount = Math.min(
+                Math.min(maxOwnerCount, hashes.length), Math.max(MIN_OWNER_COUNT, hashes.length / WORKERS_PER_OWNER));
+        List<Integer> ownerWorkers = ranking.subList(firstOwnerRank, firstOwnerRank + ownerCount);
         owners = ownerWorkers.stream().map(addresses::get).toList();
-        ownIndex = rank;
-        // The tree of copies starts at the other end of the ranking, so that its busiest workers have no other role.
-        isCopyCollector = rank == hashes.length - 1;
-        List<Integer> sourceWorkers = isCopyCollector || owners.isEmpty()
-                ? ownerWorkers
-                : List.of(chooseCopyParent(ranking.reversed(), hashes, workerIndex));
-        copySources = sourceWorkers.stream()
-                .filter(index -> index != workerIndex)
-                .map(addresses::get)
-                .toList();
-        fingerprint = ownerWorkers.stream().mapToLong(index -> hashes[index]).reduce(0, Hashing::combine);
-        for (int slot = 0; slot < SLOT_COUNT && !owners.isEmpty(); slot++) {
-            List<Integer> workers = rankByAffinity(ownerWorkers, hashes, slot);
-            ownerIndexes[slot] = ownerWorkers.indexOf(workers.getFirst());
-            successorIndexes[slot] = ownerWorkers.indexOf(workers.get(Math.min(1, workers.size() - 1)));
+        ownIndex = ownerWorkers.indexOf(workerIndex);
+        workerCount = hashes.length;
+        // The tree of copies starts at the other end of the ranking, so that its inner workers have no other role.
+        for (int node = workerCount - 1 - rank; node > 0 && ownerCount > 0; ) {
+            node = (node - 1) / COPY_FAN_OUT;
+            copyAncestors.add(addresses.get(ranking.reversed().get(node)));
         }
+        long[] ownerHashes =
+                ownerWorkers.stream().mapToLong(index -> hashes[index]).toArray();
+        fingerprint = Arrays.stream(ownerHashes).reduce(0, Hashing::combine);
+        for (int slot = 0; slot < SLOT_COUNT; slot++) {
+            ownerIndexes[slot] = findOwner(ownerHashes, slot, NO_OWNER);
+            successorIndexes[slot] = findOwner(ownerHashes, slot, ownerIndexes[slot]);
+        }
+    }
+
+    /** Returns how many of the first workers by {@link #computeRank} start the barrier of a query when it is submitted. */
+    public static int getPrefetchingWorkerCount(int workerCount) {
+        return Math.max(1, getFirstOwnerRank(workerCount));
     }
 
     /** The worker with the lowest result follows the store, and the others follow it. */
@@ -85,21 +95,27 @@ public final class PeerTopology {
         return parents;
     }
 
-    /** Returns whether this worker is the root of the tree along which caches are copied. */
-    boolean isCopyCollector() {
-        return isCopyCollector;
+    /** Returns the path from this worker's parent to the root of the tree along which caches are copied. */
+    List<NodeAddress> listCopyAncestors() {
+        return copyAncestors;
     }
 
-    /** Returns this worker's parent in that tree, or for the root, the owners. */
-    List<NodeAddress> listCopySources() {
-        return copySources;
+    List<NodeAddress> listOtherOwners() {
+        return IntStream.range(0, owners.size())
+                .filter(index -> index != ownIndex)
+                .mapToObj(owners::get)
+                .toList();
+    }
+
+    int getWorkerCount() {
+        return workerCount;
     }
 
     List<NodeAddress> listOwners() {
         return owners;
     }
 
-    /** Returns this worker's index in {@link #listOwners}, which is beyond that list if it owns no keys. */
+    /** Returns this worker's index in {@link #listOwners}, or -1 if it owns no keys. */
     int getOwnIndex() {
         return ownIndex;
     }
@@ -117,16 +133,23 @@ public final class PeerTopology {
         return successorIndexes[getSlot(keyHash)];
     }
 
-    /** Returns a worker of the level before that of {@code workerIndex}, which is not the first of {@code workers}. */
-    private static int chooseCopyParent(List<Integer> workers, long[] hashes, int workerIndex) {
-        int levelStart = 0;
-        int levelEnd = 1;
-        while (workers.indexOf(workerIndex) > COPY_FAN_OUT * levelEnd) {
-            levelStart = levelEnd;
-            levelEnd = COPY_FAN_OUT * levelEnd + 1;
+    /** In a large cluster, the workers that relay barriers precede the owners. */
+    private static int getFirstOwnerRank(int workerCount) {
+        return workerCount <= MAX_FLAT_WORKER_COUNT ? 0 : ROOT_COUNT + (int) Math.sqrt(workerCount);
+    }
+
+    /** Returns the first of {@link #rankByAffinity} other than {@code excludedIndex}, or 0 if there is none. */
+    private static int findOwner(long[] ownerHashes, int slot, int excludedIndex) {
+        int ownerIndex = 0;
+        long minAffinity = Long.MAX_VALUE;
+        for (int index = 0; index < ownerHashes.length; index++) {
+            long affinity = Hashing.combine(ownerHashes[index], slot);
+            if (index != excludedIndex && affinity < minAffinity) {
+                minAffinity = affinity;
+                ownerIndex = index;
+            }
         }
-        return rankByAffinity(workers.subList(levelStart, levelEnd), hashes, hashes[workerIndex])
-                .getFirst();
+        return ownerIndex;
     }
 
     private static int getSlot(long keyHash) {

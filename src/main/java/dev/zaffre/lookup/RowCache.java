@@ -1,15 +1,26 @@
 package dev.zaffre.lookup;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
 import dev.zaffre.lookup.change.ChangeFeed;
 import dev.zaffre.lookup.change.RecentChanges;
+import dev.zaffre.lookup.source.LookupResult;
 import dev.zaffre.lookup.source.Projection;
+import dev.zaffre.lookup.table.LookupRows;
 import dev.zaffre.lookup.table.PackedLayout;
 import dev.zaffre.lookup.table.PartitionedKeys;
 import dev.zaffre.lookup.table.RowFormat;
+import dev.zaffre.lookup.table.RowHeader;
 import dev.zaffre.lookup.table.RowTable;
+import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -63,6 +74,7 @@ final class RowCache {
     private volatile boolean hasTables;
     private volatile double averageStringBytes;
     private volatile boolean hasRefusedRequest;
+    private volatile boolean isReplaced;
 
     @GuardedBy("this")
     private int sampledRowCount;
@@ -127,6 +139,32 @@ final class RowCache {
 
     CacheCopier getCopier() {
         return copier;
+    }
+
+    /** Returns {@code columns} of resolved {@code rows} in the layout of {@link LookupResult#rows}. */
+    Batch decodeRows(LookupRows rows, List<Column> columns, MemoryContext memory) {
+        List<Vector> vectors = new ArrayList<>();
+        for (int index : projection.findColumnIndexes(columns)) {
+            vectors.add(rows.decodeColumn(
+                    index, new ScratchVector(projection.columns().get(index).type(), memory)));
+        }
+        Buffer statuses = memory.allocate(8L * rows.getRowCount());
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            boolean isFound = RowHeader.getState(rows.getHeader(row)) == RowHeader.FOUND;
+            statuses.setLong(row, isFound ? LookupResult.FOUND : LookupResult.ABSENT);
+        }
+        vectors.add(new Vector(Type.INTEGER, statuses, null, null));
+        return new Batch(rows.getRowCount(), vectors);
+    }
+
+    /** Frees the rows, and makes the joins move to the cache with more columns that has replaced this one. */
+    void markReplaced() {
+        isReplaced = true;
+        packedCache.close();
+    }
+
+    boolean isReplaced() {
+        return isReplaced;
     }
 
     void recordUse() {

@@ -1,27 +1,34 @@
 package dev.zaffre.lookup;
 
 import static dev.zaffre.lookup.LookupFixture.createKeys;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.VectorBuilder;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.lookup.table.RowBlock;
 import dev.zaffre.lookup.table.RowHeader;
+import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.testing.OperatorHarness;
 import dev.zaffre.testing.Polling;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class CacheCopyTest {
@@ -59,19 +66,124 @@ class CacheCopyTest {
     }
 
     @Test
-    void aDashboardReadsTheFewKeysThatACompleteCopyLacksFromTheStore() {
-        try (LookupWorkers workers = new LookupWorkers(store, 2, Map.of("lookup.owner_count", "1"))) {
-            checkJoin(workers.getWorker(1), 0, CacheCopier.MIN_MISS_COUNT);
-            RowCache cache = acquireCache(workers.getWorker(1));
-            Polling.waitUntil("the copy is complete", cache.getCopier()::isComplete);
-            cache.release();
+    void aFewMissingKeysAreReadFromTheStoreAndThenReachAllWorkers() {
+        try (LookupWorkers workers = new LookupWorkers(store, 7, Map.of("lookup.owner_count", "1"))) {
+            LookupFixture leaf = workers.getWorker(1);
+            checkJoin(leaf, 0, CacheCopier.MIN_MISS_COUNT);
+            checkJoin(workers.getWorker(2), 0, CacheCopier.MIN_MISS_COUNT);
+            store.requests.clear();
 
-            checkJoin(workers.getWorker(1), 100_000, 100_100);
-            assertThat(workers.getWorker(1).readCounter("zaffre_lookup_sent_keys_total"))
-                    .isEqualTo(100);
-            checkJoin(workers.getWorker(1), 200_000, 201_000);
-            assertThat(workers.getWorker(1).readCounter("zaffre_lookup_sent_keys_total"))
-                    .isEqualTo(100);
+            checkJoin(leaf, 100_000, 100_100);
+            assertThat(leaf.readCounter("zaffre_lookup_sent_keys_total")).isEqualTo(100);
+            awaitEntries(workers.getWorker(2), CacheCopier.MIN_MISS_COUNT + 100);
+            checkJoin(workers.getWorker(2), 100_000, 100_100);
+            assertThat(store.listRequestedKeys()).hasSize(200);
+
+            checkJoin(leaf, 200_000, 201_000);
+            assertThat(leaf.readCounter("zaffre_lookup_sent_keys_total")).isEqualTo(100);
+        }
+    }
+
+    @Test
+    void keysThatWaitForTheirOwnerAreTakenFromTheCopy() {
+        int inFlightCount = 32 * OwnerProtocol.MAX_KEY_COUNT;
+        int keyCount = inFlightCount + 50_000;
+        Map<String, String> settings =
+                Map.of("lookup.owner_count", "1", "lookup.timeout", "10m", "lookup.hedge_delay", "10m");
+        try (LookupWorkers workers = new LookupWorkers(store, 2, settings)) {
+            LookupFixture owner = workers.getWorker(0);
+            LookupFixture worker = workers.getWorker(1);
+            owner.runJoin(createKeys(inFlightCount, keyCount));
+            worker.runJoin(List.of(-1L));
+            store.holdRequests();
+            RowCache cache = acquireCache(worker, LookupFixture.NAME_COLUMN);
+            try (LookupFixture.Query query = worker.startQuery(4096, LookupFixture.createWorkload(1, false))) {
+                Lists.partition(createKeys(0, keyCount), 4096).forEach(query::addKeys);
+                requireNonNull(cache.getFeed())
+                        .requestBarrier(System.nanoTime(), null)
+                        .join();
+                Polling.waitUntil(
+                        "the rows are copied", () -> worker.readCounter("zaffre_lookup_copied_keys_total") > 50_000);
+                store.requestAction = FakeStore.Request::answer;
+                store.listOpenRequests().forEach(FakeStore.Request::answer);
+
+                assertThat(query.readRows())
+                        .hasSize(keyCount)
+                        .last()
+                        .isEqualTo(List.of(keyCount - 1L, "name " + (keyCount - 1) % 50));
+                assertThat(owner.readCounter("zaffre_lookup_served_keys_total")).isLessThanOrEqualTo(inFlightCount + 1);
+            } finally {
+                cache.release();
+            }
+        }
+    }
+
+    @Test
+    void aScanOfAFullCacheFillsAllPagesEvenly() {
+        // These fill 16 pages beyond the load at which they split, but a worker has only 27.
+        int keyCount = 3_200_000;
+        try (LookupWorkers workers = new LookupWorkers(store, 2, Map.of("lookup.owner_count", "1"));
+                OperatorHarness harness = new OperatorHarness(1024)) {
+            checkJoin(workers.getWorker(0), 0, 100);
+            RowCache source = acquireCache(workers.getWorker(0));
+            addAbsentKeys(source, 100, keyCount, harness.getFragment().memory());
+            long entryCount = source.getPackedCache().countEntries();
+            source.release();
+
+            checkJoin(workers.getWorker(1), 0, 100);
+            startCopy(workers.getWorker(1));
+
+            awaitEntries(workers.getWorker(1), entryCount - entryCount / 100);
+        }
+    }
+
+    @Test
+    void aWorkerWhoseAncestorsAreLostCollectsFromTheOwners() {
+        try (LookupWorkers workers = new LookupWorkers(store, 7, Map.of("lookup.owner_count", "2"))) {
+            checkJoin(workers.getWorker(3), 0, 5_000);
+            // Worker 6 is the root of the copies, and worker 5 is the parent of worker 2.
+            workers.disconnectWorker(5);
+            workers.disconnectWorker(6);
+
+            checkJoin(workers.getWorker(2), 0, 1);
+            startCopy(workers.getWorker(2));
+
+            awaitEntries(workers.getWorker(2), 5_000);
+            checkJoin(workers.getWorker(2), 0, 5_000);
+            assertThat(store.listRequestedKeys()).hasSize(5_000);
+        }
+    }
+
+    @Test
+    void aCacheWithMoreColumnsReplacesOneThatIsNotMuchLarger() {
+        try (LookupFixture fixture = new LookupFixture(store, Map.of());
+                LookupFixture.Query query = fixture.startQuery(1024)) {
+            RowCache narrowCache = acquireCache(fixture, LookupFixture.NAME_COLUMN);
+            query.addKeys(List.of(1L));
+
+            checkJoin(fixture, 0, CacheCopier.MIN_MISS_COUNT);
+            checkJoin(fixture, 0, 1);
+            store.requests.clear();
+            query.addKeys(List.of(2L));
+
+            assertThat(query.readRows()).containsExactly(List.of(1L, "name 1"), List.of(2L, "name 2"));
+            assertThat(narrowCache.getPackedCache().getPageCount()).isZero();
+            assertThat(store.listRequestedKeys()).isEmpty();
+            narrowCache.release();
+        }
+    }
+
+    @Test
+    void aSmallJoinOfAnotherColumnDoesNotDiscardALargeCache() {
+        try (LookupFixture fixture = new LookupFixture(store, Map.of())) {
+            List<Long> keys = createKeys(0, 700_000);
+            List<List<Object>> rows = fixture.runJoin(keys);
+
+            checkJoin(fixture, 0, CacheCopier.MIN_MISS_COUNT);
+            store.requests.clear();
+
+            assertThat(fixture.runJoin(keys)).isEqualTo(rows);
+            assertThat(store.listRequestedKeys()).isEmpty();
         }
     }
 
@@ -107,14 +219,16 @@ class CacheCopyTest {
             rows.setHeader(1, RowHeader.ABSENT);
             changeRows();
             checkJoin(fixture, 1000, 1001);
+            List<Long> changedKeys = new ArrayList<>();
 
-            new PackedProber(new KeyClaims()).addRows(cache, keys.getColumn(0), rows, changeSequence);
+            new PackedProber(new KeyClaims()).addRows(cache, keys.getColumn(0), rows, changeSequence, changedKeys::add);
             cache.release();
             store.requests.clear();
 
             checkJoin(fixture, 7, 8);
             checkJoin(fixture, 600, 601);
             assertThat(store.listRequestedKeys()).containsExactly(7L);
+            assertThat(changedKeys).containsExactly(7L);
         }
     }
 
@@ -139,19 +253,22 @@ class CacheCopyTest {
                 .mapToObj(index -> new NodeAddress("localhost", index + 1))
                 .toList();
         List<PeerTopology> topologies = IntStream.range(0, 300)
-                .mapToObj(index -> new PeerTopology(workerIds, addresses, index, 8))
+                .mapToObj(index -> new PeerTopology(workerIds, addresses, index, 64))
                 .toList();
 
         assertThat(topologies)
-                .filteredOn(PeerTopology::isCopyCollector)
-                .singleElement()
-                .satisfies(collector -> assertThat(collector.listCopySources()).isEqualTo(collector.listOwners()));
-        assertThat(topologies.stream()
-                        .filter(topology -> !topology.isCopyCollector())
-                        .flatMap(topology -> topology.listCopySources().stream())
-                        .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
-                        .values())
-                .allMatch(count -> count <= 12);
+                .filteredOn(topology -> topology.listCopyAncestors().isEmpty())
+                .hasSize(1);
+        Map<NodeAddress, Long> childCounts = topologies.stream()
+                .flatMap(topology -> topology.listCopyAncestors().stream().limit(1))
+                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+        assertThat(childCounts.values()).allMatch(count -> count <= 3);
+        assertThat(topologies.getFirst().listOwners())
+                .hasSize(64)
+                .doesNotContainAnyElementsOf(childCounts.keySet())
+                .doesNotContainAnyElementsOf(topologies.stream()
+                        .flatMap(topology -> topology.listParents().stream().flatMap(Optional::stream))
+                        .toList());
     }
 
     private long getVersion(long key) {
@@ -186,10 +303,33 @@ class CacheCopyTest {
         }
     }
 
+    private static void addAbsentKeys(RowCache cache, long start, long end, MemoryContext memory) {
+        PackedProber prober = new PackedProber(new KeyClaims());
+        VectorBuilder keys = new VectorBuilder(Type.BIGINT, memory);
+        RowBlock rows = new RowBlock(cache.getFormat(), memory);
+        rows.reset(cache.getFormat(), 4096);
+        IntStream.range(0, 4096).forEach(row -> rows.setHeader(row, RowHeader.ABSENT));
+        for (long key = start; key < end; key += 4096) {
+            keys.reset();
+            LongStream.range(key, key + 4096).forEach(index -> keys.appendLong(100 * index));
+            prober.addRows(cache, keys.build(), rows, cache.getChangeSequence(), _ -> {});
+        }
+    }
+
+    private static void startCopy(LookupFixture worker) {
+        RowCache cache = acquireCache(worker);
+        cache.getCopier().startPolling();
+        cache.release();
+    }
+
     private static RowCache acquireCache(LookupFixture worker) {
+        return acquireCache(worker, COLUMNS);
+    }
+
+    private static RowCache acquireCache(LookupFixture worker, List<Column> columns) {
         return worker.service
                 .getRegistry()
                 .acquireCache(
-                        new Projection("profiles", Type.BIGINT, COLUMNS), System.nanoTime(), /* mayTrack= */ true);
+                        new Projection("profiles", Type.BIGINT, columns), System.nanoTime(), /* mayTrack= */ true);
     }
 }

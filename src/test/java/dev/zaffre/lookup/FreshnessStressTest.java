@@ -9,6 +9,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.change.Submission;
+import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
 import java.util.List;
@@ -46,9 +47,16 @@ class FreshnessStressTest {
     private final AtomicIntegerArray confirmedCounts = new AtomicIntegerArray(KEY_COUNT);
 
     @ParameterizedTest
-    @CsvSource({"1, BIGINT, true", "2, BIGINT, false", "3, VARCHAR, true", "4, VARCHAR, false"})
-    void noQuerySeesARowThatWasSupersededBeforeItBegan(long seed, String keyTypeName, boolean pushesRows)
-            throws Exception {
+    @CsvSource({
+        "1, BIGINT, true, false",
+        "2, BIGINT, false, false",
+        "3, VARCHAR, true, false",
+        "4, VARCHAR, false, false",
+        "5, BIGINT, true, true",
+        "6, BIGINT, false, true"
+    })
+    void noQuerySeesARowThatWasSupersededBeforeItBegan(
+            long seed, String keyTypeName, boolean pushesRows, boolean copiesCaches) throws Exception {
         Type keyType = keyTypeName.equals("BIGINT") ? Type.BIGINT : Type.VARCHAR;
         Random random = new Random(seed);
         configureStore(random, pushesRows);
@@ -61,6 +69,9 @@ class FreshnessStressTest {
                     .toList());
             while (!queries.isDone()) {
                 changeRow(keyType, random);
+                if (copiesCaches) {
+                    startCopy(workers.getWorker(2 + random.nextInt(3)));
+                }
                 switch (random.nextInt(1_500)) {
                     case 0 -> store.changeLog.startEpoch();
                     case 1, 2 -> workers.restartWorker(random.nextInt(2));
@@ -89,6 +100,15 @@ class FreshnessStressTest {
                     .thenApply(_ -> request.readRows(request.keys.size()))
                     .thenCompose(result -> delays.get().thenRun(() -> request.result.complete(result)));
         };
+    }
+
+    private static void startCopy(LookupFixture worker) {
+        RowCache cache = worker.service
+                .getRegistry()
+                .acquireCache(
+                        new Projection("profiles", Type.BIGINT, COLUMNS), System.nanoTime(), /* mayTrack= */ true);
+        cache.getCopier().startPolling();
+        cache.release();
     }
 
     private void changeRow(Type keyType, Random random) {

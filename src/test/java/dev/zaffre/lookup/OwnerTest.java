@@ -4,6 +4,7 @@ import static dev.zaffre.lookup.LookupFixture.createExpectedRows;
 import static dev.zaffre.lookup.LookupFixture.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.lookup.change.Submission;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -109,6 +109,21 @@ class OwnerTest {
     }
 
     @Test
+    void aLateRootIsAwaitedWhileTheOtherWouldEmptyTheCache() {
+        try (LookupWorkers workers = new LookupWorkers(store, 3, Map.of("lookup.owner_count", "0"))) {
+            workers.disconnectWorker(1);
+            workers.getWorker(2).runJoin(KEYS);
+            store.requests.clear();
+
+            workers.restartWorker(1);
+            workers.pauseWorker(0, new CompletableFuture<>().completeOnTimeout(true, 500, TimeUnit.MILLISECONDS));
+
+            assertThat(workers.getWorker(2).runJoin(KEYS)).isEqualTo(createExpectedRows("v1", KEYS));
+            assertThat(store.listRequestedKeys()).isEmpty();
+        }
+    }
+
+    @Test
     void aWorkerReadsTheStoreItselfIfTheOwnerIsCutOffFromIt() {
         // The owner's requests come first, and stay unanswered.
         store.holdRequests();
@@ -186,30 +201,27 @@ class OwnerTest {
     }
 
     @Test
-    void aDashboardAvoidsAnOwnerWithABacklog() {
+    void aDashboardDoesNotWaitForTheBacklogOfAnExportAtItsOwner() {
         Map<String, String> settings =
                 Map.of("lookup.owner_count", "1", "lookup.timeout", "10m", "lookup.hedge_delay", "10m");
         try (LookupWorkers workers = new LookupWorkers(store, 2, settings);
                 LookupFixture.Query export =
-                        workers.getWorker(1).startQuery(1, LookupFixture.createWorkload(1, false))) {
+                        workers.getWorker(1).startQuery(4096, LookupFixture.createWorkload(1, false))) {
             store.requestAction = request -> {
-                if (!request.keys.contains(-1L)) {
+                if (request.keys.stream().allMatch(key -> (Long) key < 0)) {
                     request.answer();
                 }
             };
-            export.addKeys(List.of(-1L));
-            AtomicLong key = new AtomicLong();
+            // These exceed the keys that a worker has in flight to one owner.
+            List<Long> exportedKeys = createKeys(0, 150_000);
+            Lists.partition(exportedKeys, 4096).forEach(export::addKeys);
 
-            Polling.waitUntil("the worker reads the store itself", () -> {
-                List<Long> keys = List.of(key.incrementAndGet());
-                assertThat(workers.getWorker(1).runJoin(keys)).isEqualTo(createExpectedRows("v1", keys));
-                return workers.getWorker(1).readCounter("zaffre_lookup_sent_keys_total") > 0;
-            });
+            List<Long> keys = createKeys(-1_000, 0);
+            assertThat(workers.getWorker(1).runJoin(keys)).isEqualTo(createExpectedRows("v1", keys));
 
-            assertThat(workers.getWorker(1).readCounter("zaffre_lookup_fallback_keys_total"))
-                    .isZero();
+            store.requestAction = FakeStore.Request::answer;
             store.listOpenRequests().forEach(FakeStore.Request::answer);
-            assertThat(export.readRows()).isEqualTo(createExpectedRows("v1", List.of(-1L)));
+            assertThat(export.readRows()).isEqualTo(createExpectedRows("v1", exportedKeys));
         }
     }
 

@@ -48,6 +48,9 @@ public final class ChangeFeed {
 
     private static final long MIN_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** It waits this much longer if a switch to the other parent would empty the caches. */
+    private static final long GAP_HEDGE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private static final int MAX_ATTEMPT_COUNT = 6;
 
     private final FeedId id;
@@ -193,14 +196,20 @@ public final class ChangeFeed {
         Upstream upstream = chooseUpstream(upstreams);
         if (upstreams.size() > 1) {
             runUnlessDone(result, Math.max(MIN_HEDGE_NANOS, lateNanos), () -> {
-                upstream.recordSuspicion();
-                Upstream alternative = chooseUpstream(listUpstreams());
-                if (!alternative.equals(upstream)) {
-                    sendAttempt(alternative, round, 1);
-                }
+                boolean avoidsGap = !start.isDone()
+                        || listUpstreams().stream().anyMatch(other -> !other.equals(upstream) && other.isContinuous());
+                runUnlessDone(result, avoidsGap ? 0 : GAP_HEDGE_NANOS, () -> hedgeRound(upstream, round));
             });
         }
         sendAttempt(upstream, round, 1);
+    }
+
+    private void hedgeRound(Upstream lateUpstream, Round round) {
+        lateUpstream.recordSuspicion();
+        Upstream alternative = chooseUpstream(listUpstreams());
+        if (!alternative.equals(lateUpstream)) {
+            sendAttempt(alternative, round, 1);
+        }
     }
 
     private void runUnlessDone(CompletableFuture<Boolean> result, long delayNanos, Runnable action) {

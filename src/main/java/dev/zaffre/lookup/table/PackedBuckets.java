@@ -66,9 +66,13 @@ final class PackedBuckets {
         NativeMemory.setLong(getFirstSlot(bucket, matchEntries(bucket, -1, 0)), taggedEntry);
     }
 
-    /** Returns the slot of an entry that is not REFERENCED, from {@code firstIndex} on. If all are, they lose that bit. */
+    /**
+     * Returns the slot of an entry that is not REFERENCED, from {@code firstIndex} on. If all are, they lose that bit. An absent key goes
+     * first, because such keys have no bound and rarely recur.
+     */
     static long chooseVictim(long bucket, int firstIndex) {
-        int candidates = matchEntries(bucket, RowHeader.REFERENCED, 0);
+        int absentKeys = matchEntries(bucket, PackedLayout.HEADER_MASK, RowHeader.ABSENT);
+        int candidates = absentKeys != 0 ? absentKeys : matchEntries(bucket, RowHeader.REFERENCED, 0);
         if (candidates == 0) {
             for (long slot = bucket; slot < bucket + BYTE_COUNT; slot += Long.BYTES) {
                 NativeMemory.setLong(slot, NativeMemory.getLong(slot) & ~RowHeader.REFERENCED);

@@ -63,6 +63,10 @@ final class PackedPages {
         return Collections.max(pages, Comparator.comparingInt(page -> page.entryCount));
     }
 
+    Page findWidestPage() {
+        return Collections.max(pages, Comparator.comparingInt(page -> page.indexCount));
+    }
+
     /** Gives the upper half of the range of {@code page} to a new, empty page, and returns that one. */
     Page splitRange(Page page) {
         Page upperPage = createPage();

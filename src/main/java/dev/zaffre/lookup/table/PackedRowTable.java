@@ -26,7 +26,7 @@ public final class PackedRowTable {
     private static final int MAX_RELOCATING_ENTRY_COUNT = (int) (0.9 * PAGE_BYTE_COUNT / Long.BYTES);
 
     private static final int MAX_COPIED_ENTRY_COUNT = (int) (0.85 * PAGE_BYTE_COUNT / Long.BYTES);
-    private static final int MIN_LISTED_KEY_COUNT = 8192;
+    public static final int MAX_LISTED_KEY_COUNT = 1 << PackedKeys.BUCKET_BIT_COUNT;
 
     /** The buckets of this many keys stay in the L1 cache and the TLB between their prefetch and their search. */
     public static final int CHUNK_KEY_COUNT = 128;
@@ -56,7 +56,8 @@ public final class PackedRowTable {
     }
 
     public boolean hasRoom() {
-        return pages.findFullestPage().entryCount < MAX_COPIED_ENTRY_COUNT;
+        return countEntries()
+                < (long) MAX_COPIED_ENTRY_COUNT * pages.listPages().size();
     }
 
     public long countEntries() {
@@ -64,7 +65,7 @@ public final class PackedRowTable {
     }
 
     /**
-     * Passes on the keys of some cached rows, fewer than 65,536, and returns the position of the next. A scan may miss a row that
+     * Passes on the keys of some cached rows, at most {@link #MAX_LISTED_KEY_COUNT}, and returns the position of the next. A scan may miss a row that
      * moves between two calls. No writer may run beside it.
      */
     public ScanPosition listKeys(ScanPosition start, LongConsumer keys) {
@@ -72,17 +73,16 @@ public final class PackedRowTable {
         int tagShift = layout.getTagShift();
         // A split has moved the entries to other slots.
         int slotIndex = page.indexCount == start.indexCount() ? start.slotIndex() : 0;
-        for (int keyCount = 0; keyCount < MIN_LISTED_KEY_COUNT && slotIndex < PackedBuckets.SLOT_COUNT; slotIndex++) {
-            for (int bucketIndex = 0; bucketIndex < 1 << PackedKeys.BUCKET_BIT_COUNT; bucketIndex++) {
-                long entry = page.slots.getLong((long) bucketIndex * PackedBuckets.SLOT_COUNT + slotIndex);
-                if (RowHeader.isResolved(entry)) {
-                    keys.accept(PackedKeys.restoreKey(entry >>> tagShift, bucketIndex));
-                    keyCount++;
-                }
+        boolean hasEntries = false;
+        for (int bucketIndex = 0; bucketIndex < MAX_LISTED_KEY_COUNT; bucketIndex++) {
+            long entry = page.slots.getLong((long) bucketIndex * PackedBuckets.SLOT_COUNT + slotIndex);
+            hasEntries |= entry != 0;
+            if (RowHeader.isResolved(entry)) {
+                keys.accept(PackedKeys.restoreKey(entry >>> tagShift, bucketIndex));
             }
         }
-        return slotIndex < PackedBuckets.SLOT_COUNT
-                ? new ScanPosition(page.firstIndex, page.indexCount, slotIndex)
+        return hasEntries && slotIndex + 1 < PackedBuckets.SLOT_COUNT
+                ? new ScanPosition(page.firstIndex, page.indexCount, slotIndex + 1)
                 : new ScanPosition(page.firstIndex + page.indexCount, 0, 0);
     }
 
@@ -95,6 +95,34 @@ public final class PackedRowTable {
             int alternateCount = selectAlternateBuckets(keys, startRow, count, entries);
             PackedBuckets.prefetchBuckets(keys.alternateBuckets, alternateCount);
             searchAlternateBuckets(keys, alternateCount, entries);
+        }
+    }
+
+    /** As {@link #findEntries}, without a change of the table. */
+    public void peekEntries(PackedKeys keys, int rowCount, long[] entries) {
+        for (int startRow = 0; startRow < rowCount; startRow += CHUNK_KEY_COUNT) {
+            peekChunk(keys, startRow, Math.min(CHUNK_KEY_COUNT, rowCount - startRow), entries);
+        }
+    }
+
+    /**
+     * Stores each resolved one of {@code entries} unless its key has a row or its page is nearly full, and sets the others to 0.
+     *
+     * @param previousEntries receives the result of {@link #peekEntries}
+     */
+    public void addMissingEntries(PackedKeys keys, int rowCount, long[] entries, long[] previousEntries) {
+        for (int startRow = 0; startRow < rowCount; startRow += CHUNK_KEY_COUNT) {
+            int count = Math.min(CHUNK_KEY_COUNT, rowCount - startRow);
+            peekChunk(keys, startRow, count, previousEntries);
+            for (int row = startRow; row < startRow + count; row++) {
+                long key = keys.values[row];
+                if (RowHeader.isResolved(entries[row] & ~previousEntries[row])
+                        && pages.getPage(key).entryCount < MAX_RELOCATING_ENTRY_COUNT) {
+                    putEntry(key, entries[row]);
+                } else {
+                    entries[row] = 0;
+                }
+            }
         }
     }
 
@@ -173,9 +201,25 @@ public final class PackedRowTable {
         return page.entryCount >= SPLIT_ENTRY_COUNT && page.indexCount > 1;
     }
 
-    /** Splits the fullest page. An entry keeps its bucket index, except that one from an alternate bucket is added anew. */
+    /** Splits the fullest page. */
     public void addPage() {
-        Page page = pages.findFullestPage();
+        splitPage(pages.findFullestPage());
+    }
+
+    public boolean canSplitWidestPage() {
+        return pages.findWidestPage().indexCount > 1;
+    }
+
+    public void splitWidestPage() {
+        splitPage(pages.findWidestPage());
+    }
+
+    public void dropPage() {
+        pages.dropPage();
+    }
+
+    /** An entry keeps its bucket index, except that one from an alternate bucket is added anew. */
+    private void splitPage(Page page) {
         Page upperPage = pages.splitRange(page);
         int tagShift = layout.getTagShift();
         LongStream.Builder displacedPairs = LongStream.builder();
@@ -189,8 +233,23 @@ public final class PackedRowTable {
         }
     }
 
-    public void dropPage() {
-        pages.dropPage();
+    private void peekChunk(PackedKeys keys, int startRow, int count, long[] entries) {
+        locateBuckets(keys, startRow, count);
+        searchHomeBuckets(keys, startRow, count, entries);
+        int alternateCount = 0;
+        for (int index = 0; index < count; index++) {
+            if (entries[startRow + index] == 0 && PackedBuckets.isFull(keys.homeBuckets[index])) {
+                listAlternateBucket(keys, startRow + index, alternateCount++);
+            }
+        }
+        PackedBuckets.prefetchBuckets(keys.alternateBuckets, alternateCount);
+        for (int index = 0; index < alternateCount; index++) {
+            int row = keys.alternateRows[index];
+            entries[row] = PackedBuckets.findEntry(
+                    keys.alternateBuckets[index],
+                    PackedKeys.getTag(keys.values[row]) | ALTERNATE_BIT,
+                    layout.getTagShift());
+        }
     }
 
     private boolean replaceEntry(long key, long entry) {

@@ -134,7 +134,7 @@ record RowField(
 
     /** The rows of a decoded frame that have the same string often share its address, which then is interned once. */
     private void encodeStrings(StringInterner strings, Vector source, int[] targetRows, int count, RowBlock target) {
-        RecentCodes recentCodes = new RecentCodes(strings);
+        RecentCodes recentCodes = new RecentCodes(strings, count);
         for (int index = 0; index < count; index++) {
             if (source.isNull(index)) {
                 continue;
