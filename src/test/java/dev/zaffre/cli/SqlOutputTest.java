@@ -54,6 +54,32 @@ class SqlOutputTest {
     }
 
     @Test
+    void aFailureCreatesNoFile() {
+        for (String name : List.of("new.parquet", "new.json")) {
+            assertThat(runSql("-e", "invalid", "--output=" + directory.resolve(name)))
+                    .isOne();
+            assertThat(runSql("-e", "\\export " + directory.resolve(name) + "\ninvalid"))
+                    .isOne();
+        }
+        assertThat(runSql("-e", "rows; invalid", "--output=" + directory.resolve("new.json")))
+                .isOne();
+
+        assertThat(directory.toFile().list()).containsExactly("result.json");
+    }
+
+    @Test
+    void aNewFileHasTheDefaultPermissionsAndMayBeTheTargetOfALink() throws IOException {
+        Path target = directory.resolve("new.json");
+        Path link = Files.createSymbolicLink(directory.resolve("link.json"), target.getFileName());
+
+        assertThat(runSql("-e", "rows", "--output=" + link)).isZero();
+
+        assertThat(Json.TEXT.readValue(target.toFile(), Result.class)).isEqualTo(RESULT);
+        assertThat(Files.getPosixFilePermissions(target)).isEqualTo(Files.getPosixFilePermissions(file));
+        assertThat(link).isSymbolicLink();
+    }
+
+    @Test
     void anExportReplacesTheFileAlthoughALaterStatementFails() throws IOException {
         assertThat(runSql("-e", "\\export " + file + "\nrows; invalid")).isOne();
 

@@ -18,7 +18,7 @@ public record Destination(OutputStream stream, OutputFormat format, boolean isFi
                 StandardStream.OUTPUT.isTerminal() ? new EscapingStream(stream) : stream, format, /* isFile= */ false);
     }
 
-    /** An existing file keeps its content until {@link #commitOutput}. */
+    /** The file stays absent, or keeps its content, until {@link #commitOutput}. */
     public static Destination openFile(Path file, OutputFormat format) throws IOException {
         return new Destination(OutputFile.openStream(file), format, /* isFile= */ true);
     }

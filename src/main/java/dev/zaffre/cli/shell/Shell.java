@@ -67,12 +67,12 @@ public final class Shell {
         runner.cancelStatement();
     }
 
-    /** Makes the first result replace an existing output file, as suits an interactive session. */
+    /** Makes the first result create or replace the output file, as suits an interactive session. */
     public void enableCommitAfterEachResult() {
         commitsEachResult = true;
     }
 
-    /** Replaces an existing output file, unless the script has failed or was cancelled. */
+    /** Creates or replaces the output file, unless the script has failed or was cancelled. */
     public void commitOutput() throws IOException {
         if (!hasFailed && !isCancelled) {
             destination.commitOutput();
