@@ -92,6 +92,7 @@ sealed interface Command {
      * A statement whose result is its row count, which follows the {@code tag} if it {@code reportsRowCount}.
      *
      * @param commitsItself whether it cannot be a part of a larger transaction
+     * @param isReadOnly whether it changes nothing in the cluster
      * @param inputOptions present for COPY FROM STDIN
      * @param mergeableInsert see {@link InsertBatch}
      */
@@ -102,6 +103,7 @@ sealed interface Command {
             boolean reportsRowCount,
             boolean createsTemporary,
             boolean commitsItself,
+            boolean isReadOnly,
             @Nullable CopyOptions inputOptions,
             WriteStatement.@Nullable Insert mergeableInsert)
             implements Command {
@@ -109,6 +111,7 @@ sealed interface Command {
                 new QueryText("COMMIT", 0, Set.of(), new SessionStatement.Commit()),
                 "COMMIT",
                 "COMMIT",
+                false,
                 false,
                 false,
                 false,
@@ -142,6 +145,7 @@ sealed interface Command {
                     createsTemporary,
                     statement instanceof WriteStatement.AlterTable alter
                             && alter.alteration() instanceof WriteStatement.SetProperties,
+                    statement instanceof WriteStatement.CopyToUrl,
                     statement instanceof WriteStatement.CopyFrom copy && copy.url() == null
                             ? CopyOptions.from(copy.options(), /* isInput= */ true)
                             : null,

@@ -86,7 +86,7 @@ final class InsertBatch {
         WriteStatement merged = new WriteStatement.Insert(insert.table(), insert.columnNames(), query);
         QueryText text =
                 new QueryText(write.query().sql(), values.size(), write.query().tableNames(), merged);
-        Write command = new Write(text, write.commandName(), write.tag(), true, false, false, null, null);
+        Write command = new Write(text, write.commandName(), write.tag(), true, false, false, false, null, null);
         return new Portal(new PreparedStatement(command, List.of(), 0, literalZone), values, Formats.TEXT, 0);
     }
 

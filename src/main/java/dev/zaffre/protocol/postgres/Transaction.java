@@ -44,7 +44,7 @@ final class Transaction {
 
     /** Precedes the start of {@code write}, and returns whether that commits the transaction. */
     boolean beginWrite(Command.Write write, boolean isLastStatement) {
-        if (parameters.isReadOnly()) {
+        if (parameters.isReadOnly() && !write.isReadOnly()) {
             throw SqlState.READ_ONLY_TRANSACTION.createError(
                     write.commandName() + " is not allowed in a read-only transaction");
         }

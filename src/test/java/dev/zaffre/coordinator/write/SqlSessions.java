@@ -16,17 +16,17 @@ import java.util.List;
 import java.util.StringJoiner;
 
 /** Runs statements over the PostgreSQL protocol. */
-final class SqlSessions {
+public final class SqlSessions {
     private SqlSessions() {}
 
-    static Connection connect(String coordinatorUrl) throws SQLException {
+    public static Connection connect(String coordinatorUrl) throws SQLException {
         return DriverManager.getConnection(
                 "jdbc:postgresql://" + URI.create(coordinatorUrl).getAuthority() + "/zaffre?user=tester");
     }
 
     /** Returns the row count of the first statement. */
     @CanIgnoreReturnValue
-    static long execute(Connection connection, String sql) throws SQLException {
+    public static long execute(Connection connection, String sql) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             statement.execute(sql);
             return statement.getLargeUpdateCount();
@@ -57,7 +57,7 @@ final class SqlSessions {
         return Long.parseLong(fetchText(connection, sql));
     }
 
-    static void assertFailure(String sqlState, Connection connection, String sql) {
+    public static void assertFailure(String sqlState, Connection connection, String sql) {
         assertThatThrownBy(() -> execute(connection, sql))
                 .isInstanceOfSatisfying(
                         SQLException.class,

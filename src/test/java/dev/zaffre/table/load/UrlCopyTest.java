@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.StoredObject;
+import dev.zaffre.coordinator.write.SqlSessions;
 import dev.zaffre.storage.object.FaultyProxy;
 import dev.zaffre.storage.object.FaultyProxy.Fault;
 import dev.zaffre.storage.object.Locations;
@@ -14,6 +15,8 @@ import dev.zaffre.storage.object.S3Server;
 import dev.zaffre.testing.QueryRows;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +88,17 @@ class UrlCopyTest {
                 .isEqualTo(cluster.fetchRows("SELECT * FROM items ORDER BY id"));
         assertThatThrownBy(() -> cluster.fetchRows("COPY items TO '" + prefix + "'"))
                 .hasMessageContaining("already has objects");
+    }
+
+    @Test
+    void aReadOnlyTransactionMayExportButNotImport() throws SQLException {
+        try (Connection session = SqlSessions.connect(cluster.nodes.getUrl())) {
+            SqlSessions.execute(session, "BEGIN READ ONLY; COPY items TO '" + prefix + "'; COMMIT");
+            SqlSessions.assertFailure("25006", session, "BEGIN READ ONLY; COPY items FROM '" + prefix + "'");
+        }
+        cluster.addTable(table, prefix);
+
+        assertThat(cluster.fetchRows("SELECT count(*) FROM " + table)).containsExactly("[4]");
     }
 
     @Test
