@@ -23,7 +23,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements for which DuckDB is no oracle, because it is less precise or does not accept them. Each returns TRUE. */
 class ExpectedValueTest {
@@ -377,11 +376,23 @@ class ExpectedValueTest {
                 .hasMessageContaining("Division by zero");
     }
 
-    @Test
-    @ExpectedToFail("The operand of an equality is a join key, which is computed for all rows of the subquery")
-    void errorOfAnEqualityOperandIsRaisedOnlyForTheKeysOfOuterRows() throws IOException {
-        statementReturnsTrue("SELECT count(*) = 1 FROM numbers a WHERE root = 1"
-                + " AND n IN (SELECT 1 / b.n FROM numbers b WHERE b.n = a.n)");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "n IN (SELECT 1 / b.n FROM numbers b WHERE b.n = a.n)",
+                "1 IN (SELECT 1 / b.n FROM numbers b WHERE b.n = a.n)",
+                "n + 1 NOT IN (SELECT 1 / b.n FROM numbers b WHERE b.n = a.n)",
+                "(n, n) IN (SELECT b.n, 1 / b.n FROM numbers b WHERE b.n = a.n)",
+                "n IN (SELECT 1 / b.n FROM numbers b JOIN numbers c ON c.n = b.n AND c.n = a.n)",
+                "n IN (SELECT 1 / b.n FROM numbers b WHERE b.n BETWEEN a.n AND a.n)",
+                "n IN (SELECT 1 / max(b.n) FROM numbers b WHERE b.n = a.n GROUP BY b.root)",
+                "EXISTS (SELECT 1 FROM numbers b WHERE b.n = a.n AND 1 / b.n = a.n)",
+                "NOT EXISTS (SELECT 1 FROM numbers b WHERE b.n = a.n AND 2 / b.n = a.n)"
+            })
+    void errorOfAnEqualityOperandIsRaisedOnlyForTheKeysOfOuterRows(String condition) throws IOException {
+        String sql = "SELECT count(*) = 1 FROM numbers a WHERE root = %d AND " + condition;
+        statementReturnsTrue(sql.formatted(1));
+        assertFailure(ErrorCode.ARITHMETIC_ERROR, () -> QueryResult.fetch(client, sql.formatted(0)));
     }
 
     @Test

@@ -4,9 +4,11 @@ import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static dev.zaffre.sql.logical.Scalars.reads;
 
+import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Decomposition;
 import dev.zaffre.sql.logical.JoinKey;
@@ -20,6 +22,7 @@ import dev.zaffre.sql.logical.Relation.JoinKind;
 import dev.zaffre.sql.logical.Relation.RandomColumn;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Repeatability;
+import dev.zaffre.sql.logical.Scalars;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -73,11 +76,47 @@ final class Decorrelator {
     Join joinRows(JoinKind kind, Relation query, @Nullable ColumnReference mark) {
         Separated separated = pullUp(query);
         if (!isCorrelated(separated.relation())) {
-            return new Join(kind, outer, separated.relation(), separated.conjuncts(), mark);
+            return createJoin(kind, separated.relation(), separated.conjuncts(), mark);
         }
         DomainJoin bound = bindToDomain(separated.relation());
-        return new Join(
-                kind, outer, bound.relation(), concatenate(bound.matchOuterRows(), separated.conjuncts()), mark);
+        return createJoin(kind, bound.relation(), concatenate(bound.matchOuterRows(), separated.conjuncts()), mark);
+    }
+
+    /**
+     * A join computes its keys for all rows of {@code query}. So in an existence test, a key that follows other {@code conditions} is
+     * NULL instead of failing, and another join that never matches raises the error if an outer row passes those conditions.
+     */
+    private Join createJoin(
+            JoinKind kind, Relation query, List<Expression> conditions, @Nullable ColumnReference mark) {
+        BitSet innerIds = Relations.findOutputs(query);
+        // A lookup join computes no key from the rows of its table.
+        boolean defersErrors = mark != null
+                && !(Decomposition.of(query).base() instanceof Relation.Scan scan && scan.findLookupKey() != null);
+        List<Expression> safeConditions = new ArrayList<>();
+        for (Expression condition : conditions) {
+            JoinKey key = defersErrors && !safeConditions.isEmpty() ? JoinKey.match(condition, innerIds) : null;
+            if (key == null || key.nullSafe() || !Scalars.canFail(key.right())) {
+                safeConditions.add(condition);
+                continue;
+            }
+            Expression error = Scalars.call(ScalarFunction.CATCH_ERROR, Type.VARCHAR, key.right());
+            query = repeatability.makeRepeatable(query, conditions);
+            Expression rethrow = Scalars.createCase(
+                    Scalars.and(safeConditions), createPredicate(ScalarFunction.RETHROW_ERROR, error));
+            ColumnReference hasFailed = columns.create(Type.BOOLEAN);
+            outer = new Join(
+                    JoinKind.MARK,
+                    outer,
+                    new Filter(query, List.of(createPredicate(ScalarFunction.IS_NOT_NULL, error))),
+                    concatenate(safeConditions, List.of(rethrow)),
+                    hasFailed);
+            // Reading the mark keeps that join before this one, which may remove the outer row.
+            safeConditions.add(createPredicate(
+                    ScalarFunction.EQUAL,
+                    Scalars.createCase(Scalars.not(hasFailed), key.left()),
+                    Scalars.createCase(createPredicate(ScalarFunction.IS_NULL, error), key.right())));
+        }
+        return new Join(kind, outer, query, safeConditions, mark);
     }
 
     /** Adds the results of {@code aggregate}, which has no keys, to each outer row. */

@@ -142,6 +142,16 @@ final class SubqueryBinder {
                     ? bindPartitionableMark(comparison, key, query)
                     : bindNullAwareMark(key, query);
         }
+        if (key != null
+                && lookup == null
+                && key.left() instanceof Literal
+                && Scalars.canFail(parts.inline(key.right()))) {
+            // A comparison with a constant would filter all rows of the subquery, and not only the correlated ones.
+            ColumnReference value = columns.create(key.left());
+            int index = findInputIndex(Decorrelator.findFreeIds(query));
+            inputs.set(index, new Extend(inputs.get(index), Map.of(value, key.left())));
+            return bindSome(createPredicate(ScalarFunction.EQUAL, value, key.right()), query);
+        }
         boolean comparesLookupKey = key != null
                 && lookup != null
                 && new JoinKey(key.left(), parts.inline(key.right()), key.nullSafe())
