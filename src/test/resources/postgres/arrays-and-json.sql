@@ -5,6 +5,8 @@ SELECT ARRAY[k, v], ARRAY['a b', '', 'NULL', NULL, 'x"y\z', '{', k::text], ARRAY
 SELECT ARRAY[]::int[], '{ 1, "02" ,NULL}'::int[], '{1.5}'::numeric(4,2)[], '{yes,f}'::bool[], ARRAY[1, 2]::text[], NULL::int[]
 SELECT '{"2026-01-01 01:00:00+01"}'::timestamptz[]::text, '{"1 day",2h}'::interval[], '{1e3}'::float8[], '{1:2}'::time[]
 SELECT (ARRAY[10, v])[k], (ARRAY['a,b', 'c'])[k], cardinality(ARRAY[k, v]), array_length(ARRAY[k], k), array_lower(ARRAY[k], 1), array_upper('{}'::int[], 1) FROM numbers
+SELECT (ARRAY[10, v, 30])[k:2], (ARRAY['a,b', NULL, 'c'])[2:k], (ARRAY[k, v])[:k], (ARRAY[k, v])[k:], (ARRAY[k, v])[:], (ARRAY[k, 2, 3])[-v:v], ((ARRAY[1, k, 3])[2:3])[1] FROM numbers
+SELECT (ARRAY[1, 2])[5:9], (ARRAY[1, 2])[2:1], (ARRAY[1, 2])[-3:0], ('{}'::int[])[1:1], (NULL::int[])[1:2], (ARRAY[1, 2])[NULL:2], (ARRAY[1, 2, 3])[1.6:2.4]
 SELECT ARRAY[k] || v, v || ARRAY[k], ARRAY[k] || ARRAY[v::bigint], ARRAY[k] || '{7}', ARRAY[k] || NULL::int[], array_append(ARRAY['a'], 'b'), array_prepend(0, ARRAY[k]) FROM numbers
 SELECT array_remove(ARRAY[k, v, 1], 1), array_remove(ARRAY[k, v], NULL), array_position(ARRAY[v, k], 2), array_position(ARRAY['a', 'b'], 'b') FROM numbers
 SELECT array_to_string(ARRAY[k, v], '-'), array_to_string(ARRAY[k, v], '-', '?'), array_to_string(ARRAY[k, v], '-', NULL), array_to_string(ARRAY[true], '') FROM numbers
@@ -59,6 +61,7 @@ SELECT count(*) FROM numbers n TABLESAMPLE BERNOULLI (100), pairs TABLESAMPLE SY
 SELECT ' {"b": [1, 2.50, 1e2], "aa": null, "a": "\u00e4\n", "b": {}} '::json, '{"b": [1], "aa": null, "a": "\u00e4\n", "b": [2.50, 1e2, true]}'::jsonb
 SELECT j -> 'a', j ->> 'a', j -> 'b' -> -1, j -> 'b' ->> 0, j ->> 'b', j ->> 'n', j -> 'n', j -> 'x', j -> 0, j #> '{b,1}', j #>> '{b,1,c}' FROM (SELECT '{"a": "x\"y", "b": [1.0 , {"c":false} ], "n": null}'::json AS j) t
 SELECT j -> 'b', j['b'][0], (j -> 'b' -> 0)::int, jsonb_typeof(j -> 'b'), jsonb_array_length(j -> 'b'), jsonb_extract_path_text(j, 'b', '1') FROM (SELECT '{"b": [1 , {"c":false} ]}'::jsonb AS j) t
+SELECT j ?? 'a', j ?? '1', j ?? NULL, j ??| ARRAY['x', 'b', NULL], j ??& '{a,b}', j ??& ARRAY['a', NULL], j ??& '{}', j ??| '{}', NOT j ?? 'a' || 'b', jsonb_exists(j, 'c') FROM (VALUES ('{"a": null, "b": {"c": 1}}'::jsonb), ('["a", 1, ["b"], null]'), ('"a"'), ('1'), ('null'), ('{}'), (NULL)) t(j)
 SELECT j @> '{"b": [{"c": false}]}', j @> '{"b": 1}', j -> 'b' @> '1.0', '{}' <@ j, j = '{"b":[1,{"c":false}]}' FROM (SELECT '{"b": [1, {"c": false}]}'::jsonb AS j) t
 SELECT json_build_object('k', k, 'v', v, 'a', ARRAY[k, v], k, 'x"'), jsonb_build_object('v', v > 10, 'j', '[1]'::json), json_build_array(), jsonb_build_array(k, NULL) FROM numbers
 SELECT to_json(TIMESTAMP '2026-01-01 10:00:00.5'), to_json(instant), to_jsonb(id), to_json('NaN'::float8), to_json(1.50), array_to_json(ARRAY['a', NULL]) FROM events

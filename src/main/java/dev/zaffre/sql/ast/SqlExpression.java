@@ -150,7 +150,8 @@ public sealed interface SqlExpression {
     /** {@code ARRAY(query)}. */
     record ArraySubquery(Position position, Query query) implements SqlExpression {}
 
-    record Subscript(Position position, SqlExpression array, SqlExpression index) implements SqlExpression {}
+    /** {@code indexes} has one index, or the two inclusive bounds of a slice. */
+    record Subscript(Position position, SqlExpression array, List<SqlExpression> indexes) implements SqlExpression {}
 
     /** {@code (operand).field}. */
     record FieldSelection(Position position, SqlExpression operand, Identifier field) implements SqlExpression {}

@@ -66,7 +66,9 @@ public final class Subexpressions {
             case FunctionCall call -> listCallChildren(call);
             case RowConstructor row -> row.fields();
             case ArrayConstructor array -> array.elements();
-            case Subscript subscript -> List.of(subscript.array(), subscript.index());
+            case Subscript subscript ->
+                Stream.concat(Stream.of(subscript.array()), subscript.indexes().stream())
+                        .toList();
             case FieldSelection selection -> List.of(selection.operand());
             case Collate collate -> List.of(collate.operand());
         };

@@ -238,7 +238,10 @@ final class ExpressionBinder {
             case Collate _ -> throw createUnsupportedError(node.position(), "COLLATE is not supported");
             case FieldSelection _ -> throw createUnsupportedError(node.position(), "Nested fields are not supported");
             case SqlExpression.Subscript subscript ->
-                bind(new FunctionCall(node.position(), "array_get", List.of(subscript.array(), subscript.index())));
+                bind(new FunctionCall(
+                        node.position(),
+                        subscript.indexes().size() == 1 ? "array_get" : "array_slice",
+                        Relations.concatenate(List.of(subscript.array()), subscript.indexes())));
             case SqlExpression.ArraySubquery subquery -> new ArrayElements(context, this).bindSubquery(subquery);
             case SqlExpression array -> new ArrayElements(context, this).bindArray(array);
         };

@@ -45,6 +45,15 @@ public final class ArrayFunctions {
                 arguments -> bindBound(arguments, countElements(getArray(arguments, 0))));
         functions.define("array_lower", 2, 2, arguments -> bindBound(arguments, Literal.of(Type.INTEGER, 1)));
         functions.define("array_get", 2, 2, ArrayFunctions::bindSubscript);
+        functions.define("array_slice", 3, 3, arguments -> {
+            Expression array = getArray(arguments, 0);
+            return callText(
+                    TextFunction.ARRAY_SLICE,
+                    array.type(),
+                    array,
+                    cast(arguments.getNumber(1), Type.BIGINT),
+                    cast(arguments.getNumber(2), Type.BIGINT));
+        });
         functions.define("array_position", 2, 2, arguments -> {
             Expression index = searchElement(arguments);
             Expression notNull = createPredicate(ScalarFunction.IS_NOT_NULL, arguments.get(1));

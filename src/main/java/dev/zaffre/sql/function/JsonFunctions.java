@@ -68,6 +68,25 @@ final class JsonFunctions {
                 1,
                 1,
                 arguments -> convertToJson(ArrayFunctions.getArray(arguments, 0), arguments.coercions()));
+        functions.define("jsonb_exists", 2, 2, arguments -> {
+            Expression key = arguments.coerce(1, Type.VARCHAR);
+            return createCase(
+                    createPredicate(ScalarFunction.IS_NOT_NULL, key),
+                    testKeys(
+                            TextFunction.JSON_HAS_ANY_KEY,
+                            arguments,
+                            ArrayFunctions.createArray(List.of(key), Type.VARCHAR)));
+        });
+        functions.define(
+                "jsonb_exists_any",
+                2,
+                2,
+                arguments -> testKeys(TextFunction.JSON_HAS_ANY_KEY, arguments, arguments.coerce(1, TEXT_ARRAY)));
+        functions.define(
+                "jsonb_exists_all",
+                2,
+                2,
+                arguments -> testKeys(TextFunction.JSON_HAS_ALL_KEYS, arguments, arguments.coerce(1, TEXT_ARRAY)));
         functions.define("json_extract", 2, 2, JsonFunctions::bindPath);
         functions.define("json_extract_scalar", 2, 2, arguments -> {
             Expression value = bindPath(arguments);
@@ -107,6 +126,10 @@ final class JsonFunctions {
 
     static Expression unquoteValue(Expression json) {
         return callText(TextFunction.JSON_UNQUOTE, Type.VARCHAR, json);
+    }
+
+    private static Expression testKeys(TextFunction function, Arguments arguments, Expression keys) {
+        return callText(function, Type.BOOLEAN, getJson(arguments), keys);
     }
 
     private static Expression bindKeyList(Arguments arguments) {

@@ -92,6 +92,9 @@ record Operators(Coercions coercions) {
                         ? ArrayFunctions.bindConcatenation(new Arguments(name, operands, coercions))
                         : bindConcatenation(operands);
             case "->", "->>", "#>", "#>>" -> JsonFunctions.bindExtraction(new Arguments(name, operands, coercions));
+            case "?" -> bindFunction("jsonb_exists", operands);
+            case "?|" -> bindFunction("jsonb_exists_any", operands);
+            case "?&" -> bindFunction("jsonb_exists_all", operands);
             case "<@" -> bind("@>", operands.reversed());
             case "@>", "&&" -> ArrayFunctions.bindContainment(new Arguments(name, operands, coercions));
             case "&", "|" -> bindBitwise(name, coercions.unify(operands));

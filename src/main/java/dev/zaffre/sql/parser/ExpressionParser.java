@@ -169,7 +169,7 @@ final class ExpressionParser {
             case "at" -> tokens.peek(1).is("time") ? Precedence.TIME_ZONE : Precedence.NONE;
             case "collate" -> Precedence.COLLATE;
             case "::", "[" -> Precedence.POSTFIX;
-            default -> Precedence.NONE;
+            default -> isAtQuestionMark() ? Precedence.OTHER_OPERATOR : Precedence.NONE;
         };
     }
 
@@ -206,9 +206,19 @@ final class ExpressionParser {
             return new TypeCast(position, operand, types.parseType());
         }
         tokens.expect("[");
-        SqlExpression index = parseExpression();
+        SqlExpression first = tokens.startsWith(":") ? new NumberLiteral(position, "1") : parseExpression();
+        if (!tokens.accept(":")) {
+            tokens.expect("]");
+            return new Subscript(position, operand, List.of(first));
+        }
+        SqlExpression last = tokens.startsWith("]")
+                ? new NumberLiteral(position, String.valueOf(Integer.MAX_VALUE))
+                : parseExpression();
         tokens.expect("]");
-        return new Subscript(position, operand, index);
+        if (tokens.startsWith("[")) {
+            throw tokens.createUnsupportedError("A slice with several dimensions");
+        }
+        return new Subscript(position, operand, List.of(first, last));
     }
 
     private SqlExpression parseIsTest(Position position, SqlExpression operand) {
@@ -262,7 +272,16 @@ final class ExpressionParser {
         return new BinaryOperation(position, operator, left, right);
     }
 
+    /** It is an operator after an operand, and a parameter anywhere else. */
+    private boolean isAtQuestionMark() {
+        return tokens.peek().kind() == Kind.PARAMETER && tokens.peek().text().equals("?");
+    }
+
     private String parseOperator() {
+        if (isAtQuestionMark()) {
+            tokens.readToken();
+            return tokens.peek().isAnyOf("|", "&") ? "?" + tokens.readToken().text() : "?";
+        }
         if (!tokens.accept("operator", "(")) {
             return tokens.readText(Kind.SYMBOL);
         }

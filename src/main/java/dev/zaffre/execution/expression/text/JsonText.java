@@ -22,12 +22,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Operations on the text of JSON values. Invalid text is an IllegalArgumentException. */
@@ -124,6 +126,18 @@ public final class JsonText {
     }
 
     /** Of several fields with {@code key}, the last one counts. */
+    /** Returns the keys of an object, the strings of an array, or a string itself. */
+    static Set<String> collectKeys(String json) {
+        String typeName = getTypeName(json);
+        if (typeName.equals("object")) {
+            return listMembers(json, typeName).stream().map(Member::key).collect(Collectors.toSet());
+        }
+        return (typeName.equals("array") ? listMembers(json, typeName).stream().map(Member::json) : Stream.of(json))
+                .filter(value -> getTypeName(value).equals("string"))
+                .map(value -> parseText(value, JsonParser::getText))
+                .collect(Collectors.toSet());
+    }
+
     static @Nullable String findField(String json, String key) {
         return getTypeName(json).equals("object")
                 ? listMembers(json, "object").reversed().stream()

@@ -27,6 +27,8 @@ public enum TextFunction {
     QUOTE_ELEMENT,
     /** (array, index). */
     ARRAY_ELEMENT,
+    /** (array, first index, last index). */
+    ARRAY_SLICE,
     ARRAY_LENGTH,
     /** (array, element): its first index; otherwise NULL if the array has a NULL, and else 0. */
     ARRAY_SEARCH,
@@ -58,6 +60,9 @@ public enum TextFunction {
     JSON_MEMBERS,
     JSON_KEYS,
     JSON_CONTAINS,
+    /** (json, array of texts): whether any of them is a key, a string in an array, or the whole string. */
+    JSON_HAS_ANY_KEY,
+    JSON_HAS_ALL_KEYS,
     QUOTE_IDENTIFIER,
     QUOTE_LITERAL,
     PARSE_IDENTIFIER,
@@ -77,6 +82,11 @@ public enum TextFunction {
         return switch (this) {
             case QUOTE_ELEMENT -> ArrayText.quoteElement(first);
             case ARRAY_ELEMENT -> findElement(listElements(first), Long.parseLong(last));
+            case ARRAY_SLICE -> {
+                List<@Nullable String> elements = listElements(first);
+                int end = Math.clamp(Long.parseLong(last), 0, elements.size());
+                yield formatArray(elements.subList(Math.clamp(Long.parseLong(arguments.get(1)), 1, end + 1) - 1, end));
+            }
             case ARRAY_LENGTH -> listElements(first).size();
             case ARRAY_SEARCH -> searchElement(listElements(first), last);
             case ARRAY_CONCATENATE ->
@@ -113,6 +123,8 @@ public enum TextFunction {
             case JSON_MEMBERS -> formatArray(Lists.transform(JsonText.listMembers(first, last), JsonText.Member::json));
             case JSON_KEYS -> formatArray(Lists.transform(JsonText.listMembers(first, "object"), JsonText.Member::key));
             case JSON_CONTAINS -> JsonText.containsValue(first, last);
+            case JSON_HAS_ANY_KEY -> !Collections.disjoint(JsonText.collectKeys(first), collectValues(last));
+            case JSON_HAS_ALL_KEYS -> JsonText.collectKeys(first).containsAll(collectValues(last));
             case QUOTE_IDENTIFIER -> SqlIdentifiers.quoteName(first);
             case QUOTE_LITERAL ->
                 (first.contains("\\") ? "E'" : "'")
