@@ -91,6 +91,7 @@ public final class Coordinator implements Node {
                 new ClusterWriteExecutor(engine, storage, membership, ClusterWriteExecutor.COMMAND_OWNER));
         storage.setViewPlanner(new ClusterViewPlanner(engine));
         WriteEngine statements = new WriteEngine(engine, storage, membership, new QueryOwners(configuration));
+        storage.setStatementRunner(statements::runCommandStatement);
         peers = new PeerCoordinators(transport, options.coordinators(), membership::hasWorkers);
         spool = new Spool(options.directory().resolve("spool"), configuration, metrics);
         statementWarmUp = new StatementWarmUp(

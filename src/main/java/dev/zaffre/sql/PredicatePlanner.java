@@ -18,6 +18,7 @@ import dev.zaffre.sql.ast.QueryBody.Select;
 import dev.zaffre.sql.ast.QueryBody.SelectItem;
 import dev.zaffre.sql.ast.SqlExpression;
 import dev.zaffre.sql.ast.SqlExpression.NumberLiteral;
+import dev.zaffre.sql.ast.SyntaxTrees;
 import dev.zaffre.sql.parser.Parser;
 import java.util.List;
 import java.util.Optional;
@@ -51,6 +52,13 @@ public final class PredicatePlanner {
                 tables, tableName, null, () -> Parser.parseExpression(predicate), new SqlStatement(predicate));
     }
 
+    /** Throws unless {@code predicate} is exactly one expression. */
+    public static boolean hasSubquery(String predicate) {
+        return prefixError(() -> QueryPlanner.refuseDeepNesting(
+                () -> !SyntaxTrees.findNodes(Parser.parseExpression(predicate), Query.class)
+                        .isEmpty()));
+    }
+
     /** Plans a {@code predicate} that is a part of {@code statement}, which supplies its parameters and its session. */
     public static Optional<PlanNode.Scan> planPredicate(
             TableSchema table, SqlExpression predicate, SqlStatement statement) {
@@ -69,7 +77,7 @@ public final class PredicatePlanner {
             @Nullable NamedTable target,
             Supplier<SqlExpression> parser,
             SqlStatement statement) {
-        try {
+        return prefixError(() -> {
             QueryPlanner planner = new QueryPlanner(new SchemaCatalog(tables), Configuration.DEFAULTS);
             long limitBytes = Runtime.getRuntime().maxMemory() / 8;
             return new PlanningBudget(limitBytes, "an eighth of the Java heap", _ -> {}).runPlanning(() -> {
@@ -78,6 +86,12 @@ public final class PredicatePlanner {
                 PlanningBudget.chargeBytes(QueryPlanner.estimateHeapBytes(plan));
                 return findScan(plan, tableName);
             });
+        });
+    }
+
+    private static <T> T prefixError(Supplier<T> step) {
+        try {
+            return step.get();
         } catch (ZaffreException e) {
             throw new ZaffreException(e.getCode(), "Invalid predicate: " + e.getMessage(), e);
         }
@@ -108,7 +122,7 @@ public final class PredicatePlanner {
                 throw new ZaffreException(
                         ErrorCode.UNSUPPORTED,
                         "expected a condition on the columns of " + tableName
-                                + ", without a subquery. The SQL statement DELETE accepts one");
+                                + ", without a subquery. `table delete` and the SQL statement DELETE accept one");
         };
     }
 }

@@ -1,6 +1,5 @@
 package dev.zaffre.coordinator.write;
 
-import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.stage.DistributedEngine;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
@@ -12,9 +11,6 @@ import java.util.function.Function;
 
 /** Plans the maintenance of materialized views with the planner of {@code engine}. */
 public record ClusterViewPlanner(DistributedEngine engine) implements MaintenancePlanner {
-    private static final User MAINTAINER =
-            new User(ClusterWriteExecutor.COMMAND_OWNER.user(), /* isAdministrator= */ true);
-
     @Override
     public ViewDefinition rebindView(TableSnapshot tables, ViewDefinition definition) {
         return runPlanner(tables, planner -> planner.rebindView(definition));
@@ -31,6 +27,7 @@ public record ClusterViewPlanner(DistributedEngine engine) implements Maintenanc
     }
 
     private <T> T runPlanner(TableSnapshot tables, Function<ViewPlanner, T> planning) {
-        return engine.planWith(MAINTAINER, tables, (planner, _) -> planning.apply(new ViewPlanner(planner)));
+        return engine.planWith(
+                ClusterWriteExecutor.COMMAND_USER, tables, (planner, _) -> planning.apply(new ViewPlanner(planner)));
     }
 }

@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.write;
 
+import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.admission.ResourceGroup;
 import dev.zaffre.coordinator.cluster.Membership;
@@ -21,6 +22,8 @@ public record ClusterWriteExecutor(
     /** The table commands and the compaction share the CPU and the memory like one user's batch queries. */
     public static final QueryOwner COMMAND_OWNER =
             new QueryOwner("(table commands)", ResourceGroup.DEFAULT, 0, 0, Long.MAX_VALUE);
+
+    static final User COMMAND_USER = new User(COMMAND_OWNER.user(), /* isAdministrator= */ true);
 
     /** A task holds a decoded split, a buffered one and the sorted rows of a file, and queries need memory too. */
     private static final long MEMORY_PER_TASK = 256 << 20;

@@ -15,9 +15,14 @@ import dev.zaffre.sql.StatementDescription;
 import dev.zaffre.sql.write.WritePlanner;
 import dev.zaffre.table.metadata.CoordinatorStorage;
 import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.transaction.CatalogChange;
+import dev.zaffre.table.transaction.CommittedChange;
 import dev.zaffre.table.transaction.WriteTransaction;
 import dev.zaffre.table.write.StatementContext;
+import dev.zaffre.table.write.TableChanges;
+import dev.zaffre.transport.Connection;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** Runs the write statements of SQL, and passes every other statement on to {@code engine}. */
@@ -26,9 +31,36 @@ public record WriteEngine(
         implements QueryEngine, QueryCatalog {
     @Override
     public PreparedQuery prepare(User user, SqlStatement statement, QueryOwner owner, Replanner replanner) {
-        if (!WritePlanner.isWrite(statement)) {
-            return engine.prepare(user, statement, owner, replanner);
+        return WritePlanner.isWrite(statement)
+                ? prepareWrite(
+                        user,
+                        statement,
+                        owner,
+                        change -> change.setAuthor(new CommittedChange.Author(user.name(), statement.text())))
+                : engine.prepare(user, statement, owner, replanner);
+    }
+
+    /** See {@link TableChanges.StatementRunner}. */
+    public long runCommandStatement(String sql, CommittedChange.Author author, Connection client) {
+        WriteQuery query = prepareWrite(
+                ClusterWriteExecutor.COMMAND_USER,
+                new SqlStatement(sql),
+                ClusterWriteExecutor.COMMAND_OWNER,
+                change -> {
+                    change.setAuthor(author);
+                    change.setClient(client);
+                });
+        Runnable cancelJob = query.getJob()::cancel;
+        client.addCloseListener(cancelJob);
+        try {
+            return query.runWithoutResult();
+        } finally {
+            client.removeCloseListener(cancelJob);
         }
+    }
+
+    private WriteQuery prepareWrite(
+            User user, SqlStatement statement, QueryOwner owner, Consumer<CatalogChange> changeConfigurer) {
         long submittedNanos = System.nanoTime();
         return new WriteQuery(
                 this,
@@ -36,6 +68,7 @@ public record WriteEngine(
                 statement,
                 planStatement(user, statement, UnaryOperator.identity()),
                 new ClusterWriteExecutor(engine, storage, membership, owner),
+                changeConfigurer,
                 submittedNanos);
     }
 

@@ -31,7 +31,7 @@ import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.metadata.TableSnapshot;
-import dev.zaffre.table.transaction.CommittedChange;
+import dev.zaffre.table.transaction.CatalogChange;
 import dev.zaffre.table.transaction.WriteTransaction;
 import dev.zaffre.table.write.StatementContext;
 import dev.zaffre.table.write.StatementWriter;
@@ -44,6 +44,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +68,7 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
     private final QueryPlan resultPlan;
     private final TableSnapshot tables;
     private final ClusterWriteExecutor executor;
+    private final Consumer<CatalogChange> changeConfigurer;
     private final long submittedNanos;
     private final double planningMillis;
 
@@ -90,6 +92,7 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
             SqlStatement statement,
             Attempt first,
             ClusterWriteExecutor executor,
+            Consumer<CatalogChange> changeConfigurer,
             long submittedNanos) {
         this.engine = engine;
         this.user = user;
@@ -99,6 +102,7 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
         transaction = statement.transaction() instanceof WriteTransaction open ? open : engine.createTransaction();
         ticket = transaction.createTicket();
         this.executor = executor;
+        this.changeConfigurer = changeConfigurer;
         this.submittedNanos = submittedNanos;
         WritePlan.NewRows rows = plan.rows();
         resultPlan = new QueryPlan(
@@ -194,8 +198,8 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
     }
 
     @Override
-    public CommittedChange.Author getAuthor() {
-        return new CommittedChange.Author(getUserName(), statement.text());
+    public void configureChange(CatalogChange change) {
+        changeConfigurer.accept(change);
     }
 
     @Override
@@ -226,6 +230,15 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
     public StorageQuota getStorageQuota() {
         QueryOwners owners = engine.owners();
         return new StorageQuota(userName -> owners.getGroup(userName).storageLimit());
+    }
+
+    /** Replaces {@link #start} for a statement that is no query of a client. Blocks, and returns the row count. */
+    long runWithoutResult() {
+        try {
+            return writeRows();
+        } finally {
+            releaseResources();
+        }
     }
 
     private void runStatement(String queryId, ResultWriter writer) {

@@ -136,6 +136,8 @@ public sealed interface WriteStatement extends Statement {
 
     record RenameTo(Identifier newName) implements Alteration {}
 
+    record RenameColumn(Identifier oldName, Identifier newName) implements Alteration {}
+
     enum ObjectKind {
         TABLE,
         VIEW,

@@ -224,6 +224,12 @@ final class WriteStatementParser {
         if (tokens.accept("rename", "to")) {
             return new AlterTable(name, ifExists, new RenameTo(tokens.readIdentifier()));
         }
+        if (!tokens.peek(1).is("constraint") && tokens.accept("rename")) {
+            tokens.accept("column");
+            Identifier oldName = tokens.readIdentifier();
+            tokens.expect("to");
+            return new AlterTable(name, ifExists, new WriteStatement.RenameColumn(oldName, tokens.readIdentifier()));
+        }
         if (tokens.peek(1).is("(") && tokens.accept("set")) {
             return new AlterTable(name, ifExists, new SetProperties(tokens.readParenthesizedList(this::parseOption)));
         }

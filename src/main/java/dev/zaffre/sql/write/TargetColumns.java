@@ -43,18 +43,26 @@ record TargetColumns(TableSchema table, List<Column> columns) {
         return table;
     }
 
+    static TableColumn resolveColumn(TableSchema table, Identifier name) {
+        List<TableColumn> matches = Names.selectBestMatches(table.columns(), TableColumn::name, name.text());
+        if (matches.size() != 1) {
+            String reason =
+                    matches.isEmpty() ? "not found in table " + RelationName.formatKey(table.name()) : "is ambiguous";
+            throw name.position().createError(ErrorCode.INVALID_SQL, "Column '" + name + "' " + reason);
+        }
+        return matches.getFirst();
+    }
+
     /** Without {@code names}, it selects the first {@code maxCount} columns. */
     static TargetColumns select(TableSchema table, List<Identifier> names, int maxCount, Position position) {
         List<TableColumn> targets = new ArrayList<>();
         for (Identifier name : names) {
-            List<TableColumn> matches = Names.selectBestMatches(table.columns(), TableColumn::name, name.text());
-            if (matches.size() != 1 || targets.contains(matches.getFirst())) {
-                String reason = matches.isEmpty()
-                        ? "not found in table " + RelationName.formatKey(table.name())
-                        : matches.size() > 1 ? "is ambiguous" : "is specified more than once";
-                throw name.position().createError(ErrorCode.INVALID_SQL, "Column '" + name + "' " + reason);
+            TableColumn column = resolveColumn(table, name);
+            if (targets.contains(column)) {
+                throw name.position()
+                        .createError(ErrorCode.INVALID_SQL, "Column '" + name + "' is specified more than once");
             }
-            targets.addAll(matches);
+            targets.add(column);
         }
         if (names.isEmpty()) {
             table.columns().stream().limit(maxCount).forEach(targets::add);

@@ -136,6 +136,8 @@ public interface WritePlan {
 
     record ColumnAddition(String tableName, List<NewColumn> columns) implements WritePlan {}
 
+    record ColumnRenaming(String tableName, String oldName, String newName) implements RowChange {}
+
     record LayoutChange(String tableName, Map<String, String> propertyValues) implements WritePlan {}
 
     /** Drops the tables or views {@code keys}. {@code absentKeys} are those that IF EXISTS has skipped. */

@@ -75,6 +75,7 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
                     case WriteStatement.SetProperties change ->
                         planLayoutChange(alter.name(), alter.ifExists(), change.properties());
                     case WriteStatement.AddColumns addition -> planColumnAddition(alter, addition.columns());
+                    case WriteStatement.RenameColumn rename -> planColumnRenaming(alter, rename);
                     case WriteStatement.RenameTo rename ->
                         new DefinitionPlanner(getResolver()).planRenaming(alter, rename.newName());
                 };
@@ -216,6 +217,27 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
         return new WritePlan.ColumnAddition(
                 TargetColumns.resolveTable(getResolver(), alter.name()).name(),
                 definitions.stream().map(WritePlanner::planColumn).toList());
+    }
+
+    private WritePlan planColumnRenaming(WriteStatement.AlterTable alter, WriteStatement.RenameColumn rename) {
+        if (alter.ifExists() && getResolver().findTable(alter.name()) == null) {
+            return new WritePlan.NoChange();
+        }
+        TableSchema table = TargetColumns.resolveTable(getResolver(), alter.name());
+        String oldName = TargetColumns.resolveColumn(table, rename.oldName()).name();
+        String newName = rename.newName().text();
+        if (newName.equals(oldName)
+                || table.columns().stream()
+                        .anyMatch(column ->
+                                !column.name().equals(oldName) && column.name().equalsIgnoreCase(newName))) {
+            throw rename.newName()
+                    .position()
+                    .createError(
+                            ErrorCode.INVALID_SQL,
+                            "Table %s already has a column %s"
+                                    .formatted(RelationName.formatKey(table.name()), newName));
+        }
+        return new WritePlan.ColumnRenaming(table.name(), oldName, newName);
     }
 
     private WritePlan planRefresh(QualifiedName name) {

@@ -16,6 +16,7 @@ import dev.zaffre.table.load.SyncState.SyncedFile;
 import dev.zaffre.table.load.TableAdministration.SyncResult;
 import dev.zaffre.table.metadata.LoadHistory;
 import dev.zaffre.table.metadata.Manifest;
+import dev.zaffre.table.metadata.ManifestCodec.BlobReader;
 import dev.zaffre.table.metadata.ManifestRevision;
 import dev.zaffre.table.metadata.TableLayout;
 import dev.zaffre.table.metadata.TableProperties;
@@ -75,6 +76,11 @@ public record TableSynchronizer(LoadServices services, SourceWriter writer, Revi
             return update;
         });
         return requireNonNull(previous.get());
+    }
+
+    /** Returns whether {@code table} was added or replaced from an Iceberg or Delta table. */
+    public static boolean hasSource(Manifest table, BlobReader blobs) throws IOException {
+        return SyncState.readState(table, blobs).isPresent();
     }
 
     /** Returns whether the source has another snapshot or other columns than the table. */

@@ -224,6 +224,10 @@ public final class CoordinatorStorage implements AutoCloseable {
         tableChanges.setViewPlanner(viewPlanner);
     }
 
+    public void setStatementRunner(TableChanges.StatementRunner runner) {
+        tableChanges.setStatementRunner(runner);
+    }
+
     /** Call it before the transport starts. */
     public void setVersionPreparer(VersionPreparer versionPreparer) {
         catalog.setVersionPreparer(versionPreparer);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Type;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,6 +120,41 @@ public record TableProperties(
                         workerIdsByBucket);
         return new TableProperties(
                 partitioning, placed, clusteringKey, fileRowCount, constraints, owner, clusterJoin, layoutId);
+    }
+
+    /** Applies {@code rename} to each name of the table's own columns. */
+    public TableProperties renameColumns(UnaryOperator<String> rename) {
+        UnaryOperator<List<String>> renameAll =
+                names -> names.stream().map(rename).toList();
+        return new TableProperties(
+                partitioning == null
+                        ? null
+                        : new Partitioning(rename.apply(partitioning.column()), partitioning.truncationUnit()),
+                distribution == null
+                        ? null
+                        : new Distribution(
+                                renameAll.apply(distribution.columns()),
+                                distribution.bucketCount(),
+                                distribution.hashedTypes(),
+                                distribution.workerIdsByBucket()),
+                renameAll.apply(clusteringKey),
+                fileRowCount,
+                constraints.stream()
+                        .map(each ->
+                                new ColumnConstraint(rename.apply(each.column()), each.isNotNull(), each.maxLength()))
+                        .toList(),
+                owner,
+                clusterJoin == null
+                        ? null
+                        : new ClusterJoin(
+                                clusterJoin.tableName(),
+                                renameAll.apply(clusterJoin.keys()),
+                                clusterJoin.order().stream()
+                                        .map(key ->
+                                                key.isJoined() ? key : new OrderColumn(rename.apply(key.name()), false))
+                                        .toList(),
+                                clusterJoin.version()),
+                layoutId);
     }
 
     public TableProperties withLayoutId(int newLayoutId) {

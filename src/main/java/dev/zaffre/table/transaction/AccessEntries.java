@@ -51,6 +51,24 @@ public final class AccessEntries {
         }
     }
 
+    /** Lets the grants on a column follow it. Those on an earlier column with {@code newName} end. */
+    public static void moveColumnGrants(CatalogUpdate update, Securable table, String oldName, String newName) {
+        List<Grant> grants = findGrants(update.getBase(), table);
+        update.requireUnchanged(EntryKind.GRANTS, createName(table));
+        if (grants != null) {
+            putGrants(
+                    update,
+                    table,
+                    grants.stream()
+                            .filter(grant ->
+                                    oldName.equalsIgnoreCase(newName) || !newName.equalsIgnoreCase(grant.columnName()))
+                            .map(grant -> oldName.equals(grant.columnName())
+                                    ? new Grant(grant.grantee(), grant.privilege(), newName)
+                                    : grant)
+                            .toList());
+        }
+    }
+
     /** Returns the name of the object that the entry {@code entryName} belongs to. */
     static String formatObjectName(String entryName) {
         return RelationName.formatKey(entryName.substring(entryName.indexOf('/') + 1));

@@ -190,6 +190,21 @@ public record Definitions(CatalogUpdate update) {
         AccessEntries.moveGrants(update, Securable.ofRelation(oldKey), Securable.ofRelation(newKey));
     }
 
+    /** Throws if any view reads the table {@code key}, because a view names its columns by the text of its query. */
+    public void requireRenamableColumns(String key) {
+        update.requireUnchanged(EntryKind.REVISION, VIEW_GRAPH);
+        List<String> viewNames = collectDependents(List.of(key)).stream()
+                .skip(1)
+                .map(RelationName::formatKey)
+                .toList();
+        if (!viewNames.isEmpty()) {
+            throw new ZaffreException(
+                    ErrorCode.UNSUPPORTED,
+                    "Cannot rename a column of %s, because the views %s read it. Drop them first"
+                            .formatted(RelationName.formatKey(key), viewNames));
+        }
+    }
+
     /** Throws if a view that is not materialized reads the table, which the update is about to drop. */
     void requireNoDependentViews(String key) {
         update.requireUnchanged(EntryKind.REVISION, VIEW_GRAPH);

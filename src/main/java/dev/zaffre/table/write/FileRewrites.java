@@ -1,9 +1,11 @@
 package dev.zaffre.table.write;
 
 import com.google.common.collect.Lists;
+import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.table.metadata.Manifest;
+import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableVersion;
 import java.util.List;
@@ -17,6 +19,14 @@ public final class FileRewrites {
             List<Manifest.Entry> inputs,
             List<Manifest.Entry> outputs,
             @Nullable ZaffreException failure) {
+        /** Throws {@code failure}, if there is one. */
+        List<Manifest.Entry> requireOutputs() {
+            if (failure != null) {
+                throw failure;
+            }
+            return outputs;
+        }
+
         boolean isUnchanged() {
             return inputs.equals(outputs);
         }
@@ -36,12 +46,32 @@ public final class FileRewrites {
         return runRewrites(Lists.transform(files, List::of), inputs -> {
             List<InputSlice> slices = InputSlice.ofEntries(inputs);
             if (write.hasMatchingRow(slices.getFirst(), removal)) {
-                return write.writeFile(slices, inputs.getLast().workerIds(), /* removesRows= */ true).stream()
-                        .map(output -> output.withDistribution(inputs.getLast().distribution()))
-                        .toList();
+                return rewriteInOrder(write, slices.getFirst(), inputs.getFirst());
             }
             job.addCompletedRows(Manifest.countRows(inputs));
             return inputs;
+        });
+    }
+
+    /** Rewrites all files of {@code table}, with its stored columns under the names of {@code newColumns}. */
+    List<Rewrite> renameColumns(
+            TableSet tables, TableVersion table, List<Column> newColumns, TableProperties newProperties) {
+        WriteTarget target = WriteTarget.forExistingTable(
+                        table, tables.getState().drainedWorkerIds())
+                .withProperties(newProperties);
+        RowFilter rows = new RowFilter(newColumns, keepAllRows(table).readColumns(), List.of());
+        DistributedWrite write = new DistributedWrite(job, new WriteSteps(target, rows, 0), services);
+        return runRewrites(Lists.transform(table.getManifest().entries(), List::of), inputs -> {
+            Manifest.Entry input = inputs.getFirst();
+            // The partition directories in the input's name would supply the values of a later column with the old
+            // name.
+            InputSlice slice = new InputSlice.Stored(
+                    input.fileId(),
+                    target.tableName() + "/part",
+                    input.splitRowCounts(),
+                    input.lineage(),
+                    input.workerIds());
+            return rewriteInOrder(write, slice, input);
         });
     }
 
@@ -66,6 +96,13 @@ public final class FileRewrites {
                     ? Compaction.markAsTail(outputs, table.getManifest().properties())
                     : outputs;
         });
+    }
+
+    /** The output keeps the row order, the workers and the distribution of {@code input}, which {@code slice} reads. */
+    private static List<Manifest.Entry> rewriteInOrder(DistributedWrite write, InputSlice slice, Manifest.Entry input) {
+        return write.writeFile(List.of(slice), input.workerIds(), /* removesRows= */ true).stream()
+                .map(output -> output.withDistribution(input.distribution()))
+                .toList();
     }
 
     private List<Rewrite> runRewrites(

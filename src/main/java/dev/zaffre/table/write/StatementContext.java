@@ -4,7 +4,7 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.metadata.TableSnapshot;
-import dev.zaffre.table.transaction.CommittedChange;
+import dev.zaffre.table.transaction.CatalogChange;
 import java.util.Map;
 
 /** What a coordinator supplies to one write statement. */
@@ -16,7 +16,8 @@ public interface StatementContext {
 
     WriteJob getJob();
 
-    CommittedChange.Author getAuthor();
+    /** Gives {@code change} the statement's author and preconditions. */
+    void configureChange(CatalogChange change);
 
     /** Plans the statement for the latest tables, which the caller closes. */
     Attempt planAgain();

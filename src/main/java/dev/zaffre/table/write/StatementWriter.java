@@ -116,7 +116,7 @@ public final class StatementWriter {
         }
         Supplier<CatalogChange> beginChange = () -> {
             CatalogChange change = catalog.beginChange();
-            change.setAuthor(context.getAuthor());
+            context.configureChange(change);
             change.addUpdateExtension(createViewUpdater.apply(job));
             return change;
         };
@@ -156,7 +156,7 @@ public final class StatementWriter {
             if (ticket.commitsStatement()) {
                 // A repeated statement has the lock of its table already.
                 transaction.commitOperations(ticket, operation, isRepeated ? null : write.listLockNames(), change -> {
-                    change.setAuthor(context.getAuthor());
+                    context.configureChange(change);
                     change.addPrecondition(context.getJob()::beginCommit);
                     change.addUpdateExtension(viewUpdater);
                 });
@@ -193,6 +193,9 @@ public final class StatementWriter {
                                     committer),
                             addition.tableName(),
                             () -> 0);
+                case WritePlan.ColumnRenaming renaming ->
+                    new ColumnRenaming(renaming, tables.getTables(), services)
+                            .prepareWrite(context.getJob(), catalog::fetchBlob);
                 case WritePlan.KeyedChange change -> rows.changeRows(change);
                 case WritePlan.ViewCreation creation -> {
                     // Its size is known only at the commit, and counts from then on.

@@ -3,7 +3,10 @@ package dev.zaffre.table.write;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SqlIdentifiers;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.RelationName;
+import dev.zaffre.sql.PredicatePlanner;
 import dev.zaffre.storage.external.ExternalFiles;
 import dev.zaffre.storage.file.BlockingHandlers;
 import dev.zaffre.table.load.DirectoryImport;
@@ -47,6 +50,11 @@ public final class TableChanges {
         R runCommand(CatalogChange change, WriteJob job) throws IOException;
     }
 
+    /** Runs a SQL write as an admin, in a transaction of its own, while {@code client} responds. Blocks, and returns the row count. */
+    public interface StatementRunner {
+        long runStatement(String sql, CommittedChange.Author author, Connection client);
+    }
+
     /** No user has this name. */
     private static final String COMMAND_USER = "(command)";
 
@@ -67,6 +75,7 @@ public final class TableChanges {
     private volatile Predicate<String> isLookupTable = _ -> false;
     private volatile @Nullable WriteExecutor executor;
     private volatile @Nullable MaintenancePlanner viewPlanner;
+    private volatile @Nullable StatementRunner statementRunner;
 
     public TableChanges(
             Transport transport,
@@ -83,7 +92,7 @@ public final class TableChanges {
         committer = new RevisionCommitter(workerCalls);
         loads = new LoadCommands(services, blobs, committer, this::createJob, job -> {
             CatalogChange change = beginChange(() -> job);
-            change.setAuthor(new CommittedChange.Author(COMMAND_USER, "table sync"));
+            change.setAuthor(createAuthor("sync"));
             return change;
         });
         maintenance = new TableMaintenance(
@@ -146,10 +155,13 @@ public final class TableChanges {
                 (_, _) -> new TableAdministration.SyncList(loads.getScheduler().listSyncs()));
         handlers.register(TableAdministration.DELETE_ROWS, (client, request) -> {
             requireWritable(request.tableName());
+            String arguments = "delete " + request.tableName() + " --where " + request.predicate();
             return runCommand(
                     client,
-                    "delete " + request.tableName() + " --where " + request.predicate(),
-                    (change, job) -> deleteRows(request, change, job));
+                    arguments,
+                    (change, job) -> PredicatePlanner.hasSubquery(request.predicate())
+                            ? runDeleteStatement(request, change.readLatestTables(), createAuthor(arguments), client)
+                            : deleteRows(request, change, job));
         });
     }
 
@@ -174,6 +186,10 @@ public final class TableChanges {
 
     public void setViewPlanner(MaintenancePlanner planner) {
         viewPlanner = planner;
+    }
+
+    public void setStatementRunner(StatementRunner runner) {
+        statementRunner = runner;
     }
 
     public PlacementWriter getPlacement() {
@@ -209,7 +225,7 @@ public final class TableChanges {
                         TimeUnit.MILLISECONDS);
         try (CatalogChange change = beginChange(() -> job)) {
             change.setClient(client);
-            change.setAuthor(new CommittedChange.Author(COMMAND_USER, "table " + arguments));
+            change.setAuthor(createAuthor(arguments));
             return command.runCommand(change, job);
         } finally {
             commandsByJob.remove(job);
@@ -227,6 +243,26 @@ public final class TableChanges {
         ManifestRevision revision =
                 committer.commitRevision(change, table.getManifest().schema().name(), removal::removeRows);
         return new TableAdministration.RowCounts(0, revision.getRemovedRowCount(), false);
+    }
+
+    /** A subquery needs the planner of SQL, and conflicts with changes of the tables that it reads. */
+    private TableAdministration.RowCounts runDeleteStatement(
+            TableAdministration.Deletion request, TableSet tables, CommittedChange.Author author, Connection client) {
+        RelationName name = RelationName.parseKey(tables.getReadableTable(request.tableName())
+                .getManifest()
+                .schema()
+                .name());
+        String sql = "DELETE FROM %s.%s WHERE %s"
+                .formatted(
+                        SqlIdentifiers.quoteName(name.schemaName()),
+                        SqlIdentifiers.quoteName(name.simpleName()),
+                        request.predicate());
+        return new TableAdministration.RowCounts(
+                0, requireNonNull(statementRunner).runStatement(sql, author, client), false);
+    }
+
+    private static CommittedChange.Author createAuthor(String arguments) {
+        return new CommittedChange.Author(COMMAND_USER, "table " + arguments);
     }
 
     private CatalogChange beginImport() {

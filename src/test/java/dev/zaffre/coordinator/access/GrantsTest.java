@@ -11,6 +11,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.load.TableAdministration.TableChange;
 import dev.zaffre.testing.DuckDb;
+import dev.zaffre.testing.NodeEndpoints;
 import dev.zaffre.testing.QueryRows;
 import dev.zaffre.testing.TestCluster;
 import java.io.IOException;
@@ -61,7 +62,13 @@ class GrantsTest {
                 directory.resolve("state"),
                 1,
                 List.of("profile:id"),
-                Map.of("access.users_file", users.toString()));
+                Map.of(
+                        "access.users_file",
+                        users.toString(),
+                        "s3.endpoint",
+                        "http://127.0.0.1:" + NodeEndpoints.findFreePort(),
+                        "s3.credentials",
+                        "anonymous"));
         runAs("root", "CREATE TABLE staff AS SELECT 1 AS id, 'x' AS team, 100 AS salary");
         runAs("root", "GRANT SELECT (id, team) ON staff TO ann");
     }
@@ -121,9 +128,8 @@ class GrantsTest {
 
     @Test
     void flightMetadataShowsOnlyWhatIsGranted() throws SQLException {
-        String url = cluster.getFlightUrl().replace("grpc:", "jdbc:arrow-flight-sql:") + "?useEncryption=false";
         for (String user : List.of("ann", "bob")) {
-            try (Connection connection = DriverManager.getConnection(url, user, getToken(user));
+            try (Connection connection = DriverManager.getConnection(getFlightUrl(), user, getToken(user));
                     ResultSet columns = connection.getMetaData().getColumns(null, null, "staff", null)) {
                 List<String> names = new ArrayList<>();
                 while (columns.next()) {
@@ -137,8 +143,7 @@ class GrantsTest {
     @Test
     void aRevocationReachesCachedPlansAndPreparedStatements() throws IOException, SQLException {
         String sql = "SELECT count(segment)" + PROFILES;
-        try (Connection connection = DriverManager.getConnection(
-                        cluster.getUrl().replace("http:", "jdbc:postgresql:") + "/zaffre", "ann", getToken("ann"));
+        try (Connection connection = DriverManager.getConnection(getPostgresUrl(), "ann", getToken("ann"));
                 PreparedStatement prepared = connection.prepareStatement(sql)) {
             for (int round = 0; round < 6; round++) {
                 assertThat(runAs("ann", sql)).containsExactly("[1000]");
@@ -320,6 +325,50 @@ class GrantsTest {
             })
     void invalidStatementsAreRefused(String sql, String expectedMessage) {
         assertThatThrownBy(() -> runAs("root", sql)).hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void theGrantsOnAColumnFollowARename() throws IOException {
+        runAs(
+                "root",
+                "CREATE TABLE renamed AS SELECT 1 AS shown, 2 AS hidden",
+                "GRANT SELECT (shown) ON renamed TO ann",
+                "ALTER TABLE renamed RENAME shown TO visible",
+                "ALTER TABLE renamed RENAME hidden TO shown");
+
+        assertThat(runAs("ann", "SELECT visible FROM renamed")).containsExactly("[1]");
+        assertDenied("ann", "SELECT shown FROM renamed");
+        assertDenied("ann", "ALTER TABLE renamed RENAME visible TO other");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "COPY (SELECT 1) TO 's3://bucket/prefix'",
+                "COPY copied TO 's3://bucket/prefix' (FORMAT csv)",
+                "COPY copied FROM 's3://bucket/prefix'",
+                "COPY copied (id) FROM 'S3A://bucket/rows.csv'"
+            })
+    void onlyAnAdminMayNameAUrlInCopy(String sql) throws IOException, SQLException {
+        runAs("root", "CREATE TABLE IF NOT EXISTS copied (id INTEGER)", "GRANT ALL ON copied TO ann");
+
+        assertDenied("ann", sql);
+        for (String url : List.of(getPostgresUrl(), getFlightUrl())) {
+            try (Connection connection = DriverManager.getConnection(url, "ann", getToken("ann"))) {
+                assertThatThrownBy(() -> connection.createStatement().execute(sql))
+                        .hasStackTraceContaining("name a URL in COPY");
+                assertThatThrownBy(() -> connection.prepareStatement(sql).execute())
+                        .hasStackTraceContaining("name a URL in COPY");
+            }
+        }
+    }
+
+    private static String getPostgresUrl() {
+        return cluster.getUrl().replace("http:", "jdbc:postgresql:") + "/zaffre";
+    }
+
+    private static String getFlightUrl() {
+        return cluster.getFlightUrl().replace("grpc:", "jdbc:arrow-flight-sql:") + "?useEncryption=false";
     }
 
     private static void assertDenied(String user, String sql) {

@@ -75,6 +75,9 @@ final class TransactionTest {
             DELETE FROM t; CREATE TABLE other (id int)          | CREATE VIEW other AS SELECT 1; DROP VIEW other; CREATE TABLE other (a int) | 80
             DELETE FROM t; DROP TABLE list                      | DROP TABLE list; CREATE TABLE list (id int)   | 80
             DELETE FROM t; DROP TABLE list                      | CREATE VIEW reader AS SELECT * FROM list      | 80
+            INSERT INTO t VALUES (3, 1)                         | ALTER TABLE t RENAME COLUMN id TO code        | 80
+            ALTER TABLE t RENAME id TO code                     | INSERT INTO t VALUES (1, 7)                   | 87
+            DELETE FROM t; CREATE VIEW reader AS SELECT id FROM list | ALTER TABLE list RENAME id TO code       | 80
             DELETE FROM t; CREATE VIEW reader AS TABLE list     | DROP TABLE list                               | 80
             """)
     void aTransactionFailsIfWhatItReliesOnHasChanged(String own, String concurrent, long expectedSum)
@@ -296,6 +299,33 @@ final class TransactionTest {
                 .contains("Scan marts/sums[");
         assertFailure("0A000", first, "ALTER TABLE facts RENAME TO old_facts");
         execute(first, "DROP SCHEMA marts CASCADE");
+    }
+
+    @Test
+    void aRenamedColumnKeepsItsValuesItsConstraintsAndTheLayout() throws SQLException {
+        execute(first, """
+                CREATE TABLE other (id int NOT NULL, day int)
+                    WITH (partition_by = 'day', distribute_by = 'hash(id)', cluster_by = 'id', file_rows = 1000);
+                INSERT INTO other SELECT n, n % 3 FROM generate_series(1, 6000) n""");
+        execute(first, """
+                BEGIN; INSERT INTO other VALUES (0, 1); ALTER TABLE other RENAME id TO code;
+                ALTER TABLE other RENAME day TO id; INSERT INTO other (code, id) SELECT -n, 7 FROM generate_series(1, 2000) n""");
+        assertThat(fetchLong(second, "SELECT sum(day) FROM other")).isEqualTo(6000);
+
+        execute(first, "COMMIT");
+
+        assertThat(fetchLong(second, "SELECT count(*) FROM other WHERE id = code % 3"))
+                .isEqualTo(6000);
+        assertThat(fetchLong(second, "SELECT sum(id) FROM other WHERE code IN (0, -5, 5)"))
+                .isEqualTo(10);
+        assertThat(fetchLong(second, "SELECT count(*) FROM other a JOIN other b USING (code)"))
+                .isEqualTo(8001);
+        assertThatThrownBy(() -> execute(second, "INSERT INTO other (id) VALUES (1)"))
+                .hasMessageContaining("\"code\" of table other is NOT NULL");
+        assertThatThrownBy(() -> execute(second, "ALTER TABLE other RENAME id TO \"Code\""))
+                .hasMessageContaining("already has a column Code");
+        execute(second, "CREATE VIEW reader AS SELECT code FROM other");
+        assertFailure("0A000", second, "ALTER TABLE other RENAME code TO key");
     }
 
     private long copyParquet(String tableName, byte[] data) throws SQLException, IOException {

@@ -186,6 +186,15 @@ class TableSyncTest {
     }
 
     @Test
+    void aColumnOfASynchronizedTableIsNotRenamed() {
+        LakehouseTable source = addVersion("iceberg_v2", 2, Map.of());
+
+        assertThatThrownBy(() -> cluster.fetchRows("ALTER TABLE " + table + " RENAME id TO code"))
+                .hasMessageContaining("Rename the column there");
+        assertHasVersion(source, 2);
+    }
+
+    @Test
     void anAppendTakesNewFilesButRefusesRewrittenOnes() {
         LakehouseTable source = createLocalTable("delta_classic");
         cluster.fetchRows("CREATE TABLE " + table + " (id BIGINT, day DATE)");

@@ -149,7 +149,8 @@ class RowChangeTest {
         assertThatThrownBy(() -> append(source, "absent = 1", null))
                 .hasMessageContainingAll("predicate", "line 1, column 1", "absent");
         assertThatThrownBy(() -> append(source, "100 / (id - 250) > 0", null)).hasMessageContaining("by zero");
-        assertThatThrownBy(() -> delete("id IN (SELECT max(id) FROM t)")).hasMessageContaining("subquery");
+        assertThatThrownBy(() -> append(source, "id IN (SELECT max(id) FROM t)", null))
+                .hasMessageContaining("subquery");
         assertThatThrownBy(() -> delete("id > 0 LIMIT 1")).hasMessageContaining("predicate");
         assertThatThrownBy(() -> delete("false) UNION ALL (SELECT 1 FROM t")).hasMessageContaining("predicate");
         assertThatThrownBy(() -> delete("")).hasMessageContaining("predicate");
