@@ -1,5 +1,7 @@
 package dev.zaffre.table.load;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.Futures;
@@ -22,6 +24,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A cluster of three workers that loads sources as the table command does. */
 final class LoadCluster implements AutoCloseable {
@@ -85,6 +89,22 @@ final class LoadCluster implements AutoCloseable {
                 .map(row -> LoadCluster.parseRow(row))
                 .map(fields -> fields[0] + " " + fields[1])
                 .toList();
+    }
+
+    void assertHasVersion(String tableName, LakehouseTable source, int version) {
+        List<String> names = describeTable(tableName).stream()
+                .map(column -> column.split(" ")[0])
+                .toList();
+        String row = names.stream()
+                .map("coalesce(\"%s\"::TEXT, 'null')"::formatted)
+                .collect(Collectors.joining(" || '|' || "));
+        // Spark prints 0.0 for a zero of a floating-point type, and no offset.
+        Stream<String> rows = fetchRows("SELECT " + row + " FROM " + tableName).stream()
+                .map(text -> parseRow(text)[0].replace("+00|", "|").replace("false|0|", "false|0.0|"))
+                .sorted();
+        assertThat(Stream.concat(Stream.of(String.join("|", names)), rows))
+                .as("version %d", version)
+                .containsExactlyElementsOf(source.readExpectedRows(version));
     }
 
     @Override

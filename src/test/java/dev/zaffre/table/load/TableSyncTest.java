@@ -6,16 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.sun.net.httpserver.HttpServer;
 import dev.zaffre.storage.object.S3Server;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.Source;
 import dev.zaffre.table.load.TableAdministration.SyncResult;
 import dev.zaffre.table.load.TableAdministration.SyncSummary;
+import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.NodeEndpoints;
 import dev.zaffre.testing.Polling;
 import dev.zaffre.transport.Empty;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -25,8 +28,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.inmemory.InMemoryCatalog;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -230,6 +245,42 @@ class TableSyncTest {
                 .hasMessageEndingWith("has no table shop.absent");
     }
 
+    @Test
+    void aCatalogTableInS3FollowsAppendsOverwritesAndARollback() throws IOException {
+        try (InMemoryCatalog writer = new InMemoryCatalog()) {
+            writer.initialize("writer", Map.of("warehouse", server.createPrefix()));
+            writer.createNamespace(Namespace.of("shop"));
+            Table source = writer.createTable(
+                    TableIdentifier.of("shop", "orders"),
+                    new Schema(Types.NestedField.optional(1, "id", Types.LongType.get())));
+            DataFile first = uploadIds(source, 0, 100);
+            source.newAppend()
+                    .appendFile(first)
+                    .appendFile(uploadIds(source, 100, 150))
+                    .commit();
+            long firstSnapshotId = source.currentSnapshot().snapshotId();
+            publishInCatalog(source);
+            cluster.changeTable(Action.ADD, table, createCatalogSource("shop.orders"));
+            String summary = "SELECT count(DISTINCT id), min(id), max(id) FROM " + table;
+            assertThat(cluster.fetchRows(summary)).containsExactly("[150,0,149]");
+
+            source.newOverwrite()
+                    .deleteFile(first)
+                    .addFile(uploadIds(source, 150, 160))
+                    .commit();
+            assertThat(cluster.syncTable(table, null).isChanged()).isFalse();
+            publishInCatalog(source);
+            cluster.syncTable(table, null);
+            assertThat(cluster.fetchRows(summary)).containsExactly("[60,100,159]");
+
+            source.manageSnapshots().rollbackTo(firstSnapshotId).commit();
+            publishInCatalog(source);
+            cluster.syncTable(table, null);
+            assertThat(cluster.fetchRows(summary)).containsExactly("[150,0,149]");
+            assertThat(cluster.fetchRows("SELECT count(*) FROM " + table)).containsExactly("[150]");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"futureFeature", "catalogManaged"})
     void anUnknownDeltaFeatureIsRefusedByName(String feature) {
@@ -257,6 +308,38 @@ class TableSyncTest {
         assertHasVersion(source, 2);
     }
 
+    private static DataFile uploadIds(Table source, int firstId, int endId) throws IOException {
+        Path file = root.resolve("ids-" + firstId + ".parquet");
+        DuckDb.writeParquet(file, "SELECT range AS id FROM range(%d, %d)".formatted(firstId, endId));
+        String location = source.location() + "/data/" + file.getFileName();
+        server.uploadFiles(file, location);
+        return DataFiles.builder(source.spec())
+                .withPath(location)
+                .withFileSizeInBytes(Files.size(file))
+                .withRecordCount(endId - firstId)
+                .build();
+    }
+
+    /** Uploads the manifests of the current snapshot, and serves its metadata. The data files have no field ids. */
+    private static void publishInCatalog(Table source) throws IOException {
+        source.updateProperties()
+                .set("schema.name-mapping.default", NameMappingParser.toJson(MappingUtil.create(source.schema())))
+                .commit();
+        Snapshot snapshot = source.currentSnapshot();
+        for (String location : Iterables.concat(
+                List.of(snapshot.manifestListLocation()),
+                Lists.transform(snapshot.allManifests(source.io()), ManifestFile::path))) {
+            try (InputStream content = source.io().newInputFile(location).newStream()) {
+                server.getStore().writeObject(location, content.readAllBytes());
+            }
+        }
+        CATALOG_RESPONSES.put(
+                "/v1/namespaces/shop/tables/orders",
+                "{\"metadata\":"
+                        + TableMetadataParser.toJson(
+                                ((HasTableOperations) source).operations().current()) + "}");
+    }
+
     private static Source createCatalogSource(String name) {
         return LoadCluster.createSource("", Map.of(), new SourceOptions(Map.of(), Map.of(), name, null));
     }
@@ -282,18 +365,6 @@ class TableSyncTest {
     }
 
     private void assertHasVersion(LakehouseTable source, int version) {
-        List<String> names = cluster.describeTable(table).stream()
-                .map(column -> column.split(" ")[0])
-                .toList();
-        String row = names.stream()
-                .map("coalesce(\"%s\"::TEXT, 'null')"::formatted)
-                .collect(Collectors.joining(" || '|' || "));
-        // Spark prints 0.0 for a zero of a floating-point type, and no offset.
-        Stream<String> rows = cluster.fetchRows("SELECT " + row + " FROM " + table).stream()
-                .map(text -> LoadCluster.parseRow(text)[0].replace("+00|", "|").replace("false|0|", "false|0.0|"))
-                .sorted();
-        assertThat(Stream.concat(Stream.of(String.join("|", names)), rows))
-                .as("version %d", version)
-                .containsExactlyElementsOf(source.readExpectedRows(version));
+        cluster.assertHasVersion(table, source, version);
     }
 }
