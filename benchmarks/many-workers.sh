@@ -2,6 +2,8 @@
 # Measures the coordinator's cost for each query with many workers on this machine, over real sockets.
 # Usage: many-workers.sh WORK_DIRECTORY PROCESS_COUNT WORKERS_PER_PROCESS [--set KEY=VALUE...]
 # Each worker holds 2,000 sales, so the fixed costs dominate. WORK_DIRECTORY must not exist.
+# DATA_DIRECTORY names other data, WORKER_MEMORY replaces 512MB, and BENCHMARK is a command that runs in place of the dashboards, with
+# WORK_DIRECTORY, the data directory and the coordinator's URL as its last arguments.
 set -euo pipefail
 zaffre="${ZAFFRE:-$(dirname "$0")/../bin/zaffre}"
 work_directory="$1" process_count="$2" workers_per_process="$3" settings=("${@:4}")
@@ -38,10 +40,12 @@ has_all_workers() {
 }
 
 mkdir "$work_directory"
-data_directory="$work_directory/data"
-generate=("$zaffre" generate --output "$data_directory" --sales-rows $((2000 * worker_count)))
-"${generate[@]}" --tables product,store,customer_profile
-"${generate[@]}" --tables sales --stripes "$worker_count"
+data_directory="${DATA_DIRECTORY:-$work_directory/data}"
+if [[ ! -d "$data_directory" ]]; then
+    generate=("$zaffre" generate --output "$data_directory" --sales-rows $((2000 * worker_count)))
+    "${generate[@]}" --tables product,store,customer_profile
+    "${generate[@]}" --tables sales --stripes "$worker_count"
+fi
 
 start_node lookup lookup-simulator --data "$data_directory" --lookup-table customer_profile:customer_id
 settings+=(--set "lookup.endpoints=$(read_address lookup RPC)")
@@ -49,7 +53,7 @@ start_node coordinator-0 coordinator --flight-port 0 --set node.cpu_count=4 --se
 coordinator="$(read_address coordinator-0 RPC)" url="$(read_address coordinator-0 HTTP)"
 for ((index = 0; index < process_count; index++)); do
     start_node "worker-$index" worker --count "$workers_per_process" --coordinators "$coordinator" \
-        --set node.cpu_count=1 --set node.memory=512MB
+        --set node.cpu_count=1 --set "node.memory=${WORKER_MEMORY:-512MB}"
 done
 wait_until has_all_workers
 "$zaffre" cluster init --coordinator "$coordinator" >/dev/null
@@ -58,5 +62,9 @@ for table in store product sales; do
     "$zaffre" table add "$table" --data "$data_directory/$table" --coordinator "$coordinator" >/dev/null
 done
 echo "$worker_count workers serve at $url after $SECONDS s"
+if [[ -n "${BENCHMARK:-}" ]]; then
+    ZAFFRE="$zaffre" $BENCHMARK "$work_directory" "$data_directory" "$url"
+    exit
+fi
 "$zaffre" bench single --url "$url" --node-url "$url" --data "$data_directory" --query D1,D2,D3,D4 \
     --warm-up-runs "${WARM_UP_RUNS:-50}" --runs "${RUNS:-25}"
