@@ -7,8 +7,6 @@ import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -40,30 +38,36 @@ public final class BlockValues {
     /** Takes the blocks of a split in order. */
     public static final class Writer {
         private final LongArrayList words = new LongArrayList();
-        private final LongOpenHashSet seenValues = new LongOpenHashSet();
-        private final LongArrayList distinctValues = new LongArrayList();
+
+        /** The value of each run of equal values in a block. */
+        private long[] runValues = {};
 
         /** Adds a block that has the first {@code rowCount} of {@code values}, in any order and number. */
         public void addBlock(Vector values, int rowCount) {
-            seenValues.clear();
-            distinctValues.clear();
+            runValues = runValues.length < rowCount ? new long[rowCount] : runValues;
+            int runCount = 0;
             int flags = 0;
+            long previous = 0;
             for (int row = 0; row < rowCount; row++) {
-                long value = values.getLong(row);
                 if (values.isNull(row)) {
                     flags = HAS_NULL;
-                } else if ((distinctValues.isEmpty() || value != distinctValues.getLong(distinctValues.size() - 1))
-                        && seenValues.add(value)) {
-                    distinctValues.add(value);
+                } else {
+                    long value = values.getLong(row);
+                    runValues[runCount] = value;
+                    runCount += value != previous || runCount == 0 ? 1 : 0;
+                    previous = value;
                 }
             }
-            // The values of an ordered split come in a few ascending runs, which a merge sort only copies.
-            long[] sortedValues = Arrays.copyOf(distinctValues.elements(), distinctValues.size());
-            LongArrays.mergeSort(sortedValues);
-            words.add((long) sortedValues.length << FLAG_COUNT | flags);
-            for (int index = 0; index < sortedValues.length; index++) {
-                words.add(sortedValues[index] - (index == 0 ? 0 : sortedValues[index - 1]));
+            // The values of an ordered split come in a few ascending runs, which this sort only merges.
+            Arrays.sort(runValues, 0, runCount);
+            int headerIndex = words.size();
+            words.add(0);
+            for (int index = 0; index < runCount; index++) {
+                if (index == 0 || runValues[index] != runValues[index - 1]) {
+                    words.add(runValues[index] - (index == 0 ? 0 : runValues[index - 1]));
+                }
             }
+            words.set(headerIndex, (long) (words.size() - headerIndex - 1) << FLAG_COUNT | flags);
         }
 
         /** Adds a block that may have any value. */
