@@ -89,6 +89,7 @@ public final class Coordinator implements Node {
                 transport, host, membership, storage, lookups, authenticator, systemTables, configuration, metrics);
         storage.setWriteExecutor(
                 new ClusterWriteExecutor(engine, storage, membership, ClusterWriteExecutor.COMMAND_OWNER));
+        storage.setAdministratorFlags(authenticator::getAdministratorFlags);
         storage.setViewPlanner(new ClusterViewPlanner(engine));
         WriteEngine statements = new WriteEngine(engine, storage, membership, new QueryOwners(configuration));
         storage.setStatementRunner(statements::runCommandStatement);

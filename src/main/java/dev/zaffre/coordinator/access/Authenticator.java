@@ -85,8 +85,12 @@ public final class Authenticator {
                     ErrorCode.UNAUTHENTICATED,
                     "The users file no longer has this session's token for " + user.name() + "; connect again");
         }
-        CatalogAccess rules =
-                new CatalogAccess(tables, users == null ? Map.of() : users.get().getAdministratorFlags());
+        CatalogAccess rules = new CatalogAccess(tables, getAdministratorFlags());
         return new Authorizer(rules.createPrincipal(user.name(), user.isAdministrator()), rules);
+    }
+
+    /** Returns for each user's name whether it is an administrator; empty without a users file. */
+    public Map<String, Boolean> getAdministratorFlags() {
+        return users == null ? Map.of() : users.get().getAdministratorFlags();
     }
 }

@@ -41,6 +41,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.locks.LockSupport;
@@ -231,6 +232,11 @@ public final class CoordinatorStorage implements AutoCloseable {
     /** Call it before the transport starts. */
     public void setVersionPreparer(VersionPreparer versionPreparer) {
         catalog.setVersionPreparer(versionPreparer);
+    }
+
+    /** {@code getFlags} tells for each user's name whether it is an administrator. Call it before the transport starts. */
+    public void setAdministratorFlags(Supplier<Map<String, Boolean>> getFlags) {
+        tableChanges.setAdministratorFlags(getFlags);
     }
 
     @Override

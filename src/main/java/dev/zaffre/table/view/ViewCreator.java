@@ -5,6 +5,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.ViewDefinition;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.metadata.Manifest;
+import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.transaction.CatalogUpdate;
 import dev.zaffre.table.transaction.Definitions;
@@ -49,7 +50,7 @@ public final class ViewCreator implements Operation {
         if (new Definitions(update).reserveKey(name, creation.ifNotExists())) {
             requireSources(base, creation.definition());
             if (states == null) {
-                states = ViewLayout.createTable(name, view, owner, base, writer);
+                states = ViewLayout.createTable(name, view, TableProperties.NONE.withOwner(owner), base, writer);
             }
             update.createView(name, viewId, states, view);
         }

@@ -12,30 +12,34 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Derives the layout of a view's states from its properties and its fact table. */
 final class ViewLayout {
     private ViewLayout() {}
 
-    /** Returns a manifest without files. It throws if a property is invalid. */
+    /** Returns a manifest without files. It keeps the owner and the cluster_join of {@code previous}, and throws if a property is invalid. */
     static Manifest createTable(
-            String viewName, StoredView view, @Nullable String owner, TableSet tables, StateWriter writer) {
+            String viewName, StoredView view, TableProperties previous, TableSet tables, StateWriter writer) {
         ViewDefinition definition = view.getDefinition();
         Manifest fact = tables.getReadableTable(definition.getFactTableName()).getManifest();
         Map<String, String> values = new HashMap<>(view.getPropertyValues());
         FactPartitions.findPartitionKey(definition, fact.properties())
                 .ifPresent(key -> values.putIfAbsent("partition_by", formatPartitioning(key, fact.properties())));
-        TableProperties properties = writer.parseProperties(viewName, definition.listStoredColumns(), values, tables);
+        TableProperties inherited = new TableProperties(
+                null,
+                null,
+                List.of(),
+                TableProperties.DEFAULT_FILE_ROW_COUNT,
+                List.of(),
+                previous.owner(),
+                previous.clusterJoin(),
+                0);
+        TableProperties properties =
+                writer.parseProperties(viewName, definition.listStoredColumns(), values, inherited, tables);
         if (!values.containsKey("cluster_by")) {
             properties = properties.withClusteringKey(chooseClusteringKey(definition, properties));
         }
-        return writer.createTable(
-                viewName,
-                definition.listStoredColumns(),
-                owner == null ? properties : properties.withOwner(owner),
-                fact.replicaCount(),
-                tables);
+        return writer.createTable(viewName, definition.listStoredColumns(), properties, fact.replicaCount(), tables);
     }
 
     /** Sorted keys compress well, and have narrow bounds. Most queries select a period, so a time leads unless partitions do. */

@@ -242,7 +242,7 @@ final class ViewReviser {
                             viewName,
                             StoredView.createEmpty(
                                     target.definition(), view.getStored().getPropertyValues()),
-                            states.getManifest().properties().owner(),
+                            states.getManifest().properties(),
                             attempt.after.getTables(),
                             writer);
             builder = new UnitBuilder(

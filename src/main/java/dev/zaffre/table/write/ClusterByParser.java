@@ -3,6 +3,9 @@ package dev.zaffre.table.write;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.access.Authorizer;
+import dev.zaffre.plan.access.Privilege;
+import dev.zaffre.plan.access.Securable;
 import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableProperties;
@@ -15,8 +18,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Parses cluster_by and cluster_join for {@code table}. Its methods throw INVALID_REQUEST. */
-record ClusterByParser(LayoutProperties table, TableProperties inherited) {
+/** Parses cluster_by and cluster_join for {@code table}. Its methods throw INVALID_REQUEST, or PERMISSION_DENIED for what {@code owner} may not read. */
+record ClusterByParser(LayoutProperties table, TableProperties inherited, Authorizer owner) {
     private static final Pattern JOIN = Pattern.compile("(?is)(.+?)\\s+USING\\s*\\((.+)\\)");
     private static final Pattern QUALIFIED_NAME = Pattern.compile("(?s)(\"(?:[^\"]++|\"\")*+\"|[^.]+?)\\s*\\.\\s*(.+)");
 
@@ -51,6 +54,7 @@ record ClusterByParser(LayoutProperties table, TableProperties inherited) {
                 .filter(schema -> !schema.name().equalsIgnoreCase(table.tableName()))
                 .orElseThrow(() -> LayoutProperties.createError(
                         "Invalid cluster_join '%s': %s is not another stored table".formatted(text, name)));
+        owner.requireColumnPrivilege(Privilege.SELECT, Securable.ofTable(dimension), List.of());
         for (String key : keys) {
             Type type = table.getType(key);
             if (ColumnNames.findColumn(Manifest.listStoredColumns(dimension.columns()), key)
@@ -76,6 +80,38 @@ record ClusterByParser(LayoutProperties table, TableProperties inherited) {
         return order.distinct().toList();
     }
 
+    /** An inherited order is not checked, because each write omits the join if the privilege has been revoked. */
+    void authorizeOrder(@Nullable ClusterJoin join, List<OrderColumn> order) {
+        ClusterJoin previous = inherited.clusterJoin();
+        if (join == null
+                || (previous != null
+                        && previous.tableName().equals(join.tableName())
+                        && previous.order()
+                                .containsAll(order.stream()
+                                        .filter(OrderColumn::isJoined)
+                                        .toList()))) {
+            return;
+        }
+        findDimension(join.tableName()).ifPresent(dimension -> {
+            List<Column> columns = Manifest.listStoredColumns(dimension.columns());
+            owner.requireColumnPrivilege(
+                    Privilege.SELECT,
+                    Securable.ofTable(dimension),
+                    Stream.concat(
+                                    join.keys().stream(),
+                                    order.stream().filter(OrderColumn::isJoined).map(OrderColumn::name))
+                            .flatMap(name -> ColumnNames.findColumn(columns, name).stream())
+                            .map(Column::name)
+                            .toList());
+        });
+    }
+
+    private List<String> retainVisibleNames(ClusterJoin join, List<String> names) {
+        return names.stream()
+                .filter(owner.getRights(Securable.ofRelation(join.tableName()))::canSeeColumn)
+                .toList();
+    }
+
     /** A column of the table itself is preferred, even if its name has a dot. */
     private OrderColumn resolveColumn(String item, @Nullable ClusterJoin join, List<String> joinedNames) {
         String name = LayoutProperties.unquoteName(item);
@@ -94,7 +130,7 @@ record ClusterByParser(LayoutProperties table, TableProperties inherited) {
         }
         return column.orElseThrow(() -> LayoutProperties.createError(table.describeUnknownColumn("cluster", name)
                 + (join != null
-                        ? ", and those of %s are %s".formatted(join.tableName(), joinedNames)
+                        ? ", and those of %s are %s".formatted(join.tableName(), retainVisibleNames(join, joinedNames))
                         : qualified.matches() ? ". A column of another table needs cluster_join" : "")));
     }
 

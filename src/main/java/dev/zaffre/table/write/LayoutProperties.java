@@ -20,8 +20,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Parses the layout properties of a table with {@code columns}, whose dimension is among {@code tables}. Its methods throw INVALID_REQUEST. */
-public record LayoutProperties(String tableName, List<Column> columns, TableSet tables) {
+/** Parses the layout properties of a table with {@code columns}, whose dimension is among {@code tables}. Its methods throw INVALID_REQUEST, or PERMISSION_DENIED. */
+record LayoutProperties(String tableName, List<Column> columns, TableSet tables, OwnerAuthorizers owners) {
     private static final String PARTITION_BY = "partition_by";
     private static final String DISTRIBUTE_BY = "distribute_by";
     private static final String BUCKET_COUNT = "bucket_count";
@@ -53,9 +53,11 @@ public record LayoutProperties(String tableName, List<Column> columns, TableSet 
     public TableProperties parseProperties(Map<String, String> values, TableProperties inherited, int workerCount) {
         values.keySet().forEach(LayoutProperties::requireKnownKey);
         String partitionText = values.get(PARTITION_BY);
-        ClusterByParser clustering = new ClusterByParser(this, inherited);
+        ClusterByParser clustering =
+                new ClusterByParser(this, inherited, owners.createAuthorizer(inherited.owner(), tables));
         TableProperties.ClusterJoin join = clustering.parseJoin(values.get(CLUSTER_JOIN));
         List<TableProperties.OrderColumn> order = clustering.parseOrder(values.get(CLUSTER_BY), join);
+        clustering.authorizeOrder(join, order);
         return new TableProperties(
                 partitionText != null
                         ? parsePartitioning(partitionText.strip())

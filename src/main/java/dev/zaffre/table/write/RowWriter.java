@@ -322,7 +322,8 @@ record RowWriter(
     private WriteTarget createTarget(WritePlan.TableCreation creation, List<Column> columns) {
         int workerCount =
                 services.workerCalls().listEligibleWorkers(getDrainedIds()).size();
-        TableProperties properties = new LayoutProperties(creation.tableName(), columns, tables.getTables())
+        TableProperties properties = new LayoutProperties(
+                        creation.tableName(), columns, tables.getTables(), services.owners())
                 .parseProperties(
                         creation.propertyValues(), TableProperties.NONE.withOwner(context.getUserName()), workerCount)
                 .withConstraints(creation.columns().stream()

@@ -167,14 +167,15 @@ record SourceLoader(WriteJob job, WriteServices services) implements SourceWrite
             new LayoutProperties(
                             request.tableName(),
                             request.listKnownColumns(),
-                            services.pins().getCurrent())
+                            services.pins().getCurrent(),
+                            services.owners())
                     .requireUnchanged(request.propertyValues(), properties);
             return WriteTarget.forExistingTable(table, request.drainedWorkerIds());
         }
         return WriteTarget.forNewTable(
                 request.tableName(),
                 new LayoutProperties(
-                                request.tableName(), columns, services.pins().getCurrent())
+                                request.tableName(), columns, services.pins().getCurrent(), services.owners())
                         .parseProperties(request.propertyValues(), properties, workerCount),
                 request.replicaCount(),
                 request.drainedWorkerIds());

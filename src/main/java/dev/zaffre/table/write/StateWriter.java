@@ -46,12 +46,16 @@ public final class StateWriter {
     }
 
     public TableProperties parseProperties(
-            String viewName, List<Column> columns, Map<String, String> values, TableSet tables) {
+            String viewName,
+            List<Column> columns,
+            Map<String, String> values,
+            TableProperties inherited,
+            TableSet tables) {
         int workerCount = services.workerCalls()
                 .listEligibleWorkers(tables.getState().drainedWorkerIds())
                 .size();
-        return new LayoutProperties(viewName, columns, tables)
-                .parseProperties(values, TableProperties.NONE, workerCount);
+        return new LayoutProperties(viewName, columns, tables, services.owners())
+                .parseProperties(values, inherited, workerCount);
     }
 
     /** Returns a manifest without files. */

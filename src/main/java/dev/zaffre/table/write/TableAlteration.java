@@ -45,7 +45,8 @@ record TableAlteration(WriteJob job, WriteServices services, TableCommits commit
         TableProperties parsed = new LayoutProperties(
                         manifest.schema().name(),
                         Manifest.listStoredColumns(manifest.schema().columns()),
-                        tables)
+                        tables,
+                        services.owners())
                 .parseProperties(values, current, workerCount);
         TableProperties layout = parsed.equals(current.withBucketWorkers(List.of()))
                 ? current

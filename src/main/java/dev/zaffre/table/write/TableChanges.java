@@ -87,8 +87,14 @@ public final class TableChanges {
         this.pins = pins;
         beginPlainChange = catalog::beginChange;
         WorkerCalls workerCalls = new WorkerCalls(replicaLocations);
-        services =
-                new WriteServices(transport, pins, replicaLocations, workerCalls, new FilePlacement(), externalFiles);
+        services = new WriteServices(
+                transport,
+                pins,
+                replicaLocations,
+                workerCalls,
+                new FilePlacement(),
+                externalFiles,
+                new OwnerAuthorizers());
         committer = new RevisionCommitter(workerCalls);
         loads = new LoadCommands(services, blobs, committer, this::createJob, job -> {
             CatalogChange change = beginChange(() -> job);
@@ -182,6 +188,10 @@ public final class TableChanges {
 
     public ViewMaintenance getViewMaintenance() {
         return viewMaintenance;
+    }
+
+    public void setAdministratorFlags(Supplier<Map<String, Boolean>> getFlags) {
+        services.owners().setAdministratorFlags(getFlags);
     }
 
     public void setViewPlanner(MaintenancePlanner planner) {

@@ -1,12 +1,16 @@
 package dev.zaffre.table.write;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.access.Privilege;
+import dev.zaffre.plan.access.Securable;
 import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableProperties;
@@ -56,7 +60,7 @@ record UnitRunner(WriteJob job, WriteTarget target, WriteServices services, Colu
             try (TableSnapshot tables = new TableSnapshot(services.pins(), null)) {
                 DimensionJoin dimension =
                         DimensionJoin.resolve(join, tables.findTables(join.tableName()), steps.rows());
-                if (dimension != null) {
+                if (dimension != null && mayOwnerRead(dimension, tables)) {
                     QueryPlan plan = createPlan.apply(steps.withDimension(dimension));
                     return job.runPlan(plan.withParts(List.of(dimension.image()), plan.fragments()));
                 }
@@ -71,6 +75,15 @@ record UnitRunner(WriteJob job, WriteTarget target, WriteServices services, Colu
             }
         }
         return readSlices(createPlan.apply(steps), slices);
+    }
+
+    private boolean mayOwnerRead(DimensionJoin dimension, TableSnapshot tables) {
+        return services.owners()
+                .createAuthorizer(target.properties().owner(), tables.getTables())
+                .hasColumnPrivilege(
+                        Privilege.SELECT,
+                        Securable.ofRelation(dimension.image().tableName()),
+                        Lists.transform(dimension.image().columns(), Column::name));
     }
 
     /** Another worker has another copy of a stored file, but would read the same corrupt source file. */

@@ -16,7 +16,8 @@ record WriteServices(
         ReplicaLocations locations,
         WorkerCalls workerCalls,
         FilePlacement placement,
-        ExternalFiles externalFiles) {
+        ExternalFiles externalFiles,
+        OwnerAuthorizers owners) {
     /** Returns the workers that may get files of {@code target}, and throws if they are fewer than its replicas. */
     List<Worker> listReceivers(WriteTarget target) {
         List<Worker> workers = workerCalls.listEligibleWorkers(target.drainedWorkerIds());

@@ -371,6 +371,36 @@ class GrantsTest {
         return cluster.getFlightUrl().replace("grpc:", "jdbc:arrow-flight-sql:") + "?useEncryption=false";
     }
 
+    @Test
+    void aClusterJoinNeedsItsOwnersPrivilegeOnTheDimension() throws IOException {
+        runAs(
+                "root",
+                "CREATE TABLE pay AS SELECT n AS id, -n AS salary, n AS rank FROM generate_series(1, 2000) s(n)",
+                "GRANT CREATE ON SCHEMA public TO bob");
+        String order = "(cluster_join = 'pay USING (id)', cluster_by = 'pay.salary', file_rows = '4000')";
+        String rows = "SELECT n AS id FROM generate_series(1, 2000) s(n)";
+        runAs("bob", "CREATE TABLE probe AS " + rows);
+        for (String grant : List.of("GRANT SELECT (id, rank) ON pay TO bob", "GRANT SELECT (salary) ON pay TO bob")) {
+            assertDenied("bob", "CREATE TABLE ordered WITH " + order + " AS " + rows);
+            assertDenied("bob", "ALTER TABLE probe SET " + order);
+            assertDenied(
+                    "bob",
+                    "CREATE MATERIALIZED VIEW ordered WITH " + order
+                            + " AS SELECT id, count(*) AS n FROM probe GROUP BY id");
+            assertThatThrownBy(() ->
+                            runAs("bob", "ALTER TABLE probe SET (cluster_join = 'pay USING (id)', cluster_by = 'x')"))
+                    .hasMessageNotContaining("salary");
+            runAs("root", grant);
+        }
+        assertThat(runAs("bob", "ALTER TABLE probe SET " + order, "SELECT id FROM probe LIMIT 1"))
+                .containsExactly("[2000]");
+
+        runAs("root", "REVOKE SELECT (salary) ON pay FROM bob");
+        assertThat(runAs("bob", "TRUNCATE probe", "INSERT INTO probe " + rows, "SELECT id FROM probe LIMIT 1"))
+                .containsExactly("[1]");
+        runAs("root", "DROP TABLE probe, pay", "REVOKE CREATE ON SCHEMA public FROM bob");
+    }
+
     private static void assertDenied(String user, String sql) {
         QueryRows.assertFailure(ErrorCode.PERMISSION_DENIED, () -> runAs(user, sql));
     }
