@@ -9,6 +9,7 @@ import dev.zaffre.common.NodeSettings;
 import dev.zaffre.common.ScratchDirectories;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.Coordinator;
+import dev.zaffre.execution.CompilerThread;
 import dev.zaffre.simulator.LookupSimulator;
 import dev.zaffre.worker.Worker;
 import java.io.Closeable;
@@ -77,6 +78,8 @@ abstract class NodeCommand implements Callable<Integer> {
     Duration getWarmUpDuration(NodeOptions options) {
         return options.configuration().get(NodeSettings.WARM_UP);
     }
+
+    void handleWarmUpEnd() {}
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -151,6 +154,7 @@ abstract class NodeCommand implements Callable<Integer> {
         try {
             if (duration.isPositive()) {
                 JitWarmUp.run(warmUpDirectory, duration);
+                handleWarmUpEnd();
             }
         } catch (IOException | UncheckedIOException | ZaffreException e) {
             System.err.println("Starting without the warm-up in " + warmUpDirectory + ": " + e.getMessage());
@@ -216,6 +220,11 @@ abstract class NodeCommand implements Callable<Integer> {
                 throw Arguments.createError("A worker requires --coordinators");
             }
             return new Worker(options, jitWarmUp);
+        }
+
+        @Override
+        void handleWarmUpEnd() {
+            CompilerThread.lowerPriority();
         }
     }
 

@@ -68,6 +68,9 @@ public final class TaskScheduler implements AutoCloseable {
     private final BatchThreadLimit batchLimit;
 
     @GuardedBy("lock")
+    private final CompilerShare compilerShare = new CompilerShare(CompilerThread::isWaitingForCore);
+
+    @GuardedBy("lock")
     private int runningBatchCount;
 
     private volatile boolean exceedsBatchLimit;
@@ -246,6 +249,17 @@ public final class TaskScheduler implements AutoCloseable {
         idleThreads.remove(Thread.currentThread());
     }
 
+    /** Interactive tasks pause only if their queue never drains. */
+    @GuardedBy("lock")
+    private boolean shouldPauseForCompiler() {
+        if (queue.isEmpty()) {
+            compilerShare.recordIdleTime();
+            return false;
+        }
+        return (queuedInteractiveCount.get() == 0 || interactiveBacklog.isSaturated())
+                && compilerShare.shouldPause(System.nanoTime());
+    }
+
     private long getSliceNanos() {
         return queuedInteractiveCount.get() > 0 || exceedsBatchLimit ? SHORT_SLICE_NANOS : LONG_SLICE_NANOS;
     }
@@ -259,6 +273,7 @@ public final class TaskScheduler implements AutoCloseable {
         try {
             if (previous != null) {
                 previous.leaf().chargeTime(elapsedNanos);
+                compilerShare.recordSlice(elapsedNanos);
                 runningBatchCount -= previous.workClass() == WorkClass.BATCH ? 1 : 0;
                 if (isPreviousRunnable) {
                     addEntry(previous.task(), previous.account(), false);
@@ -267,6 +282,10 @@ public final class TaskScheduler implements AutoCloseable {
             while (true) {
                 if (!preparations.isEmpty()) {
                     runPreparation();
+                    continue;
+                }
+                if (shouldPauseForCompiler()) {
+                    awaitWork(CompilerShare.MIN_PAUSE_NANOS / 2);
                     continue;
                 }
                 WorkClass heldClass = updateBatchLimit();
