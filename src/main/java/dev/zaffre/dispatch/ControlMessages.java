@@ -15,6 +15,7 @@ import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanStatistics;
+import dev.zaffre.plan.RepeatedBounds;
 import dev.zaffre.plan.WriteSpec;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.MessageType;
@@ -207,11 +208,17 @@ public final class ControlMessages {
         }
 
         public static AttemptSpec decode(byte[] bytes, RecordCache cache) {
-            return RecordCodec.decodeValue(bytes, AttemptSpec.class, cache);
+            AttemptSpec spec = RecordCodec.decodeValue(bytes, AttemptSpec.class, cache);
+            return spec.withFragments(RepeatedBounds.restoreBounds(spec.layout.fragments()));
         }
 
         public byte[] encode() {
-            return RecordCodec.encodeValue(this);
+            return RecordCodec.encodeValue(withFragments(RepeatedBounds.omitBounds(layout.fragments())));
+        }
+
+        private AttemptSpec withFragments(List<Fragment> fragments) {
+            return new AttemptSpec(
+                    layout.withFragments(fragments), boundsByFragment, images, workload, timed, retainsOutputs, backup);
         }
 
         /** Returns whether the attempt belongs to a write, and none of its fragments reads more rows than one split has. */

@@ -9,9 +9,15 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The bounds of {@link PlanNode.AssignRange}. Every reader of a shuffle has them in its fragment, and a worker decodes only its own. */
+/**
+ * The bounds of {@link PlanNode.AssignRange}.
+ *
+ * @param isRepeated whether {@link RepeatedBounds} has omitted them from a message
+ */
 @SuppressWarnings("ArrayRecordComponent") // The bytes never change; instances are not compared.
-public record RangeBounds(int count, byte[] compressedTexts) {
+public record RangeBounds(int count, byte[] compressedTexts, boolean isRepeated) {
+    static final RangeBounds REPEATED = new RangeBounds(0, new byte[0], true);
+
     /** The text of each literal, key by key, because the values of one key resemble each other. */
     private record Texts(List<Type> types, List<List<@Nullable String>> textsByKey) {}
 
@@ -25,7 +31,7 @@ public record RangeBounds(int count, byte[] compressedTexts) {
                 texts.getLast().add(bound.get(key).text());
             }
         }
-        return new RangeBounds(bounds.size(), CompressedRecords.compressRecord(new Texts(types, texts)));
+        return new RangeBounds(bounds.size(), CompressedRecords.compressRecord(new Texts(types, texts)), false);
     }
 
     public List<List<Literal>> decompress() {

@@ -31,6 +31,10 @@ public record LayoutSpec(
         return new LayoutSpec(fragments, scansByFragment, workersByFragment, workers, limits, otherSeed);
     }
 
+    public LayoutSpec withFragments(List<Fragment> otherFragments) {
+        return new LayoutSpec(otherFragments, scansByFragment, workersByFragment, workers, limits, seed);
+    }
+
     public WorkerGrid getGrid() {
         return new WorkerGrid(workers.shares().length, limits.fanIn());
     }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class DistributedWrite {
     /** The rows that each worker sorts in one shuffle, in files. A lost worker makes the cluster repeat that much. */
     private static final int SHUFFLED_FILES_PER_WORKER = 16;
-    /** Every worker receives the whole plan of a shuffle, in which each reader has all range bounds. */
+    /** Every worker receives and searches the bounds of all ranges of a shuffle. */
     private static final int MAX_SHUFFLED_FILE_COUNT = 4_096;
 
     /** A further one would only hold more memory. */
