@@ -1,17 +1,22 @@
 package dev.zaffre.coordinator.write;
 
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.admission.ResourceGroup;
 import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.coordinator.stage.DistributedEngine;
 import dev.zaffre.coordinator.stage.InternalExecution;
+import dev.zaffre.plan.PlanOutline;
+import dev.zaffre.plan.PlanStatistics;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.table.metadata.CoordinatorStorage;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.write.WriteExecutor;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +33,31 @@ public record ClusterWriteExecutor(
     /** A task holds a decoded split, a buffered one and the sorted rows of a file, and queries need memory too. */
     private static final long MEMORY_PER_TASK = 256 << 20;
 
+    private static final Executor OBSERVATION_DELAY =
+            CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS, BlockingTasks::start);
+
     @Override
     public CompletableFuture<List<List<@Nullable Object>>> startPlan(QueryPlan plan) {
         return startPlan(plan, _ -> {});
+    }
+
+    @Override
+    public CompletableFuture<List<List<@Nullable Object>>> startObservedPlan(
+            QueryPlan plan, Consumer<PlanStatistics> listener) {
+        return startPlan(plan, execution -> observeExecution(execution, listener));
+    }
+
+    /** Gives {@code listener} the statistics of {@code execution} periodically, until it is released. */
+    static void observeExecution(InternalExecution execution, Consumer<PlanStatistics> listener) {
+        OBSERVATION_DELAY.execute(() -> {
+            if (!execution.whenReleased().isDone()) {
+                var _ = execution
+                        .fetchProgress()
+                        .thenAccept(progress -> listener.accept(
+                                progress.statisticsByPlan().getOrDefault(PlanOutline.MAIN_PLAN, PlanStatistics.EMPTY)))
+                        .whenComplete((_, _) -> observeExecution(execution, listener));
+            }
+        });
     }
 
     /** One task more than threads keeps them busy while another one syncs or replicates its file. */

@@ -22,6 +22,7 @@ import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.PlanStatistics;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.WriteSpec;
@@ -185,6 +186,15 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
     @Override
     public CompletableFuture<List<List<@Nullable Object>>> startPlan(QueryPlan unit) {
         return executor.startPlan(unit, executions::add);
+    }
+
+    @Override
+    public CompletableFuture<List<List<@Nullable Object>>> startObservedPlan(
+            QueryPlan unit, Consumer<PlanStatistics> listener) {
+        return executor.startPlan(unit, execution -> {
+            executions.add(execution);
+            ClusterWriteExecutor.observeExecution(execution, listener);
+        });
     }
 
     @Override

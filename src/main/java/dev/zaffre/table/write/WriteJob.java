@@ -5,7 +5,11 @@ import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.Fragment;
+import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.PlanStatistics;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.StepStatistics;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class WriteJob {
     /** Bounds the threads of the coordinator. */
     private static final int MAX_RUNNING_UNIT_COUNT = 1_024;
+
+    /** The share of a unit's time that either receiving its rows, or sorting and encoding them, takes. */
+    private static final double PHASE_FRACTION = 0.45;
 
     private final WriteExecutor executor;
     private final CompletableFuture<Void> cancellation;
@@ -90,14 +97,32 @@ public final class WriteJob {
     /** Blocks until one attempt of {@code plan} has ended, and returns its rows. */
     List<List<@Nullable Object>> runPlan(QueryPlan plan) {
         checkCancellation();
-        CompletableFuture<List<List<@Nullable Object>>> rows = executor.startPlan(plan);
+        CompletableFuture<List<List<@Nullable Object>>> rows = executor.startObservedPlan(
+                plan, statistics -> meter.updatePlan(plan, estimateWrittenRows(plan, statistics)));
         try {
+            meter.beginPlan(plan);
             var _ = Futures.getResult(CompletableFuture.anyOf(rows, cancellation));
             checkCancellation();
             return rows.resultNow();
         } finally {
+            meter.endPlan(plan);
             rows.cancel(false);
         }
+    }
+
+    /** Weighs the rows that the writers of {@code plan} have received, and those that they have sorted. The rest is replication. */
+    private static long estimateWrittenRows(QueryPlan plan, PlanStatistics statistics) {
+        long rowCount = 0;
+        for (Fragment fragment : plan.fragments()) {
+            if (fragment.root() instanceof PlanNode.TableWrite) {
+                Map<Integer, StepStatistics> steps = statistics.getSteps(fragment.id());
+                for (int stepIndex : List.of(0, fragment.listSteps().size() - 2)) {
+                    StepStatistics step = steps.get(stepIndex);
+                    rowCount += step == null ? 0 : step.rowCount();
+                }
+            }
+        }
+        return (long) (PHASE_FRACTION * (double) rowCount);
     }
 
     /**

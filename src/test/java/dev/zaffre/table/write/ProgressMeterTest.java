@@ -20,6 +20,22 @@ final class ProgressMeterTest {
     }
 
     @Test
+    void aRunningPlanCountsAndItsFailureLowersNothing() {
+        Object plan = new Object();
+        meter.addPendingRows(1000);
+        meter.beginPlan(plan);
+        meter.updatePlan(plan, 400);
+        assertThat(meter.getProgress().formatText()).isEqualTo("40% written");
+
+        meter.endPlan(plan);
+        meter.updatePlan(plan, 900);
+        assertThat(meter.getProgress().formatText()).isEqualTo("40% written");
+
+        meter.addCompletedRows(500);
+        assertThat(meter.getProgress().formatText()).isEqualTo("50% written");
+    }
+
+    @Test
     void laterWorkSharesTheRemainingFraction() {
         meter.addPendingRows(100);
         meter.addCompletedRows(50);
