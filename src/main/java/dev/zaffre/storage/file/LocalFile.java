@@ -1,9 +1,9 @@
 package dev.zaffre.storage.file;
 
 import com.google.common.primitives.ImmutableIntArray;
-import com.sun.nio.file.ExtendedOpenOption;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.FileChannels;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
@@ -237,7 +237,7 @@ public final class LocalFile {
     private FileChannel openUncached() throws IOException {
         try {
             if (VERIFICATION_BUFFER_SIZE % Files.getFileStore(getPath()).getBlockSize() == 0) {
-                return FileChannel.open(getPath(), StandardOpenOption.READ, ExtendedOpenOption.DIRECT);
+                return FileChannel.open(getPath(), StandardOpenOption.READ, FileChannels.DIRECT);
             }
         } catch (IOException | UnsupportedOperationException _) {
             // An error that concerns the file itself recurs below.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import dev.zaffre.common.FileChannels;
 import dev.zaffre.storage.segment.SegmentLayout;
 import java.io.IOException;
@@ -117,7 +116,7 @@ class ScrubberTest {
                     .copyFrom(MemorySegment.ofArray(Files.readAllBytes(file.getPath())));
             Files.delete(file.getPath());
             try (FileChannel channel = FileChannel.open(
-                    file.getPath(), StandardOpenOption.CREATE, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT)) {
+                    file.getPath(), StandardOpenOption.CREATE, StandardOpenOption.WRITE, FileChannels.DIRECT)) {
                 FileChannels.writeFully(channel, content.asByteBuffer());
             }
 
