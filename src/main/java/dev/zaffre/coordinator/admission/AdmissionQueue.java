@@ -19,6 +19,8 @@ public final class AdmissionQueue {
     /** A burst or a short stall says little about the rate, so an estimate is at most this multiple of an observed wait. */
     private static final double MAX_EXTRAPOLATION_FACTOR = 3;
 
+    private static final int OVERLOAD_APPLICATION = Integer.MIN_VALUE;
+
     private final EventClock clock;
     private final @Nullable Duration permitTimeout;
 
@@ -84,16 +86,27 @@ public final class AdmissionQueue {
 
     /** Requests a permit for work of a positive {@code cost}. */
     Permit requestPermit(QueryOwner owner, double cost) {
+        return requestPermit(owner, cost, /* isOverloaded= */ false);
+    }
+
+    /**
+     * If {@code isOverloaded}, the requests of a user's applications with typical demand wait in their order of arrival. Admission
+     * bounds only the length of their backlog, of which an expensive application would drain its part many times more slowly.
+     */
+    Permit requestPermit(QueryOwner owner, double cost, boolean isOverloaded) {
         Permit permit;
         boolean isGranted;
         synchronized (this) {
+            QueryOwner flow = isOverloaded && hasTypicalDemand(owner)
+                    ? new QueryOwner(owner.user(), owner.group(), OVERLOAD_APPLICATION, 0, 0)
+                    : owner;
             permit = new Permit(owner.openAccount(demand), dequeuedCount);
             // Requests wait only while the soft limit is reached, so this overtakes none that has an equal claim.
             isGranted = grantedCount < getLimit(permit.account);
             if (isGranted) {
                 grantedCount++;
             } else {
-                entriesByAge.put(permit, waitingPermits.add(permit, owner, cost));
+                entriesByAge.put(permit, waitingPermits.add(permit, flow, cost));
             }
         }
         if (isGranted) {

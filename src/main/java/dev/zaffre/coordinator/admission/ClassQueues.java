@@ -26,7 +26,7 @@ public final class ClassQueues {
     /** A retry that an unresponsive worker delays blocks the others for no longer than this. */
     private static final Duration RETRY_PERMIT_TIMEOUT = Duration.ofMillis(300);
 
-    /** This many queries have a thread while they wait for their images and their first permit. The rest have none. */
+    /** This many queries run their subqueries or wait for their first permit. The rest hold nothing. */
     private static final int MAX_STARTING_COUNT = 256;
 
     /** Like {@link #MAX_STARTING_COUNT}, for the builds of images with each nesting height. */
@@ -51,6 +51,7 @@ public final class ClassQueues {
     private final Map<Integer, AdmissionQueue> buildStartsByHeight = new ConcurrentHashMap<>();
     private final AdmissionQueue runs;
     private final AdmissionQueue retries;
+    private final ImageWaits imageWaits;
     private volatile @Nullable Retry latestRetry;
 
     private record Retry(QueryOwner owner, Permit permit) {}
@@ -66,6 +67,7 @@ public final class ClassQueues {
         starts = new AdmissionQueue(clock, null);
         runs = new AdmissionQueue(clock, RUN_PERMIT_TIMEOUT);
         retries = new AdmissionQueue(clock, RETRY_PERMIT_TIMEOUT);
+        imageWaits = new ImageWaits(clock);
         starts.setLimits(MAX_STARTING_COUNT, 2 * MAX_STARTING_COUNT);
         retries.setLimits(1, 1);
     }
@@ -82,6 +84,12 @@ public final class ClassQueues {
 
     /** Throws BUSY if a query of {@code owner} would wait for longer than {@code maxWait}, or add to an interactive overload. */
     public void checkCapacity(QueryOwner owner) {
+        if (imageWaits.getWait(owner, MAX_STARTING_COUNT).compareTo(maxWait) > 0) {
+            throw new ZaffreException(
+                    ErrorCode.BUSY,
+                    "Queries like this one have waited for the image of a table for longer than their limit of %d s from %s"
+                            .formatted(maxWait.toSeconds(), SchedulingSettings.MAX_QUEUE_WAIT.key()));
+        }
         Duration wait =
                 starts.estimateWait(owner).plus(runs.estimateWait(owner)).plus(retries.estimateWait(owner));
         String reason;
@@ -101,13 +109,27 @@ public final class ClassQueues {
     }
 
     public Permit requestStartPermit(QueryOwner owner, double cost) {
-        Permit permit = starts.requestPermit(owner, cost);
+        Permit permit = starts.requestPermit(owner, cost, isInteractive && load.isOverloaded());
         if (isInteractive && !permit.whenGranted().isDone()) {
             load.addQuery();
             var _ = CompletableFuture.anyOf(permit.whenGranted(), permit.whenReleased())
                     .thenRun(() -> load.removeQuery(/* hasRun= */ false));
         }
         return permit;
+    }
+
+    /** Records that a query, which holds no permit, waits for the images of tables until {@code acquisition} completes. */
+    public void recordImageWait(QueryOwner owner, CompletableFuture<?> acquisition) {
+        imageWaits.addWait(owner);
+        if (isInteractive) {
+            load.changeBlockedCount(1);
+        }
+        var _ = acquisition.whenComplete((_, _) -> {
+            imageWaits.removeWait(owner);
+            if (isInteractive) {
+                load.changeBlockedCount(-1);
+            }
+        });
     }
 
     /** A build holds this permit while it waits for builds of a lower {@code height}, so one queue for all could deadlock. */
@@ -123,7 +145,7 @@ public final class ClassQueues {
         if (isInteractive) {
             load.addQuery();
         }
-        Permit permit = runs.requestPermit(owner, cost);
+        Permit permit = runs.requestPermit(owner, cost, isInteractive && load.isOverloaded());
         var _ = permit.whenReleased().thenRun(() -> {
             if (isInteractive) {
                 load.removeQuery(permit.whenGranted().isDone());
@@ -146,9 +168,7 @@ public final class ClassQueues {
     /** Each new query of the retrying application admits one more retry, because new queries would otherwise starve rejected ones. */
     public void recordFirstAttempt(QueryOwner owner) {
         Retry retry = latestRetry;
-        if (retry != null
-                && retry.owner().user().equals(owner.user())
-                && retry.owner().application() == owner.application()) {
+        if (retry != null && retry.owner().getApplicationKey().equals(owner.getApplicationKey())) {
             retry.permit().close();
         }
     }

@@ -3,7 +3,6 @@ package dev.zaffre.coordinator.admission;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -27,7 +26,7 @@ final class CostDistribution {
     private final double[] weights = new double[BUCKET_COUNT];
 
     @GuardedBy("this")
-    private final Multiset<List<Object>> applicationsOfSecond = HashMultiset.create();
+    private final Multiset<Object> applicationsOfSecond = HashMultiset.create();
 
     @GuardedBy("this")
     private double totalWeight;
@@ -49,7 +48,7 @@ final class CostDistribution {
             currentSecond = second;
             applicationsOfSecond.clear();
         }
-        int earlierCount = applicationsOfSecond.add(List.of(owner.user(), owner.application()), 1);
+        int earlierCount = applicationsOfSecond.add(owner.getApplicationKey(), 1);
         if (earlierCount >= MAX_APPLICATION_SAMPLES_PER_SECOND) {
             return;
         }

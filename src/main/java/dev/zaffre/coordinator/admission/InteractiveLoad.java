@@ -54,6 +54,10 @@ public final class InteractiveLoad {
     @GuardedBy("this")
     private int previousBacklog;
 
+    /** The queries that wait for an image. They are no backlog, but batch work would delay their builds. */
+    @GuardedBy("this")
+    private int blockedCount;
+
     @GuardedBy("this")
     private int endedCount;
 
@@ -107,6 +111,16 @@ public final class InteractiveLoad {
         endedCount += hasRun ? 1 : 0;
     }
 
+    synchronized void changeBlockedCount(int difference) {
+        advanceTicks();
+        blockedCount += difference;
+    }
+
+    synchronized boolean isOverloaded() {
+        advanceTicks();
+        return remainingOverloadSeconds > 0;
+    }
+
     /** Starts or extends an overload. */
     synchronized void recordRefusal() {
         advanceTicks();
@@ -115,14 +129,13 @@ public final class InteractiveLoad {
 
     /** Returns whether the class is overloaded, and another query would take too long. */
     synchronized boolean isFull() {
-        advanceTicks();
-        return remainingOverloadSeconds > 0 && queryCount >= getMaxCount();
+        return isOverloaded() && queryCount >= getMaxCount();
     }
 
     /** Returns the part of the batch limit, from 0 to 1, that leaves interactive queries their usual response time. */
     synchronized double getBatchFraction() {
         advanceTicks();
-        return queryCount == 0 && endRate < 1 ? 1 : batchFraction;
+        return queryCount + blockedCount == 0 && endRate < 1 ? 1 : batchFraction;
     }
 
     @GuardedBy("this")
@@ -157,7 +170,7 @@ public final class InteractiveLoad {
                 && Math.min(endRate, endedCount / seconds) >= baselineRate) {
             remainingOverloadSeconds = RECOVERY_SECONDS;
         }
-        if (isDelayed) {
+        if (isDelayed || blockedCount > minAdmittedCount / 8) {
             batchFraction /= 2;
         } else if (endedCount > 0) {
             batchFraction = Math.min(1, batchFraction + Math.min(seconds, 1) / BATCH_RAMP_SECONDS);

@@ -2,6 +2,7 @@ package dev.zaffre.coordinator.admission;
 
 import dev.zaffre.common.UsageLedger;
 import dev.zaffre.common.Workload;
+import java.util.List;
 import java.util.UUID;
 
 /**
@@ -63,6 +64,11 @@ public record QueryOwner(String user, ResourceGroup group, int application, int 
             }
         }
         return hash;
+    }
+
+    /** Returns a value that is equal for the owners of one user's application. */
+    Object getApplicationKey() {
+        return List.of(user, application);
     }
 
     UsageLedger.Account openAccount(UsageLedger ledger) {

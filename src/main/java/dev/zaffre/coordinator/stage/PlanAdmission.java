@@ -31,7 +31,9 @@ final class PlanAdmission {
     private volatile long scannedRowCount;
     private final int workerCount;
     private final AtomicBoolean isRecorded = new AtomicBoolean();
-    private final CompletableFuture<Void> firstGrant = new CompletableFuture<>();
+
+    /** Completes when the plan no longer needs its start permit. */
+    private final CompletableFuture<Void> startEnd = new CompletableFuture<>();
 
     /** When the query got its start permit. */
     private final CompletableFuture<Long> startNanos = new CompletableFuture<>();
@@ -79,21 +81,27 @@ final class PlanAdmission {
         queues.checkCapacity(owner);
     }
 
-    /** Requests the permit to take a thread and prepare. The grant of the first attempt's permit releases it. */
+    /** Requests the permit to prepare. The grant of the first attempt's permit releases it, or {@link #recordImageWait}. */
     Permit requestStartPermit() {
-        return closeAtFirstGrant(queues.requestStartPermit(owner, computeCost()));
+        return closeAtStartEnd(queues.requestStartPermit(owner, computeCost()));
     }
 
     /** Like {@link #requestStartPermit}, for a build whose plan has {@code height} levels of nested images. */
     Permit requestBuildStartPermit(int height) {
-        return closeAtFirstGrant(queues.requestBuildStartPermit(owner, computeCost(), height));
+        return closeAtStartEnd(queues.requestBuildStartPermit(owner, computeCost(), height));
     }
 
-    private Permit closeAtFirstGrant(Permit permit) {
+    private Permit closeAtStartEnd(Permit permit) {
         var _ = permit.whenGranted()
                 .thenRun(() -> startNanos.complete(controller.getClock().getNanos()));
-        var _ = firstGrant.thenRun(permit::close);
+        var _ = startEnd.thenRun(permit::close);
         return permit;
+    }
+
+    /** Records that the plan waits only for the images of tables. Meanwhile, queries whose images exist can have its start permit. */
+    void recordImageWait(CompletableFuture<?> acquisition) {
+        queues.recordImageWait(owner, acquisition);
+        startEnd.complete(null);
     }
 
     /** Requests the permit to run one attempt. */
@@ -106,7 +114,7 @@ final class PlanAdmission {
         if (!isRecorded.getAndSet(true)) {
             controller.getClassifier().recordPlan(owner, scannedRowCount, permit);
             var _ = permit.whenGranted().thenRun(() -> {
-                firstGrant.complete(null);
+                startEnd.complete(null);
                 queues.recordFirstAttempt(owner);
             });
         }

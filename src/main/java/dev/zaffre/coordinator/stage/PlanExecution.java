@@ -58,6 +58,11 @@ final class PlanExecution {
     /** A limit over this few splits reads each file on one worker, because further ones would cost more than they save. */
     private static final int MAX_WHOLE_FILE_SPLIT_COUNT = 32;
 
+    /** A rejected write waits this fraction of the time since its first rejection. */
+    private static final int WRITE_BACKOFF_DIVISOR = 4;
+
+    private static final Duration MAX_WRITE_BACKOFF = Duration.ofSeconds(10);
+
     /** A final failure leaves any state by an exception. */
     private enum State {
         /** The stages that build its images run. Next: SAMPLING or BACKING_OFF. */
@@ -222,10 +227,12 @@ final class PlanExecution {
 
     private CompletableFuture<State> awaitImages() {
         long startNanos = clock.getNanos();
-        return images.acquireImages()
-                .handle((_, failure) -> failure == null
-                        ? State.SAMPLING
-                        : handleFailure(ZaffreException.from(failure), null, startNanos));
+        CompletableFuture<?> acquisition = images.acquireImages();
+        if (!acquisition.isDone() && plan.images().stream().allMatch(ImageSpec.TableImage.class::isInstance)) {
+            admission.recordImageWait(acquisition);
+        }
+        return acquisition.handle((_, failure) ->
+                failure == null ? State.SAMPLING : handleFailure(ZaffreException.from(failure), null, startNanos));
     }
 
     private CompletableFuture<State> sampleNextRange() {
@@ -336,12 +343,22 @@ final class PlanExecution {
             if (!wasSuspended || target.isAwaited()) {
                 stage.services().memoryPressure().recordRejection(getWorkload(), memoryWait.elapsed());
             }
-            return scope.await(admission.awaitRetry(acknowledgement), placer::checkOutage)
+            return delayRejectedWrite()
+                    .thenCompose(_ -> scope.await(admission.awaitRetry(acknowledgement), placer::checkOutage))
                     .thenApply(_ -> beginRetry());
         }
         images.releaseLeaseUnlessIntact();
         memoryWait.reset();
         return scope.waitUntil(retry::checkDue).thenApply(_ -> beginRetry());
+    }
+
+    /** A write may be rejected for minutes, and each attempt sends its plan, which can have megabytes, to every worker. */
+    private CompletableFuture<Boolean> delayRejectedWrite() {
+        long delayNanos = stage.kind().isWrite()
+                ? Math.min(memoryWait.elapsed().toNanos() / WRITE_BACKOFF_DIVISOR, MAX_WRITE_BACKOFF.toNanos())
+                : 0;
+        long dueNanos = clock.getNanos() + delayNanos;
+        return scope.waitUntil(() -> clock.getNanos() - dueNanos >= 0);
     }
 
     private State beginRetry() {

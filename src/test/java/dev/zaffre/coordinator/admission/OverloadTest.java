@@ -2,6 +2,7 @@ package dev.zaffre.coordinator.admission;
 
 import static dev.zaffre.coordinator.admission.Owners.createOwner;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.SimulatedClock;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +33,7 @@ class OverloadTest {
     private final Queue<Permit> runningPermits = new ArrayDeque<>();
     private final List<Long> responseMillis = new ArrayList<>();
     private Duration fixedLatency = Duration.ofMillis(10);
+    private List<Double> costsByApplication = List.of(1.0, 1.0, 1.0, 1.0);
     private int refusedCount;
 
     @ParameterizedTest
@@ -49,6 +52,38 @@ class OverloadTest {
         refusedCount = 0;
         runLoad(10, 0.5 * capacity, capacity);
         assertThat(refusedCount).isZero();
+    }
+
+    @Test
+    void anOverloadKeepsTheAdmittedQueriesOfAnExpensiveApplicationFast() {
+        costsByApplication = List.of(0.2, 0.2, 0.6, 3.0);
+        runLoad(20, 400, 800);
+        responseMillis.clear();
+
+        runLoad(60, 2400, 800);
+
+        assertThat(responseMillis.size()).isGreaterThan(57 * 800);
+        assertThat(responseMillis.stream().sorted().toList().get(responseMillis.size() * 99 / 100))
+                .isLessThan(1000);
+    }
+
+    @Test
+    void queriesThatWaitForAnImageAreRefusedOnlyAfterTheWholeLimitAndDelayNoOthers() {
+        CompletableFuture<Void> image = new CompletableFuture<>();
+        QueryOwner owner = createOwner("ann", 9);
+        for (int second = 0; second < 15; second++) {
+            queues.checkCapacity(owner);
+            Stream.generate(() -> owner).limit(40).forEach(each -> queues.recordImageWait(each, image));
+            runLoad(1, 40, 400);
+        }
+        runLoad(1, 40, 400);
+
+        assertThat(refusedCount).isZero();
+        assertThat(responseMillis).allMatch(millis -> millis < 100);
+        assertThat(countBatchPermits()).isEqualTo(4);
+        assertThatThrownBy(() -> queues.checkCapacity(owner)).hasMessageContaining("the image of a table");
+        image.complete(null);
+        queues.checkCapacity(owner);
     }
 
     @Test
@@ -165,10 +200,11 @@ class OverloadTest {
             return;
         }
         long submissionNanos = clock.getNanos();
-        Permit start = queues.requestStartPermit(owner, 1);
+        double cost = costsByApplication.get((owner.application() - 1) % costsByApplication.size());
+        Permit start = queues.requestStartPermit(owner, cost);
         var _ = start.whenGranted()
                 .thenRun(() -> clock.execute(() -> {
-                    Permit permit = queues.requestPermit(owner, 1, WORKER_COUNT);
+                    Permit permit = queues.requestPermit(owner, cost, WORKER_COUNT);
                     var _ = permit.whenGranted()
                             .thenRun(() -> runningPermits.add(permit))
                             .thenRun(start::close);
