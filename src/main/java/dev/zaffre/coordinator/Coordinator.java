@@ -119,7 +119,7 @@ public final class Coordinator implements Node {
                 api);
         postgresApi =
                 new PostgresApi(systemTables, authenticator, registry, statements, options.directory(), configuration);
-        statementWarmUp.start(engine, this::canRunQueries);
+        statementWarmUp.start(engine, this::canRunQueries, membership::areWorkersWarm);
         httpServer = new HttpServer(options, metrics, this::isReady, threadCount, monitor, limiter, postgresApi);
     }
 

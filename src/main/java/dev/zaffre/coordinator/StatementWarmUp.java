@@ -45,6 +45,12 @@ final class StatementWarmUp implements AutoCloseable {
     /** Bounds the load on workers that are already warm. */
     private static final int MAX_RUN_COUNT = 1000;
 
+    /** Of {@code node.warm_up}. The first runs on restarted workers take seconds each, because they fill the caches. */
+    private static final int DURATION_FACTOR = 6;
+
+    /** Exceeds the setup and the synthetic warm-up of a one-core worker, which would compete with the statements. */
+    private static final Duration MAX_WORKER_WAIT = Duration.ofSeconds(90);
+
     private static final int BURST_SIZE = 4;
 
     private record Sample(String user, boolean isAdministrator, String text, List<Literal> parameters) {}
@@ -71,8 +77,8 @@ final class StatementWarmUp implements AutoCloseable {
         owners = new QueryOwners(configuration);
     }
 
-    /** Runs the saved statements once {@code canRunQueries}. {@code readEngine} must refuse writes. */
-    void start(QueryEngine readEngine, BooleanSupplier canRunQueries) {
+    /** Runs the saved statements once {@code canRunQueries} and {@code areWorkersWarm}. {@code readEngine} must refuse writes. */
+    void start(QueryEngine readEngine, BooleanSupplier canRunQueries, BooleanSupplier areWorkersWarm) {
         List<Sample> samples = duration.isZero() ? List.of() : readSamples();
         if (samples.isEmpty()) {
             end.complete(true);
@@ -80,7 +86,10 @@ final class StatementWarmUp implements AutoCloseable {
         if (duration.isPositive()) {
             Thread.ofPlatform().name("statement-warm-up").daemon().start(() -> {
                 try {
-                    runSamples(samples, readEngine, canRunQueries);
+                    waitUntil(canRunQueries);
+                    long deadlineNanos = System.nanoTime() + MAX_WORKER_WAIT.toNanos();
+                    waitUntil(() -> areWorkersWarm.getAsBoolean() || System.nanoTime() - deadlineNanos > 0);
+                    runSamples(samples, readEngine);
                 } finally {
                     end.complete(true);
                 }
@@ -125,11 +134,14 @@ final class StatementWarmUp implements AutoCloseable {
         saveSamples();
     }
 
-    private void runSamples(List<Sample> samples, QueryEngine engine, BooleanSupplier canRunQueries) {
-        while (!end.isDone() && !canRunQueries.getAsBoolean()) {
+    private void waitUntil(BooleanSupplier condition) {
+        while (!end.isDone() && !condition.getAsBoolean()) {
             var _ = waitFor(end, POLL_INTERVAL);
         }
-        var _ = end.completeOnTimeout(true, duration.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private void runSamples(List<Sample> samples, QueryEngine engine) {
+        var _ = end.completeOnTimeout(true, DURATION_FACTOR * duration.toNanos(), TimeUnit.NANOSECONDS);
         Queue<Sample> remainingSamples = new ArrayDeque<>(samples);
         int runCount = 0;
         while (!end.isDone() && !remainingSamples.isEmpty() && runCount < MAX_RUN_COUNT) {

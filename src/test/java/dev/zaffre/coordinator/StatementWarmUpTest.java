@@ -26,6 +26,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,8 @@ class StatementWarmUpTest {
     private final QueryOwners owners = new QueryOwners(Configuration.DEFAULTS);
     private final Queue<List<Object>> preparedStatements = new ConcurrentLinkedQueue<>();
     private final AtomicInteger cancelledCount = new AtomicInteger();
+
+    private BooleanSupplier areWorkersWarm = () -> true;
 
     @TempDir
     Path directory;
@@ -52,6 +55,20 @@ class StatementWarmUpTest {
         }
 
         assertThat(preparedStatements).hasSize(1000).containsOnly(List.of(USER, TILE.text(), TILE.parameters()));
+    }
+
+    @Test
+    void theStatementsWaitForTheSyntheticWarmUpOfTheWorkers() {
+        saveStatements(TILE, TILE);
+        AtomicInteger pollCount = new AtomicInteger();
+        areWorkersWarm = () -> preparedStatements.isEmpty() && pollCount.incrementAndGet() == 3;
+
+        try (StatementWarmUp warmUp = startWarmUp(ResultWriter::finish)) {
+            Polling.waitUntil("the warm-up ends", warmUp::hasEnded);
+        }
+
+        assertThat(pollCount).hasValue(3);
+        assertThat(preparedStatements).hasSize(1000);
     }
 
     @Test
@@ -108,7 +125,7 @@ class StatementWarmUpTest {
 
     private StatementWarmUp startWarmUp(Consumer<ResultWriter> execution) {
         StatementWarmUp warmUp = new StatementWarmUp(directory, Duration.ofHours(1), Configuration.DEFAULTS);
-        warmUp.start(createEngine(execution), () -> true);
+        warmUp.start(createEngine(execution), () -> true, areWorkersWarm);
         return warmUp;
     }
 
