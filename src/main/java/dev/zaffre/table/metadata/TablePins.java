@@ -91,11 +91,13 @@ public final class TablePins {
         return oldest != null && oldest.getValue() - nanos <= 0;
     }
 
-    /** Counts the open snapshots for which the drained worker must wait. */
+    /** Counts the open snapshots for which the drained worker must wait, and notifies them. */
     public synchronized int countPinsThatMayUse(String workerId) {
-        return (int) startNanosBySnapshot.keySet().stream()
+        List<TableSnapshot> snapshots = startNanosBySnapshot.keySet().stream()
                 .filter(snapshot -> snapshot.mayUseWorker(workerId))
-                .count();
+                .toList();
+        snapshots.forEach(TableSnapshot::notifyOfDrain);
+        return snapshots.size();
     }
 
     /** Call it without the lock, and then {@link #addSnapshot} with the same set. */

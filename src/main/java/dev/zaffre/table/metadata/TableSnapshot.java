@@ -23,6 +23,8 @@ public final class TableSnapshot implements AutoCloseable {
     /** The drained workers that need not wait for the query. */
     private final Set<String> releasedWorkerIds = ConcurrentHashMap.newKeySet();
 
+    private volatile Runnable drainListener = () -> {};
+
     @GuardedBy("this")
     private boolean isClosed;
 
@@ -121,6 +123,15 @@ public final class TableSnapshot implements AutoCloseable {
     /** Lets the drained workers {@code workerIds} stop. No attempt of the query may be running. */
     public void releaseWorkers(Set<String> workerIds) {
         releasedWorkerIds.addAll(workerIds);
+    }
+
+    /** {@code listener}, which must not block, runs repeatedly while a drained worker waits for this snapshot. */
+    public void setDrainListener(Runnable listener) {
+        drainListener = listener;
+    }
+
+    void notifyOfDrain() {
+        drainListener.run();
     }
 
     /** The query may again use a worker whose drain is cancelled. */

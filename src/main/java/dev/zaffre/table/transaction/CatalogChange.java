@@ -38,6 +38,10 @@ public final class CatalogChange implements AutoCloseable {
         this.publisher = publisher;
     }
 
+    TableSnapshot getSnapshot() {
+        return snapshot;
+    }
+
     /** Makes each later commit depend on a {@link ClientProbe} of {@code connection}. */
     public void setClient(Connection connection) {
         addPrecondition(() -> ClientProbe.requireResponse(connection));

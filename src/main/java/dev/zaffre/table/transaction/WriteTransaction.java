@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.sql.SqlStatement;
@@ -20,8 +21,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The uncommitted writes of one session, or of one statement without a session. Each statement stores its files and stages an {@link
@@ -29,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * commit or a rollback, the object holds the session's next transaction. Thread-safe.
  */
 public final class WriteTransaction implements SqlStatement.TransactionHandle, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WriteTransaction.class);
+
     /** A rollback invalidates it, so that a cancelled statement that is still running stages nothing. */
     public record Ticket(
             long rollbackCount,
@@ -39,6 +46,7 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     private final TablePins pins;
     private final BlobReader blobs;
     private final RevisionCommitter committer;
+    private final AtomicBoolean isEvacuating = new AtomicBoolean();
 
     @GuardedBy("this")
     private final List<Operation> operations = new ArrayList<>();
@@ -152,6 +160,7 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         synchronized (this) {
             if (change == null && ticket.rollbackCount() == rollbackCount) {
                 change = opened;
+                opened.getSnapshot().setDrainListener(this::startEvacuation);
                 return;
             }
             opened.close();
@@ -167,6 +176,7 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
             }
         }
         CatalogChange hold = catalog.beginChange(RewriteHolds.createChangeId(tableId));
+        hold.getSnapshot().setDrainListener(this::startEvacuation);
         synchronized (this) {
             if (ticket.rollbackCount() != rollbackCount || holdsByTableId.putIfAbsent(tableId, hold) != null) {
                 hold.close();
@@ -250,6 +260,46 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     public void close() {
         rollBack();
         discardTemporarySchema();
+    }
+
+    private void startEvacuation() {
+        if (isEvacuating.compareAndSet(false, true)) {
+            BlockingTasks.start(() -> {
+                try {
+                    evacuateStagedFiles();
+                } catch (ZaffreException e) {
+                    LOGGER.warn("A drain waits for a transaction whose files cannot be copied: {}", e.getMessage());
+                } finally {
+                    isEvacuating.set(false);
+                }
+            });
+        }
+    }
+
+    /**
+     * Lets the drained workers stop while the session is idle. A replay copies the files of the staged operations from them, as the
+     * commit would. A running statement has its own snapshot, and its files are copied when it is staged.
+     */
+    private void evacuateStagedFiles() {
+        try (TableSnapshot latest = new TableSnapshot(pins, null)) {
+            List<Operation> staged;
+            List<CatalogChange> changes;
+            synchronized (this) {
+                staged = List.copyOf(operations);
+                changes = Stream.concat(Stream.ofNullable(change), holdsByTableId.values().stream())
+                        .toList();
+            }
+            try {
+                var _ = replayOperations(latest.getTables(), staged);
+            } catch (ZaffreException e) {
+                // After a conflict, no commit needs the remaining files.
+                if (e.getCode() != ErrorCode.WRITE_CONFLICT) {
+                    throw e;
+                }
+            }
+            Set<String> drainedIds = latest.getTables().getState().drainedWorkerIds();
+            changes.forEach(each -> each.getSnapshot().releaseWorkers(drainedIds));
+        }
     }
 
     @GuardedBy("this")
