@@ -101,6 +101,11 @@ public final class CatalogClient {
         return leases.hasLease() && !node.getBranches().blocksStatements();
     }
 
+    /** See {@link LeaseManager#isResuming}. */
+    public boolean isResuming() {
+        return leases.isResuming();
+    }
+
     /** Explains that another running process has this coordinator's id, if one has. */
     public Optional<String> describeDuplicateId() {
         return Optional.ofNullable(leases.findDuplicateAddress())

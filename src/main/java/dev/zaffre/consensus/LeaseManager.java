@@ -20,6 +20,9 @@ final class LeaseManager {
     /** Above the interval at which workers contact a coordinator. */
     private static final Duration DUPLICATE_TIMEOUT = Duration.ofMillis(2_500);
 
+    /** After a pause, the workers connect again and may elect a leader, and a renewal that began before it times out. */
+    private static final Duration RESUMPTION_TIME = Duration.ofSeconds(8);
+
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaseManager.class);
 
     private record Grant(long expiryNanos, boolean isUnlimited) {}
@@ -62,6 +65,11 @@ final class LeaseManager {
         return current != null
                 && (environment.getNanos() - current.expiryNanos() < 0
                         || (current.isUnlimited() && !environment.hasPausedSince(current.expiryNanos())));
+    }
+
+    /** Returns whether this is the only coordinator, and has resumed from a pause so recently that a renewal is due. Thread-safe. */
+    boolean isResuming() {
+        return isSoleCoordinator && environment.hasPausedSince(environment.getNanos() - RESUMPTION_TIME.toNanos());
     }
 
     /** Returns the address of another process that has this coordinator's id now. Thread-safe. */

@@ -102,8 +102,9 @@ public final class CoordinatorCatalog implements AutoCloseable {
         return !bootstrap.isClusterUnknown() && client.hasLease();
     }
 
-    /** Throws BUSY unless {@link #hasLease}. */
+    /** Throws BUSY unless {@link #hasLease}. A sole coordinator first awaits the renewal after a pause: its clients have no other. */
     public void requireLease() {
+        var _ = waitUntil(WAIT_TIMEOUT, () -> hasLease() || !client.isResuming());
         if (!hasLease()) {
             throw new ZaffreException(ErrorCode.BUSY, describeMissingLease());
         }
