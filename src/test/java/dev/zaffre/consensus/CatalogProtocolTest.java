@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scripted faults in simulated time. {@link AppendHistory} checks every read throughout. */
 @ParameterizedClass
@@ -93,6 +94,42 @@ class CatalogProtocolTest {
 
         history.runFor(RESUMPTION_LIMIT);
         assertThat(append).isCompletedExceptionally();
+    }
+
+    @Test
+    @ExpectedToFail(
+            "Voters cannot tell this writer from one that died before its commit, after which statements must continue")
+    void aWriterThatIsCutOffAtItsCommitConfirmsIt() {
+        CompletableFuture<?> append = commitWithoutReachingTheOtherCoordinator();
+
+        isolateWriterAndDelayTheElection();
+
+        history.runFor(RESUMPTION_LIMIT);
+        assertThat(append).isCompleted();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4, 7})
+    void aWriterThatIsCutOffAtItsCommitConfirmsItOnceItReachesTheVoters(int partitionSeconds) {
+        CompletableFuture<?> append = commitWithoutReachingTheOtherCoordinator();
+        isolateWriterAndDelayTheElection();
+        history.runFor(Duration.ofSeconds(partitionSeconds));
+
+        cluster.dropBlockedMessages();
+        cluster.healNetwork();
+        cluster.blockLink(getCoordinator(0), getCoordinator(1));
+
+        history.runFor(RESUMPTION_LIMIT.minusSeconds(partitionSeconds));
+        assertThat(append).isCompleted();
+    }
+
+    @Test
+    void theOtherCoordinatorCommitsWhileTheChangeOfACutOffWriterIsInDoubt() {
+        var _ = commitWithoutReachingTheOtherCoordinator();
+
+        cluster.partitionNetwork(List.of(getCoordinator(0)));
+
+        assertThat(history.tryAppend(getCoordinator(1), RESUMPTION_LIMIT)).isTrue();
     }
 
     private CompletableFuture<?> commitWithoutReachingTheOtherCoordinator() {

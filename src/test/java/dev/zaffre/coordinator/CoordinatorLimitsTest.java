@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Closer;
+import dev.zaffre.client.Query;
 import dev.zaffre.client.QueryRequest;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.ErrorCode;
@@ -18,6 +19,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -130,12 +132,17 @@ class CoordinatorLimitsTest {
                         50, ", ");
         try (Closer queries = Closer.create()) {
             for (int index = 0; index < 10; index++) {
-                queries.register(client.submit(QueryRequest.of(sql))::close);
+                Query query = client.submit(QueryRequest.of(sql));
+                queries.register(query::close);
+                assertThat(query.fetchStatus().state()).hasToString("RUNNING");
             }
             waitUntil("a subquery is being computed", () -> countThreadsIn("RegexReplaceKernel") > 0);
 
-            assertThat(countThreadsIn("DistributedQuery") + countThreadsIn("BuildRunner"))
-                    .isLessThan(10);
+            for (int sample = 0; sample < 10; sample++) {
+                assertThat(countThreadsWaitingIn("dev.zaffre.coordinator.stage."))
+                        .isLessThan(10);
+                LockSupport.parkNanos(100_000_000);
+            }
         }
 
         assertThat(QueryRows.fetchCount(
@@ -166,6 +173,14 @@ class CoordinatorLimitsTest {
 
     private static String repeatText(String format, int count, String separator) {
         return IntStream.range(0, count).mapToObj(format::formatted).collect(Collectors.joining(separator));
+    }
+
+    private static long countThreadsWaitingIn(String packagePrefix) {
+        return Thread.getAllStackTraces().entrySet().stream()
+                .filter(thread -> thread.getKey().getState() != Thread.State.RUNNABLE
+                        && Stream.of(thread.getValue())
+                                .anyMatch(frame -> frame.getClassName().startsWith(packagePrefix)))
+                .count();
     }
 
     /** Counts the threads whose stack has frames of all of {@code classNames}. */

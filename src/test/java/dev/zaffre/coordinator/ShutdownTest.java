@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -132,6 +133,7 @@ class ShutdownTest {
     @ParameterizedTest
     @ValueSource(strings = {"", " ORDER BY amount, sale_id", " ORDER BY md5(CAST(sale_id AS VARCHAR))"})
     void aStoppingWorkerWaitsForNoIdleClientAndGetsNoNewAttempt(String orderBy) throws IOException {
+        List<String> expectedRows = QueryRows.fetchAll(client, EXPORT + orderBy);
         try (Query export = client.submit(QueryRequest.of(EXPORT + orderBy))) {
             List<String> rows = new ArrayList<>();
             QueryRows.appendPage(export, rows, 100);
@@ -140,6 +142,9 @@ class ShutdownTest {
 
             QueryRows.appendRemainingPages(export, rows);
             assertThat(rows.stream().distinct().count()).isEqualTo(rows.size()).isEqualTo(SALE_COUNT);
+            assertThat(orderBy.isEmpty() ? Set.copyOf(rows).containsAll(expectedRows) : rows.equals(expectedRows))
+                    .as("the rows equal those of a run without a stop")
+                    .isTrue();
             assertThat(export.fetchStatus().statistics().get("retry_count").asInt())
                     .isLessThanOrEqualTo(1);
         }
