@@ -9,8 +9,14 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** Attributes the heap allocation of the execution threads to attempts, including that of slices which have not ended. Thread-safe. */
+/**
+ * Attributes the heap allocation of the execution threads to attempts, including that of slices which have not ended. It also
+ * names each thread after its attempt, for thread dumps and the JVM's crash report. Thread-safe.
+ */
 public final class AllocationMeter {
+    /** Precedes the id of the attempt in a thread's name. */
+    public static final String ATTEMPT_NAME_SEPARATOR = " attempt ";
+
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     /** Data is off-heap, so most slices stay below this, and cost no update of a map. */
@@ -47,6 +53,10 @@ public final class AllocationMeter {
 
     final class ThreadMeter {
         private final long threadId = Thread.currentThread().threadId();
+        private final String namePrefix = Thread.currentThread().getName() + ATTEMPT_NAME_SEPARATOR;
+
+        @GuardedBy("this")
+        private String namedAttemptId = "";
 
         @GuardedBy("this")
         private @Nullable String attemptId;
@@ -55,6 +65,10 @@ public final class AllocationMeter {
         private long recordedByteCount;
 
         synchronized void beginSlice(String sliceAttemptId) {
+            if (!sliceAttemptId.equals(namedAttemptId)) {
+                namedAttemptId = sliceAttemptId;
+                Thread.currentThread().setName(namePrefix + sliceAttemptId);
+            }
             attemptId = sliceAttemptId;
             recordedByteCount = THREADS.getCurrentThreadAllocatedBytes();
         }

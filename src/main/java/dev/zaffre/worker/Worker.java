@@ -73,6 +73,7 @@ public final class Worker implements Node {
                 new LargePlans(Runtime.getRuntime().maxMemory() / 8, threadCount),
                 new RecordCache()));
         transport.start();
+        CrashLog.reportLastCrash(options.directory(), transport, options.coordinators());
 
         Duration heartbeatInterval = configuration.get(DispatchSettings.HEARTBEAT_INTERVAL);
         shutdown = new WorkerShutdown(transport.getScheduler(), heartbeatInterval, attempts::isEmpty);

@@ -11,6 +11,7 @@ import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.Heartbeat;
 import dev.zaffre.dispatch.ControlMessages.HeartbeatResponse;
 import dev.zaffre.dispatch.ControlMessages.Join;
+import dev.zaffre.dispatch.CrashReport;
 import dev.zaffre.dispatch.DispatchSettings;
 import dev.zaffre.dispatch.FinishedAttempts;
 import dev.zaffre.transport.Connection;
@@ -26,6 +27,7 @@ import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -56,6 +58,7 @@ public final class Membership {
     private final Duration interval;
     private final Duration suspicionTimeout;
     private final Duration leaseTimeout;
+    private volatile BiConsumer<String, String> crashListener = (_, _) -> {};
     private volatile Supplier<FinishedAttempts> finishedAttempts = () -> FinishedAttempts.NONE;
 
     /** {@code isDrained} and {@code hasDiskFailed} tell by its id whether a worker is to get no new work. */
@@ -83,6 +86,10 @@ public final class Membership {
         leaseTimeout = configuration.get(TransportSettings.LEASE_TIMEOUT);
         transport.registerSyncHandler(ControlMessages.JOIN, this::addWorker);
         transport.registerSyncHandler(ControlMessages.HEARTBEAT, this::recordHeartbeat);
+        transport.registerSyncHandler(CrashReport.REQUEST, (worker, report) -> {
+            crashListener.accept(worker.getPeer().nodeId(), report.attemptId());
+            return Empty.INSTANCE;
+        });
         metrics.registerGauge("zaffre_workers", "Workers that have joined this coordinator.", sessionsById::size);
     }
 
@@ -103,8 +110,15 @@ public final class Membership {
         return !sessionsById.values().stream().allMatch(WorkerSession::isLost);
     }
 
-    /** Reports each join, absence and return to {@code health}. {@code getRack} takes the id of a worker that has just joined. */
+    /** Returns whether at most a tenth of the joined workers run their synthetic warm-up. */
+    public boolean areWorkersWarm() {
+        List<WorkerSession> workers = listWorkers();
+        return 10 * workers.stream().filter(WorkerSession::isWarmingUp).count() <= workers.size();
+    }
+
+    /** Reports each join, absence, return and crash to {@code health}. {@code getRack} takes the id of a worker that has just joined. */
     public void trackHealth(WorkerHealth health, UnaryOperator<String> getRack) {
+        crashListener = health::recordCrash;
         joinListeners.add(worker -> health.recordJoin(worker.getId(), getRack.apply(worker.getId())));
         stateListeners.addFirst(worker -> health.recordState(worker.getId(), worker.isResponsive()));
     }

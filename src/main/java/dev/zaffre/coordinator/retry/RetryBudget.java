@@ -1,16 +1,19 @@
 package dev.zaffre.coordinator.retry;
 
+import com.google.common.collect.EvictingQueue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.EventClock;
 import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,16 @@ public final class RetryBudget {
     /** A worker's report of an exhausted heap explains a loss that begins within this time. */
     private static final Duration HEAP_REPORT_VALIDITY = Duration.ofSeconds(5);
 
+    /** One crash report may name an attempt that only found the heap full, or met a hardware fault. */
+    private static final int BLAMING_CRASH_COUNT = 2;
+
+    /** After losses in this many failure domains, the query waits for the crash reports of the restarted workers. */
+    private static final int SUSPICIOUS_LOSS_COUNT = 3;
+
+    /** A JVM takes longer to write its crash report, so losses within this time have a common cause. */
+    private static final Duration MIN_CRASH_INTERVAL = Duration.ofMillis(100);
+
+    private static final int MAX_RECORDED_ATTEMPT_COUNT = 64;
     private static final Duration PLACEMENT_INTERVAL = Duration.ofMillis(200);
     private static final Duration RESCHEDULING_BACKOFF = Duration.ofMillis(500);
 
@@ -50,6 +63,13 @@ public final class RetryBudget {
     private final Map<String, Long> heapReportTimesByWorkerId = new HashMap<>();
 
     @GuardedBy("this")
+    private final Queue<String> attemptIds = EvictingQueue.create(MAX_RECORDED_ATTEMPT_COUNT);
+
+    /** When each failure domain first lost a worker of this query, since its last progress. */
+    @GuardedBy("this")
+    private final Map<String, Long> lossTimesByDomain = new HashMap<>();
+
+    @GuardedBy("this")
     private @Nullable Blockage blockage;
 
     @GuardedBy("this")
@@ -68,6 +88,9 @@ public final class RetryBudget {
     public synchronized Retry recordFailure(ZaffreException failure, @Nullable String workerId, long startNanos) {
         FailureRule rule = FailureRule.classifyFailure(failure, workerId != null);
         checkCrash(rule == FailureRule.LOST_WORKER ? workerId : null);
+        if (rule == FailureRule.LOST_WORKER && workerId != null) {
+            recordLoss(workerId);
+        }
         return switch (rule.action) {
             case FAIL -> throw failure;
             case REQUEUE -> Retry.AT_ONCE;
@@ -81,6 +104,7 @@ public final class RetryBudget {
         FailureRule rule = FailureRule.classifyFailure(failure, /* hasWorker= */ true);
         Series series = findOpenSeries(rule);
         return !heapReportTimesByWorkerId.containsKey(workerId)
+                && lossTimesByDomain.size() + 1 < SUSPICIOUS_LOSS_COUNT
                 && (series == null || series.count() + 1 < rule.minAttemptCount)
                 && !(rule == FailureRule.LOOKUP_TIMEOUT && health.isStoreDown());
     }
@@ -89,6 +113,9 @@ public final class RetryBudget {
     public synchronized void recordBackup(ZaffreException failure, String workerId, long startNanos) {
         FailureRule rule = FailureRule.classifyFailure(failure, /* hasWorker= */ true);
         if (rule != FailureRule.REJECTION) {
+            if (rule == FailureRule.LOST_WORKER) {
+                recordLoss(workerId);
+            }
             Series series = countFailure(rule, failure, workerId, startNanos);
             // The backup's own failure is reported with the same startNanos, and must count too.
             seriesByRule.put(
@@ -110,9 +137,14 @@ public final class RetryBudget {
         reschedulingCount++;
     }
 
-    /** Records that an attempt has found its workers and files. */
+    /** Records that an attempt has found its workers and files. Throws if earlier ones have ended workers. */
     public synchronized void recordPlacement() {
+        checkCrashReports();
         blockage = null;
+    }
+
+    public synchronized void recordAttempt(String attemptId) {
+        attemptIds.add(attemptId);
     }
 
     /** Records that an attempt has completed, or added rows that the next one keeps. That refills the budget. */
@@ -121,6 +153,7 @@ public final class RetryBudget {
         long nowNanos = clock.getNanos();
         seriesByRule.replaceAll((_, last) -> new Series(0, 0, nowNanos, last.lastFailureNanos(), last.failure()));
         reschedulingCount = 0;
+        lossTimesByDomain.clear();
     }
 
     /** Records that no placement exists now, for the reason {@code failure}, and throws if that has lasted too long. */
@@ -149,6 +182,7 @@ public final class RetryBudget {
     /** A loss looks the same to every query on a worker, so only the worker's own report blames one. */
     @GuardedBy("this")
     private void checkCrash(@Nullable String unreachableWorkerId) {
+        checkCrashReports();
         heapReportTimesByWorkerId.forEach((workerId, reportNanos) -> {
             OptionalLong lossNanos = workerId.equals(unreachableWorkerId)
                     ? OptionalLong.of(clock.getNanos())
@@ -161,6 +195,32 @@ public final class RetryBudget {
                                 .formatted(workerId));
             }
         });
+    }
+
+    @GuardedBy("this")
+    private void checkCrashReports() {
+        List<String> workerIds = new ArrayList<>();
+        attemptIds.forEach(attemptId -> workerIds.addAll(health.listCrashedWorkers(attemptId)));
+        if (workerIds.size() >= BLAMING_CRASH_COUNT) {
+            throw new FinalFailure(
+                    ErrorCode.WORKER_LOST,
+                    "Workers %s and %s have crashed in tasks of this query, so it is not retried; see their last-crash.log"
+                            .formatted(workerIds.getFirst(), workerIds.getLast()));
+        }
+    }
+
+    @GuardedBy("this")
+    private void recordLoss(String workerId) {
+        if (lossTimesByDomain.values().stream()
+                .allMatch(nanos -> clock.getTimeSince(nanos).compareTo(MIN_CRASH_INTERVAL) >= 0)) {
+            lossTimesByDomain.putIfAbsent(health.getFailureDomain(workerId), clock.getNanos());
+        }
+    }
+
+    /** Returns whether workers that the query may have ended have yet to restart. Throws once their reports blame it. */
+    private synchronized boolean awaitsCrashReports() {
+        checkCrashReports();
+        return lossTimesByDomain.size() >= SUSPICIOUS_LOSS_COUNT && health.hasAbsentWorker();
     }
 
     @GuardedBy("this")
@@ -231,10 +291,10 @@ public final class RetryBudget {
         long failureNanos = clock.getNanos();
         long dueNanos = startNanos + rule.computeBackoff(series.count()).toNanos();
         long deadlineNanos = computeDeadline(rule, series);
-        return () -> clock.getNanos() - deadlineNanos >= 0
-                || health.hasReturnAfter(failureNanos)
+        Retry backoff = () -> health.hasReturnAfter(failureNanos)
                 || (clock.getNanos() - dueNanos >= 0
                         && (rule != FailureRule.LOOKUP_TIMEOUT || health.tryAcquireLookupRetry()));
+        return () -> clock.getNanos() - deadlineNanos >= 0 || (!awaitsCrashReports() && backoff.checkDue());
     }
 
     /** A faulty worker gets the files of a replica that is paused or restarting, so a worker's return permits one more attempt. */

@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.retry;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -26,12 +27,18 @@ public final class WorkerHealth {
 
     private static final Duration STORE_PROBE_INTERVAL = Duration.ofSeconds(1);
 
+    private static final int MAX_CRASHED_ATTEMPT_COUNT = 1000;
+
     private record Absence(long startNanos, long lastReportNanos) {}
 
     private record Fault(String workerId, FailureRule rule) {}
 
     private final EventClock clock;
     private final Map<String, Absence> absencesByWorkerId = new ConcurrentHashMap<>();
+    private final Map<String, Set<String>> crashedWorkerIdsByAttemptId = CacheBuilder.newBuilder()
+            .maximumSize(MAX_CRASHED_ATTEMPT_COUNT)
+            .<String, Set<String>>build()
+            .asMap();
     private volatile long lastReturnNanos;
     private volatile long lastLookupSuccessNanos;
 
@@ -69,6 +76,13 @@ public final class WorkerHealth {
         }
     }
 
+    /** Records that a process of {@code workerId} has ended with a fatal error on a thread that ran {@code attemptId}. */
+    public void recordCrash(String workerId, String attemptId) {
+        crashedWorkerIdsByAttemptId
+                .computeIfAbsent(attemptId, _ -> ConcurrentHashMap.newKeySet())
+                .add(workerId);
+    }
+
     /** Records that an attempt with lookups has completed. */
     public void recordLookupSuccess() {
         lastLookupSuccessNanos = clock.getNanos();
@@ -98,6 +112,16 @@ public final class WorkerHealth {
 
     EventClock getClock() {
         return clock;
+    }
+
+    Set<String> listCrashedWorkers(String attemptId) {
+        return crashedWorkerIdsByAttemptId.getOrDefault(attemptId, Set.of());
+    }
+
+    /** Returns the rack of the worker, or its id if it has none. */
+    synchronized String getFailureDomain(String workerId) {
+        String rack = racksByWorkerId.getOrDefault(workerId, "");
+        return rack.isEmpty() ? workerId : rack;
     }
 
     boolean hasReturnAfter(long nanos) {

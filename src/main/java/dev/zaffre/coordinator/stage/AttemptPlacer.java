@@ -157,11 +157,36 @@ final class AttemptPlacer {
         }
     }
 
+    private Set<String> selectFaultyWorkers(LayoutRequest request, ClusterView view) {
+        Set<String> faultyIds = selectRecentlyFailedWorkers(request, view);
+        return services.health().hasAbsentWorker() ? avoidBrokenLinks(request, view, faultyIds) : faultyIds;
+    }
+
+    /** One end of a broken link counts as unresponsive. If a plan needs that end, it avoids the other instead. */
+    private Set<String> avoidBrokenLinks(LayoutRequest request, ClusterView view, Set<String> faultyIds) {
+        long sinceNanos = services.clock().getNanos() + 1;
+        if (!isPartitioned(view.getMembers(), sinceNanos)) {
+            return faultyIds;
+        }
+        List<WorkerSession> workers = predictPlacement(request, view, faultyIds).workers();
+        Set<String> avoidedIds = new HashSet<>(faultyIds);
+        workers.stream()
+                .filter(worker -> worker.isResponsive() && worker.hasBrokenLink(workers, sinceNanos))
+                .map(WorkerSession::getId)
+                .filter(workerId -> !stage.requiresWorker(workerId))
+                .forEach(avoidedIds::add);
+        return avoidedIds.equals(faultyIds)
+                        || isPartitioned(
+                                predictPlacement(request, view, avoidedIds).workers(), sinceNanos)
+                ? faultyIds
+                : avoidedIds;
+    }
+
     /**
      * Returns the faulty workers that an attempt avoids. An older fault may have ended, so it counts only if the attempt then
      * needs neither the worker of a newer one nor one that it would wait for.
      */
-    private Set<String> selectFaultyWorkers(LayoutRequest request, ClusterView view) {
+    private Set<String> selectRecentlyFailedWorkers(LayoutRequest request, ClusterView view) {
         List<String> candidateIds = retries.listFaultyWorkers();
         if (candidateIds.isEmpty()) {
             return Set.of();

@@ -252,12 +252,46 @@ class RetryBudgetTest {
     }
 
     @Test
-    @ExpectedToFail("A single allocation beyond the heap, or a native crash, ends a worker before it can report")
-    void aQueryThatEndsWorkersWithoutAReportEndsAtMostTwo() {
-        assertThatThrownBy(() -> repeatFailure(ErrorCode.WORKER_LOST, "worker-0", 2))
-                .hasMessage("WORKER_LOST");
+    void twoCrashReportsOfItsOwnAttemptsFailAQuery() {
+        budget.recordAttempt("first");
+        budget.recordAttempt("second");
+        health.recordCrash("worker-0", "first");
+        health.recordCrash("worker-0", "first");
+        health.recordCrash("worker-1", "another query's");
+        budget.recordPlacement();
+        Retry retry = failAttempt(ErrorCode.WORKER_LOST, "worker-0", 1);
+        assertThat(retry.checkDue()).isTrue();
 
-        assertThat(attemptCount).isLessThanOrEqualTo(2);
+        health.recordCrash("worker-0", "second");
+
+        assertThatThrownBy(retry::checkDue).isInstanceOf(FinalFailure.class);
+        assertThatThrownBy(budget::recordPlacement).hasMessageContaining("crashed in tasks of this query");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 1, 14", "rack, 1, 0", "'', 0, 0"})
+    void onlySeparateLossesInThreeFailureDomainsMakeAQueryWaitForCrashReports(
+            String rack, int runSeconds, int expectedWaitSeconds) {
+        Retry retry = Retry.AT_ONCE;
+        for (String workerId : List.of("worker-0", "worker-1", "worker-2")) {
+            health.recordJoin(workerId, rack);
+            health.recordState(workerId, false);
+            retry = failAttempt(ErrorCode.WORKER_LOST, workerId, runSeconds);
+        }
+        long startNanos = clock.getNanos();
+
+        waitUntilDue(retry);
+
+        assertThat(clock.getTimeSince(startNanos).toSeconds()).isEqualTo(expectedWaitSeconds);
+    }
+
+    @Test
+    @ExpectedToFail("Only an attempt shows whether the next replica has the fault too")
+    void aSlowQueryFailsWithinThirtySecondsOfItsFirstFailure() {
+        assertThatThrownBy(() -> repeatFailure(ErrorCode.DISK_FULL, "worker-0", 25))
+                .hasMessage("DISK_FULL");
+
+        assertThat(clock.getTimeSince(0).toSeconds() - 25).isLessThanOrEqualTo(30);
     }
 
     @Test

@@ -38,6 +38,7 @@ import dev.zaffre.transport.SimulatedNetwork;
 import dev.zaffre.transport.SimulatedNetwork.Node;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,9 @@ final class ControlSimulation implements AutoCloseable {
     static final int WORKER_COUNT = 1_000;
     static final int RACK_COUNT = 10;
 
+    /** Each attempt of a query with this scan time ends one worker: a replica in a backup, and otherwise one of the next rack. */
+    static final int CRASHING_SCAN_MILLIS = 333;
+
     /** {@code error} is absent for a query that has its result. */
     record Result(
             Duration elapsedTime, int retryCount, @Nullable ErrorCode error) {}
@@ -67,6 +71,11 @@ final class ControlSimulation implements AutoCloseable {
     private final TableSnapshot tables;
     private final ExecutionServices services;
     private long processCount;
+
+    final List<String> crashedAttemptIds = new ArrayList<>();
+
+    /** How long after its crash a worker starts again. */
+    Duration restartDelay = Duration.ofSeconds(5);
 
     ControlSimulation(long seed) throws IOException {
         Configuration configuration = new Configuration(Map.of());
@@ -121,6 +130,20 @@ final class ControlSimulation implements AutoCloseable {
     void startWorker(int number) {
         String id = formatId(number);
         workersById.put(id, new SimulatedWorker(this, id, network.addNode(id, ++processCount)));
+    }
+
+    /** Returns whether {@code worker} is the one that the attempt ends, and then schedules its restart. */
+    boolean tryCrash(SimulatedWorker worker, String attemptId) {
+        int number = Integer.parseInt(worker.id.substring(1));
+        if (crashedAttemptIds.contains(attemptId)
+                || !(getRoot(attemptId).isBackup() || number == 501 + 11 * crashedAttemptIds.size())) {
+            return false;
+        }
+        clock.schedule(restartDelay, () -> {
+            startWorker(number);
+            getWorker(number).reportCrash(attemptId);
+        });
+        return crashedAttemptIds.add(attemptId);
     }
 
     SimulatedWorker getWorker(int number) {

@@ -18,8 +18,10 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All times are simulated. {@code -Dsimulation.seed_count} repeats each scenario with further seeds. */
 @Tag("slow")
@@ -102,6 +104,110 @@ class ControlSimulationTest {
             assertThat(query.resultNow().error()).isNull();
             assertThat(query.resultNow().retryCount()).isEqualTo(2);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 1", "false, 12", "true, 12"})
+    void aQueryThatCrashesWorkersEndsAtMostThreeIfTheyRestart(boolean isBatch, int restartSeconds) throws IOException {
+        try (ControlSimulation simulation = new ControlSimulation(1)) {
+            simulation.restartDelay = Duration.ofSeconds(restartSeconds);
+
+            assertCrashingQueryEndsAtMostThreeWorkers(simulation, isBatch);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("Only a restarted worker can tell a crash from SIGKILL or a power loss")
+    void aQueryThatCrashesWorkersEndsAtMostThreeIfNoneRestarts() throws IOException {
+        try (ControlSimulation simulation = new ControlSimulation(1)) {
+            simulation.restartDelay = Duration.ofHours(1);
+
+            assertCrashingQueryEndsAtMostThreeWorkers(simulation, /* isBatch= */ true);
+        }
+    }
+
+    private static void assertCrashingQueryEndsAtMostThreeWorkers(ControlSimulation simulation, boolean isBatch) {
+        CompletableFuture<Result> crashing = simulation.submitQuery(0, ControlSimulation.CRASHING_SCAN_MILLIS, isBatch);
+        CompletableFuture<Result> other = simulation.submitQuery(0, BATCH_MILLIS, /* isBatch= */ true);
+
+        simulation.clock.advanceTime(Duration.ofSeconds(30));
+
+        assertThat(simulation.crashedAttemptIds).hasSizeBetween(2, 3);
+        assertThat(crashing.resultNow().error()).isEqualTo(ErrorCode.WORKER_LOST);
+        assertThat(other.resultNow().error()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {12, 60})
+    void queriesThatNeedABrokenLinkWaitForItOrFailWithinThirtySeconds(int outageSeconds) throws IOException {
+        try (ControlSimulation simulation = new ControlSimulation(1)) {
+            // That leaves the only copies of two files at the ends of the link.
+            simulation.getWorker(4).node.kill();
+            simulation.getWorker(11).node.kill();
+            breakLink(simulation, 5, 10, Duration.ofSeconds(outageSeconds));
+            // More than a coordinator runs at a time, so that some only queue.
+            List<CompletableFuture<Result>> affected = IntStream.range(0, 12)
+                    .mapToObj(_ -> simulation.submitQuery(0, 100, /* isBatch= */ true))
+                    .toList();
+
+            simulation.clock.advanceTime(Duration.ofSeconds(25));
+            CompletableFuture<Result> unaffected = simulation.submitQuery(8, DASHBOARD_MILLIS, /* isBatch= */ false);
+            simulation.clock.advanceTime(Duration.ofSeconds(5));
+
+            assertThat(unaffected.resultNow().error()).isNull();
+            assertThat(affected).map(CompletableFuture::resultNow).allSatisfy(result -> {
+                assertThat(result.error()).isEqualTo(outageSeconds < 16 ? null : ErrorCode.WORKER_LOST);
+                assertThat(result.elapsedTime()).isGreaterThan(Duration.ofSeconds(outageSeconds < 16 ? 10 : 16));
+            });
+        }
+    }
+
+    @Test
+    void aLinkThatHasLongBeenBrokenFailsNoQueryThatCanAvoidIt() throws IOException {
+        try (ControlSimulation simulation = new ControlSimulation(1)) {
+            breakLink(simulation, 5, 10, Duration.ofHours(1));
+            CompletableFuture<Result> first = simulation.submitQuery(0, 100, /* isBatch= */ true);
+            simulation.clock.advanceTime(Duration.ofSeconds(3));
+            // The last of these wait for their permits for longer than the limit of a broken link.
+            List<CompletableFuture<Result>> later = IntStream.range(0, 12)
+                    .mapToObj(_ -> simulation.submitQuery(0, 9_000, /* isBatch= */ true))
+                    .toList();
+
+            simulation.clock.advanceTime(Duration.ofSeconds(30));
+
+            assertThat(first.resultNow().error()).isNull();
+            assertThat(first.resultNow().retryCount()).isOne();
+            assertThat(later)
+                    .allMatch(query -> query.resultNow().error() == null
+                            && query.resultNow().retryCount() == 0);
+        }
+    }
+
+    @Test
+    void aQueryReturnsToAWorkerOfAnEarlierFaultInsteadOfNeedingABrokenLink() throws IOException {
+        try (ControlSimulation simulation = new ControlSimulation(1)) {
+            simulation.getWorker(11).node.kill();
+            simulation.getWorker(4).fault = ErrorCode.DISK_FULL;
+            CompletableFuture<Result> query = simulation.submitQuery(0, 1_000, /* isBatch= */ true);
+            simulation.clock.advanceTime(Duration.ofMillis(1_500));
+            simulation.getWorker(4).fault = null;
+            breakLink(simulation, 5, 10, Duration.ofHours(1));
+
+            simulation.clock.advanceTime(Duration.ofSeconds(15));
+
+            assertThat(query.resultNow().error()).isNull();
+        }
+    }
+
+    private static void breakLink(ControlSimulation simulation, int firstNumber, int secondNumber, Duration duration) {
+        SimulatedWorker first = simulation.getWorker(firstNumber);
+        SimulatedWorker second = simulation.getWorker(secondNumber);
+        first.unreachablePeer = second;
+        second.unreachablePeer = first;
+        simulation.clock.schedule(duration, () -> {
+            first.unreachablePeer = null;
+            second.unreachablePeer = null;
+        });
     }
 
     @Test

@@ -77,6 +77,14 @@ final class SimulatedRoot implements RootTask {
         return view.getMembers().get(workerIndex).getId();
     }
 
+    boolean hasTask(String workerId) {
+        return indexesByWorkerId.containsKey(workerId) && workers.get(findIndex(workerId));
+    }
+
+    boolean isBackup() {
+        return primary != null;
+    }
+
     boolean retainsOutputs() {
         return spec.retainsOutputs();
     }

@@ -12,9 +12,11 @@ import dev.zaffre.dispatch.ControlMessages.Start;
 import dev.zaffre.dispatch.ControlMessages.StragglerSearch;
 import dev.zaffre.dispatch.ControlMessages.Usage;
 import dev.zaffre.dispatch.ControlMessages.WorkerIndexes;
+import dev.zaffre.dispatch.CrashReport;
 import dev.zaffre.dispatch.DispatchTree;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.LinkProbe;
 import dev.zaffre.transport.Response;
 import dev.zaffre.transport.SimulatedNetwork.Node;
 import io.netty.buffer.ByteBufUtil;
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedWorker {
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
 
+    private static final Duration LINK_TIMEOUT = Duration.ofSeconds(2);
+
     private record Part(DispatchTree tree, CompletableFuture<Void> scanEnd) {}
 
     final String id;
@@ -42,6 +46,10 @@ final class SimulatedWorker {
     /** The error with which the tasks of every attempt end. */
     @Nullable
     ErrorCode fault;
+
+    /** An attempt with tasks on both workers fails after {@link #LINK_TIMEOUT}. */
+    @Nullable
+    SimulatedWorker unreachablePeer;
 
     SimulatedWorker(ControlSimulation simulation, String id, Node node) {
         this.simulation = simulation;
@@ -65,7 +73,16 @@ final class SimulatedWorker {
         node.registerHandler(
                 ControlMessages.FIND_STRAGGLERS,
                 (_, search, _) -> findStragglers(search).thenApply(indexes -> Response.of(new WorkerIndexes(indexes))));
+        node.registerSyncHandler(
+                LinkProbe.PROBE_LINK,
+                (_, address) ->
+                        new LinkProbe.Result(unreachablePeer == null || !unreachablePeer.id.equals(address.host())));
         joinCoordinator();
+    }
+
+    /** Sends what a new process finds in the crash log of its predecessor. */
+    void reportCrash(String attemptId) {
+        var _ = coordinator.call(CrashReport.REQUEST, new CrashReport(attemptId), ControlMessages.CALL_TIMEOUT);
     }
 
     boolean isIdle() {
@@ -114,11 +131,25 @@ final class SimulatedWorker {
                 index -> connect(simulation.getWorker(root.getWorkerId(index))));
         Part part = new Part(tree, new CompletableFuture<>());
         partsByAttemptId.put(start.attemptId(), part);
-        node.runAfter(root.startWorker(ownIndex), () -> {
+        Duration scanTime = root.startWorker(ownIndex);
+        node.runAfter(scanTime, () -> {
             if (!partsByAttemptId.containsKey(start.attemptId())) {
                 return;
             }
-            if (fault != null) {
+            SimulatedWorker peer = unreachablePeer;
+            if (scanTime.toMillis() == ControlSimulation.CRASHING_SCAN_MILLIS
+                    && simulation.tryCrash(this, start.attemptId())) {
+                node.kill();
+            } else if (peer != null && root.hasTask(peer.id)) {
+                Failure failure = new Failure(
+                        start.attemptId(),
+                        ownIndex,
+                        ErrorCode.WORKER_LOST,
+                        "No response",
+                        new NodeAddress(peer.id, 1),
+                        false);
+                node.runAfter(LINK_TIMEOUT, () -> coordinator.send(ControlMessages.FAILURE, failure));
+            } else if (fault != null) {
                 reportFailure(start, ownIndex, new ZaffreException(fault, "Simulated on " + id));
             } else {
                 part.scanEnd().complete(null);

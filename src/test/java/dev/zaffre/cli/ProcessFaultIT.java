@@ -1,0 +1,111 @@
+package dev.zaffre.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import dev.zaffre.cli.cluster.ClusterState;
+import dev.zaffre.cli.cluster.NodeEntry;
+import dev.zaffre.cli.cluster.Role;
+import dev.zaffre.client.Query;
+import dev.zaffre.client.QueryRequest;
+import dev.zaffre.testing.DuckDb;
+import dev.zaffre.testing.Polling;
+import dev.zaffre.testing.ProcessCluster;
+import dev.zaffre.testing.QueryRows;
+import dev.zaffre.testing.ZaffreCommand;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Faults that only a real process can have. */
+class ProcessFaultIT {
+    private static final int FILE_COUNT = 24;
+    private static final int ROWS_PER_FILE = 100_000;
+
+    @TempDir
+    Path root;
+
+    private ProcessCluster cluster;
+    private ClusterState state;
+
+    @BeforeEach
+    void startCluster() throws Exception {
+        for (int index = 0; index < FILE_COUNT; index++) {
+            DuckDb.writeParquet(
+                    root.resolve("data/t/" + index + ".parquet"),
+                    "SELECT range + %d AS x FROM range(%d)".formatted(index, ROWS_PER_FILE));
+        }
+        cluster = ProcessCluster.startWithoutSimulator(
+                root.resolve("data"), root.resolve("state"), "--workers=3", "--replicas=3", "--set=node.cpu_count=1");
+        state = ClusterState.read(root.resolve("state"));
+    }
+
+    @AfterEach
+    void stopCluster() throws Exception {
+        cluster.stop();
+    }
+
+    @Test
+    void aSoleCoordinatorRefusesNoStatementAfterALongPause() throws Exception {
+        long pid = state.getNodes(Role.COORDINATOR).getFirst().pid();
+        sendSignal("STOP", pid);
+        Thread.sleep(Duration.ofSeconds(12));
+        sendSignal("CONT", pid);
+
+        assertThat(QueryRows.fetchCount(cluster.getClient(), "SELECT count(x + 1) FROM t"))
+                .isEqualTo(FILE_COUNT * ROWS_PER_FILE);
+    }
+
+    @Test
+    void aQueryInWhoseTasksTwoWorkersHaveCrashedIsNotRetriedAgain() throws Exception {
+        List<NodeEntry> workers = state.getNodes(Role.WORKER);
+        String endlessSql = "SELECT max(md5(repeat(CAST(x AS VARCHAR), 100000))) FROM t";
+        try (Query query = cluster.getClient().submit(QueryRequest.of(endlessSql))) {
+            for (NodeEntry worker : workers.subList(0, 2)) {
+                sendSignal("SEGV", waitForRunningExecutionThread(worker));
+                ProcessHandle.of(worker.pid())
+                        .ifPresent(process -> process.onExit().join());
+                cluster.restartNode(worker);
+                assertThat(Path.of(worker.directory(), "last-crash.log")).exists();
+            }
+            sendSignal("KILL", waitForRunningExecutionThread(workers.getLast()));
+
+            assertThatThrownBy(() -> QueryRows.appendPage(query, new ArrayList<>(), 1))
+                    .hasMessageContaining("worker-0 and worker-1 have crashed in tasks of this query");
+        }
+        assertThat(QueryRows.fetchCount(cluster.getClient(), "SELECT count(x + 1) FROM t"))
+                .isEqualTo(FILE_COUNT * ROWS_PER_FILE);
+    }
+
+    private static long waitForRunningExecutionThread(NodeEntry worker) {
+        List<Long> threadIds = new ArrayList<>();
+        Polling.waitUntil(worker.id() + " runs a task", () -> {
+            try {
+                for (Path thread : MoreFiles.listFiles(Path.of("/proc/" + worker.pid() + "/task"))) {
+                    if (Files.readString(thread.resolve("stat")).contains("(execution-0 att) R")) {
+                        threadIds.add(Long.parseLong(thread.getFileName().toString()));
+                    }
+                }
+            } catch (IOException _) {
+                // A thread has ended since the listing.
+            }
+            return !threadIds.isEmpty();
+        });
+        return threadIds.getFirst();
+    }
+
+    /** Linux delivers a signal for the id of a running thread to that thread. */
+    private static void sendSignal(String name, long id) throws Exception {
+        ZaffreCommand.runProgram(List.of("kill", "-" + name, Long.toString(id)), Map.of())
+                .assertSuccess();
+    }
+}
