@@ -40,6 +40,8 @@ final class DemoCommand implements Callable<Integer> {
     private static final int CPU_COUNT = Runtime.getRuntime().availableProcessors();
     /** The full load is meant for this many cores; a smaller machine gets a share of it. */
     private static final double FULL_LOAD_CPU_COUNT = 16;
+    /** That of {@code bench steady}. A shorter period would multiply the rate of the analysts' queries. */
+    private static final Duration ANALYST_PERIOD = Duration.ofSeconds(60);
 
     @Option(names = "--duration", paramLabel = "DURATION", defaultValue = "15s", description = "The measured period.")
     Duration duration;
@@ -107,8 +109,8 @@ final class DemoCommand implements Callable<Integer> {
                 SEED,
                 80 * scale,
                 scale,
-                duration,
-                duration,
+                ANALYST_PERIOD,
+                ANALYST_PERIOD,
                 1,
                 Map.of(),
                 Duration.ofMinutes(2),
