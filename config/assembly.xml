@@ -32,5 +32,9 @@
         <include>lib/*.jar</include>
       </includes>
     </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/client/target/lib</directory>
+      <outputDirectory>client</outputDirectory>
+    </fileSet>
   </fileSets>
 </assembly>

@@ -1,4 +1,4 @@
-// Reads a result with Zaffre's Java client. Usage: java -cp 'lib/*' ClientQuery.java [http://HOST:PORT ...]
+// Reads a result with Zaffre's Java client. Usage: java -cp 'client/*' ClientQuery.java [http://HOST:PORT ...]
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.zaffre.client.ClientSecurity;
 import dev.zaffre.client.JsonRowsDecoder;

@@ -1,7 +1,6 @@
 package dev.zaffre.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.zaffre.common.Json;
 import java.io.IOException;
 import java.io.InputStream;
 
@@ -14,6 +13,6 @@ public final class JsonRowsDecoder implements PageDecoder<JsonNode> {
 
     @Override
     public JsonNode decode(InputStream body) throws IOException {
-        return Json.TEXT.readTree(body).required("rows");
+        return HttpConnections.JSON.readTree(body).required("rows");
     }
 }

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.Json;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -73,7 +72,7 @@ public final class ZaffreClient implements AutoCloseable {
      * is lost is repeated, and gets the same query; for a write, that is COMMIT_UNKNOWN instead.
      */
     public Query submit(QueryRequest request) throws IOException {
-        byte[] body = Json.TEXT.writeValueAsBytes(request);
+        byte[] body = HttpConnections.JSON.writeValueAsBytes(request);
         String idempotencyKey = UUID.randomUUID().toString();
         ZaffreException refusal = null;
         IOException connectionFailure = null;

@@ -3,7 +3,6 @@ package dev.zaffre.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
 import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.Json;
 import dev.zaffre.common.ZaffreException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -99,7 +98,7 @@ public final class Query implements AutoCloseable {
     private <T> Optional<Page<T>> requestPage(FetchRequest request, PageDecoder<T> decoder) throws IOException {
         JsonNode page = firstPage.getAndSet(null);
         if (page != null && isFirstPage(request) && decoder.getFormat() == PageFormat.JSON) {
-            T content = decoder.decode(new ByteArrayInputStream(Json.TEXT.writeValueAsBytes(page)));
+            T content = decoder.decode(new ByteArrayInputStream(HttpConnections.JSON.writeValueAsBytes(page)));
             return Optional.of(new Page<>(
                     page.path("rows").size(), page.path("end_of_results").asBoolean(), content));
         }

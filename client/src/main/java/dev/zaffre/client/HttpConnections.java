@@ -1,11 +1,13 @@
 package dev.zaffre.client;
 
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Suppliers;
 import dev.zaffre.common.Certificates;
 import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.Json;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -40,6 +42,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A pool of blocking keep-alive connections, which turns the API's error responses into exceptions. */
 final class HttpConnections implements AutoCloseable {
+    /** It writes only the components of a request's record. */
+    static final ObjectMapper JSON = new ObjectMapper()
+            .setVisibility(PropertyAccessor.GETTER, Visibility.NONE)
+            .setVisibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
+            .setVisibility(PropertyAccessor.FIELD, Visibility.ANY);
+
     private static final int ATTEMPT_COUNT = 3;
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final Timeout CONNECT_TIMEOUT = Timeout.ofSeconds(5);
@@ -105,7 +113,7 @@ final class HttpConnections implements AutoCloseable {
     }
 
     static JsonNode readJson(ClassicHttpResponse response) throws IOException {
-        return Json.TEXT.readTree(response.getEntity().getContent());
+        return JSON.readTree(response.getEntity().getContent());
     }
 
     @Override
@@ -136,7 +144,7 @@ final class HttpConnections implements AutoCloseable {
                 request.getAuthority() + " answered " + request.getPath() + " with HTTP status " + response.getCode();
         byte[] body = response.getEntity() == null ? new byte[0] : EntityUtils.toByteArray(response.getEntity());
         try {
-            JsonNode error = Json.TEXT.readTree(body).path("error");
+            JsonNode error = JSON.readTree(body).path("error");
             ErrorCode code = Stream.of(ErrorCode.values())
                     .filter(candidate ->
                             candidate.name().equals(error.path("code").asText()))

@@ -3,7 +3,6 @@ package dev.zaffre.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.CountingInputStream;
-import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
@@ -13,6 +12,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 
@@ -21,6 +22,12 @@ import java.util.concurrent.FutureTask;
  * depends on the page size only. One thread reads, and any thread may close it.
  */
 public final class ResultReader<T> implements AutoCloseable {
+    private static final Executor EXECUTOR = Executors.newCachedThreadPool(Thread.ofPlatform()
+            .name("zaffre-fetch-", 0)
+            .daemon()
+            .inheritInheritableThreadLocals(false)
+            .factory());
+
     private static final int PARALLELISM = 4;
     private static final int MAX_SUBMISSION_COUNT = 3;
     private static final long FIRST_PAGE_ROW_COUNT = 1000;
@@ -119,7 +126,7 @@ public final class ResultReader<T> implements AutoCloseable {
             Query fetchedQuery = query;
             FutureTask<Page<Measured<T>>> page = new FutureTask<>(() -> fetchedQuery.fetchPage(fetch, decoder));
             pendingFetches.add(new PendingFetch<>(fetch, page));
-            BlockingTasks.start(page);
+            EXECUTOR.execute(page);
         }
     }
 
@@ -167,7 +174,7 @@ public final class ResultReader<T> implements AutoCloseable {
 
     /** Deletes a query in the background, since its coordinator may not answer. Otherwise the query expires. */
     private static void abandonQuery(Query lostQuery) {
-        BlockingTasks.start(new FutureTask<>(() -> {
+        EXECUTOR.execute(new FutureTask<>(() -> {
             lostQuery.close();
             return lostQuery;
         }));
