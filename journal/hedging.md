@@ -53,6 +53,21 @@ The cause is not known.
 
 The detector of [large clusters](large-clusters.md), which needed a sixfold slowdown, is removed.
 
+## Wide queries
+
+The rule "three times the median tail" suits a few workers, whose median attempt has no straggler. Among 300, the median tail is already that of a straggler, so backups came too late, and a budget of 5% of the attempts
+ignored that a backup starts on about 40 of those workers. A relay that did not respond also cost a second delay before it was replaced.
+
+`AttemptRaceTest` simulates 600 queries on 300 workers with the real layouts. A scan takes 8 ms at the median, and one in a hundred 50 ms, both log-normal. **This is a model:** its replicas are as fast as the primaries, and a backup costs the others nothing.
+
+| policy, cumulative | p50 / p90 / p99, ms | backups |
+| --- | --- | --- |
+| Before | 107 / 305 / 592 | 25 |
+| A relay has half of the delay to name its stragglers | 100 / 268 / 446 | 41 |
+| An attempt earns a hedge's share for every 32 workers, and the factor of the tail falls from 3 to 1 at 96 workers | 74 / 86 / 160 | 396 |
+
+A child that is the only worker of its row with tasks is no longer asked for its stragglers, which saves that wait in narrow queries on large clusters. The simulation does not model it.
+
 ## Fixed costs
 
 Profiles at 200 dashboards/s on eight workers are flat. On a worker, starting an attempt is 20%: creating operators 7,

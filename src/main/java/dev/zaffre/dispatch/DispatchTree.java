@@ -34,8 +34,8 @@ public final class DispatchTree {
     public static final RequestType<AttemptId, Usage> DIRECT_RELEASE =
             new RequestType<>("control.direct_release", AttemptId.class, Usage.class);
 
-    /** A worker that is responsible for {@code range}, which is at {@code depth}. */
-    public record Child(int workerIndex, Range range, int depth, Connection connection) {}
+    /** A worker that is responsible for {@code range}, which is at {@code depth}. A leaf is the only worker in it that has tasks. */
+    public record Child(int workerIndex, Range range, int depth, boolean isLeaf, Connection connection) {}
 
     /** Is told about a child that could not start. */
     @FunctionalInterface
@@ -70,7 +70,8 @@ public final class DispatchTree {
                 if (range.contains(firstIndex) && !range.contains(ownIndex)) {
                     int nextIndex = workers.nextSetBit(relays.applyAsInt(range));
                     int index = range.contains(nextIndex) ? nextIndex : firstIndex;
-                    children.add(new Child(index, range, depth + 1, connections.apply(index)));
+                    boolean isLeaf = !range.contains(workers.nextSetBit(firstIndex + 1));
+                    children.add(new Child(index, range, depth + 1, isLeaf, connections.apply(index)));
                 }
             }
         }
@@ -114,7 +115,7 @@ public final class DispatchTree {
         StragglerSearch search = new StragglerSearch(start.attemptId(), timeout.toNanos(), checksStreams);
         return uniteWorkers(children.stream()
                 .filter(child -> checksStreams || !acknowledgedChildren.contains(child))
-                .map(child -> child.range().size() == 1 && !checksStreams
+                .map(child -> child.isLeaf() && !checksStreams
                         ? CompletableFuture.completedFuture(Set.of(child.workerIndex()))
                         : child.connection()
                                 .call(ControlMessages.FIND_STRAGGLERS, search, timeout)

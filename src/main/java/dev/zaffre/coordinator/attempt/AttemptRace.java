@@ -126,7 +126,7 @@ final class AttemptRace {
             state = State.AWAITING_COMMIT;
         } else if (requireNonNull(hedging).hasBudget()) {
             state = State.FINDING_STRAGGLERS;
-            cluster.findStragglers(Duration.ofNanos(delayNanos));
+            cluster.findStragglers(Duration.ofNanos(Math.max(HedgePolicy.MIN_DELAY_NANOS, delayNanos / 2)));
         } else {
             awaitNextDeadline();
         }
@@ -173,7 +173,10 @@ final class AttemptRace {
     private void handleQuorum() {
         if (state == State.AWAITING_QUORUM) {
             quorumNanos = clock.getAsLong();
-            delayNanos = requireNonNull(hedging).computeDelayNanos(quorumNanos - startNanos);
+            delayNanos = requireNonNull(hedging)
+                    .computeDelayNanos(
+                            quorumNanos - startNanos,
+                            cluster.getWorkers(PRIMARY).cardinality());
             deadlineNanos = quorumNanos + delayNanos;
             state = State.AWAITING_DEADLINE;
         }

@@ -9,13 +9,19 @@ import java.util.concurrent.TimeUnit;
 
 /** Decides when an attempt is late, and bounds the share of attempts that are hedged. Thread-safe. */
 final class HedgePolicy {
-    private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** The tail that is assumed for a shape without history. */
     private static final long INITIAL_TAIL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
     /** An attempt is late when its tail is this many times the median of its shape. */
     private static final int LATE_TAIL_FACTOR = 3;
+
+    /**
+     * About the most workers that a backup for one straggler starts on. A wider attempt earns more hedges, and is late sooner,
+     * because its median tail is already that of a straggler; journal/hedging.md.
+     */
+    private static final double BACKUP_WORKER_COUNT = 32;
 
     private static final int TAIL_SAMPLE_COUNT = 31;
     private static final int MAX_SHAPE_COUNT = 4096;
@@ -42,9 +48,13 @@ final class HedgePolicy {
     }
 
     /** Counts an attempt toward the budget. {@code shapeKey} is equal for plans that differ only in their literals. */
-    Shape recordAttempt(int shapeKey) {
-        addTokens(tokensPerAttempt);
+    Shape recordAttempt(int shapeKey, int workerCount) {
+        addTokens(tokensPerAttempt * computeCostInBackups(workerCount));
         return shapesByKey.getUnchecked(shapeKey);
+    }
+
+    private static double computeCostInBackups(int workerCount) {
+        return Math.max(1, workerCount / BACKUP_WORKER_COUNT);
     }
 
     private synchronized void addTokens(double addedCount) {
@@ -64,8 +74,10 @@ final class HedgePolicy {
         private long sampleCount;
 
         /** Returns the tail after which to hedge an attempt that took {@code quorumNanos} to reach its quorum. */
-        long computeDelayNanos(long quorumNanos) {
-            long delayNanos = Math.max(MIN_DELAY_NANOS, quorumNanos / 2 + LATE_TAIL_FACTOR * computeMedianTail());
+        long computeDelayNanos(long quorumNanos, int workerCount) {
+            double tailFactor = Math.max(1, LATE_TAIL_FACTOR / computeCostInBackups(workerCount));
+            double delayNanos =
+                    Math.max(MIN_DELAY_NANOS, quorumNanos / 2.0 + tailFactor * (double) computeMedianTail());
             double usedShare = 1 - getTokenCount() / MAX_TOKEN_COUNT;
             return (long) (delayNanos * Math.pow(MAX_DELAY_FACTOR, usedShare * usedShare));
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.Example;
@@ -114,7 +115,7 @@ class AttemptRaceTest {
         SimulatedCluster cluster = new SimulatedCluster(new Random(5), 8);
         // A backup replays the outputs of this run.
         assertThat(cluster.runRace(new HedgePolicy(5))).isInstanceOf(AttemptOutcome.Completed.class);
-        AttemptRace race = new AttemptRace(cluster, cluster.retries, new HedgePolicy(5).recordAttempt(0), () -> 0);
+        AttemptRace race = new AttemptRace(cluster, cluster.retries, new HedgePolicy(5).recordAttempt(0, 8), () -> 0);
         race.forceBackup(0);
         ZaffreException brokenLink = new ZaffreException(ErrorCode.WORKER_LOST, "no response");
 
@@ -142,6 +143,32 @@ class AttemptRaceTest {
     }
 
     @Example
+    void aWideQueryIsHedgedAlthoughMostOfItsAttemptsHaveAStraggler() {
+        Random random = new Random(6);
+        HedgePolicy policy = new HedgePolicy(5);
+        long[] latencies = new long[300];
+        int backupCount = 0;
+        for (int query = 0; query < latencies.length; query++) {
+            SimulatedCluster cluster = SimulatedCluster.createWithGather(random, 300);
+            for (int worker = 0; worker < 300; worker++) {
+                double medianMillis = random.nextInt(100) == 0 ? 50 : 8;
+                double deviation = medianMillis > 8 ? 1 : 0.5;
+                cluster.stallWorker(
+                        worker, 0, (long) (medianMillis * MILLISECOND * Math.exp(deviation * random.nextGaussian())));
+            }
+            assertThat(cluster.runRace(policy)).isInstanceOf(AttemptOutcome.Completed.class);
+            cluster.assertEveryRowOnce();
+            latencies[query] = cluster.getNanos() / MILLISECOND;
+            backupCount += cluster.countBackups();
+        }
+        Arrays.sort(latencies);
+
+        // The slowest worker of a query has a p99 of about 700 ms.
+        assertThat(latencies[latencies.length * 99 / 100]).isLessThan(250);
+        assertThat(backupCount).isLessThan(latencies.length);
+    }
+
+    @Example
     void exceedingALimitIsFinalOnlyWithoutABackup() {
         assertThat(exceedLimit(/* hasBackup= */ false)).isEqualTo(ErrorCode.MEMORY_LIMIT_EXCEEDED);
         assertThat(exceedLimit(/* hasBackup= */ true)).isEqualTo(ErrorCode.BUSY);
@@ -152,7 +179,7 @@ class AttemptRaceTest {
         // A backup replays the outputs of this run.
         assertThat(cluster.runRace(new HedgePolicy(5))).isInstanceOf(AttemptOutcome.Completed.class);
         AttemptRace race = new AttemptRace(
-                cluster, SimulatedCluster.createRetryBudget(), new HedgePolicy(5).recordAttempt(0), () -> 0);
+                cluster, SimulatedCluster.createRetryBudget(), new HedgePolicy(5).recordAttempt(0, 8), () -> 0);
         if (hasBackup) {
             race.forceBackup(0);
         }

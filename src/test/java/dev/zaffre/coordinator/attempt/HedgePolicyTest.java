@@ -10,7 +10,7 @@ class HedgePolicyTest {
         HedgePolicy policy = new HedgePolicy(5);
         int backupCount = 0;
         for (int attempt = 0; attempt < 1_000; attempt++) {
-            HedgePolicy.Shape shape = policy.recordAttempt(0);
+            HedgePolicy.Shape shape = policy.recordAttempt(0, 8);
             if (shape.hasBudget()) {
                 shape.chargeHedge();
                 backupCount++;

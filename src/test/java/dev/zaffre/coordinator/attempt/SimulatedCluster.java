@@ -44,6 +44,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Workers and a network on a simulated clock, which run the real layouts of an {@link AttemptRace}. Each execution of a
@@ -79,11 +80,33 @@ final class SimulatedCluster implements AttemptRace.Cluster {
     private List<Row> result;
 
     SimulatedCluster(Random random, int workerCount) {
+        this(random, workerCount, createRandomSpec(random, workerCount));
+    }
+
+    private SimulatedCluster(Random random, int workerCount, LayoutSpec spec) {
         this.random = random;
         this.workerCount = workerCount;
         stallStarts = new long[workerCount];
         stallEnds = new long[workerCount];
-        layout = new TaskLayout(createRandomSpec());
+        layout = new TaskLayout(spec);
+    }
+
+    /** Returns a cluster whose query gathers the rows of all workers through a tree with the default fan-in. */
+    static SimulatedCluster createWithGather(Random random, int workerCount) {
+        LayoutSpec spec = Stream.generate(() -> createRandomSpec(random, workerCount))
+                .filter(candidate -> candidate.fragments().size() == 2)
+                .findFirst()
+                .orElseThrow();
+        return new SimulatedCluster(
+                random,
+                workerCount,
+                new LayoutSpec(
+                        spec.fragments(),
+                        spec.scansByFragment(),
+                        Map.of(),
+                        spec.workers(),
+                        new LayoutSpec.Limits(32, 64, 1_000),
+                        spec.seed()));
     }
 
     static RetryBudget createRetryBudget() {
@@ -116,7 +139,7 @@ final class SimulatedCluster implements AttemptRace.Cluster {
 
     /** Returns the outcome; null if the race would wait forever. */
     AttemptOutcome runRace(HedgePolicy policy) {
-        race = new AttemptRace(this, retries, policy.recordAttempt(0), this::getNanos);
+        race = new AttemptRace(this, retries, policy.recordAttempt(0, workerCount), this::getNanos);
         startAttempt(layout, Set.of());
         while (race.getOutcome() == null) {
             long timeoutNanos = nowNanos + Math.min(NEVER, race.getTimeoutNanos());
@@ -258,7 +281,7 @@ final class SimulatedCluster implements AttemptRace.Cluster {
     }
 
     /** Returns a scan, up to two shuffles or single tasks, and a root, on a flat cluster or a tree. */
-    private LayoutSpec createRandomSpec() {
+    private static LayoutSpec createRandomSpec(Random random, int workerCount) {
         List<Fragment> fragments = new ArrayList<>();
         PlanNode combiner = new PlanNode.RemoteSource(List.of(), List.of());
         PlanNode source = new PlanNode.Scan("t", "v", List.of(), null, List.of());
