@@ -41,6 +41,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Broadcast images](broadcast.md)
 - [Distributing images to 1,000 workers](broadcast-distribution.md)
 - [Dimension changes and restarts](dimension-changes.md)
+- [Images borrow from the column cache](image-memory.md)
 - [Joins as cached columns of the scan](join-index.md)
 - [Skipping blocks by a joined column](joined-column-summaries.md)
 - [Joins of two large inputs](partitioned-joins.md)
@@ -66,6 +67,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Table metadata and replicas at 1,000 workers](table-metadata.md)
 - [Metadata at 60 TB](metadata-at-60-tb.md)
 - [Replica count and racks](racks.md)
+- [Verifying files in the background](scrubbing.md)
 - [Writing and changing layouts by partition](layouts-by-partition.md)
 - [Coverage of materialized views](view-coverage.md)
 - [Answering queries from materialized views](view-rewriting.md)
@@ -99,6 +101,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [The coordinator's fixed cost of a query](coordinator-cost.md)
 - [Where the slowest dashboard queries wait](dashboard-tail.md)
 - [JIT compiler cost](jit.md)
+- [Short queries on one-core workers](one-core-workers.md)
 - [Cold start](cold-start.md)
 - [Overload and cold starts](interactive-overload.md)
 
@@ -143,6 +146,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [30, 300 and 1,000 machines, before segments and hedging](thousand-machines.md)
 - [100 machines, with segments and hedging](hundred-machines.md)
 - [30 machines at a tenth of the real density](thirty-machines.md)
+- [300 machines at the real density](dense-test.md)
 - [Soaks](soak.md)
 
 ## Tests and audits

@@ -55,3 +55,34 @@ stored format 3 is a rewrite of one file in the same rounds, newest first.
 
 Types merge only where no value changes. Integers and DOUBLE meet whenever pandas has seen a missing value, so they merge if the
 verified bounds are within 2^53. DECIMAL with DOUBLE, and DATE with TIMESTAMP, are conflicts.
+
+## The classes of a table change at cluster version 10
+
+The catalog is a map of named entries, replicated by Raft (`consensus`). A change logs `Begin` before it stores a file, and then
+one `Commit` of all its entries, which every voter validates against the writes since the version that it read. Coordinators
+receive only the changed entries. `table/transaction` decodes them by `EntryKind`, so a new kind of object needs no change to the
+log. `table/migration` reads the earlier stored formats. Nothing else writes the catalog: `cluster start` is a client of the
+running cluster.
+
+`table/load` decides what a command loads. `SourceScanner` lists and hashes files on the node that has them, `AppendPlanner`
+compares them with the table's `LoadHistory`, and a `SourceWriter` stores the selected ones. The commit gives each a *source
+number*, and plans again if the table has changed. Each data file has a `Lineage`, a superset of the numbers with rows in it; a
+rewrite takes the union of its inputs, and a delete adds the lineages of the files that lost rows to the history. So a source is
+intact, gone, or ambiguous. The history is a buffered trie of blobs beside the manifest, which only loads read.
+
+A [write](../docs/writes.md) is cut into units (`DistributedWrite`), each a plan that ends in `TableWrite`. Its source is a query,
+stored files (`FileScan`) or byte ranges of external files (`ExternalScan`, behind `ExternalStore`). Writers store files under
+random ids and emit descriptors. The coordinator replicates the files of each unit's one successful attempt, and commits them all
+in one catalog change; the garbage collector deletes the rest. `sql/write` plans the statements, `table/write` the units, and
+`coordinator/write` runs them on the engine.
+
+A SQL statement stores its files and leaves an `Operation`, a function from the tables to a catalog update, in its session's
+`WriteTransaction`. Later statements read a `CatalogDraft`: the latest tables with those operations applied, pinned like any
+proposed version. The commit applies them once more, and each throws if what it relies on has changed. A statement without a
+session is a transaction of one operation. `Definitions` has the rules for schemas, views and names. Rows have no identity, so
+`RowChangePlanner` selects them by value, and `KeyedRewrite` joins each file with the stored keys. See
+[the journal](transactions.md).
+
+`table/backup` pins one catalog version and writes its entries as text, whatever their kind. The workers copy the files, which are
+named by their content. A restore places them anew, and is one change. `ClusterVersions` is the range of protocols and formats
+that a build supports, and `ClusterUpgrade` keeps the cluster's version in the catalog.

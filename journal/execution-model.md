@@ -86,3 +86,40 @@ A large `ORDER BY` is partitioned by ranges from a sample. If its first key is a
 consecutive plans. `RangeSchedule` starts each when its client is about to need it, or else in its turn of the `BandwidthBudget`.
 A small limit first runs as `LimitTrials` on the files that sort first. [Limits and large sorts](../docs/layouts.md#small-limits)
 has the rules.
+
+## From SQL to tasks at cluster version 10
+
+`sql/parser` is the only code that reads SQL text: a recursive-descent parser with PostgreSQL's precedence, which produces the
+records of `sql/ast`. `sql/system` supplies `pg_catalog`, `information_schema` and the session parameters to the binder. Each
+protocol builds the same session record for each statement.
+
+`sql.function` holds the type rules. One `FunctionBinder` for each statement turns operators, functions and casts into the
+engine's primitives, and inserts the session's zone and times as literals, so workers have no session. `NUMERIC` and `INTERVAL`
+have 128-bit forms that sort as integers, so sorts, joins, exchanges and segments treat them as wide decimals.
+
+`sql/view` analyzes the definitions of [materialized views](../docs/views.md), and runs before the optimizer: it replaces the
+tables below an aggregation by a scan of a view's states, united with the fact rows that the view does not cover. A view's name
+expands to its definition, which is then answered in the same way.
+
+1. `QueryRegistry` takes the request. `DistributedEngine` pins the current table versions, and `QueryPlanner` returns a
+   `QueryPlan`: a tree of fragments. A fragment is a chain of steps, because the build side of a join is an image and every other
+   input is an exchange; the two sides of a partitioned join share one. The spool admits the query or answers `BUSY`.
+2. `PlanExecution` gets the plan's images from `ImageDirectory`, which builds the missing ones by running plans of its own. Each
+   string column of a large table has its own builder, and shared sections travel compressed. A worker that lacks a section of an
+   image pulls half of it through each of two trees of workers. No worker has children in both, so each sends one copy at most.
+   [Dimensions](../docs/storage.md#images) covers table changes and restarts.
+3. `AttemptPlanner` prunes each scan by the bounds of manifest parts and files, decides which workers scan, and writes a
+   `LayoutSpec` with the remaining ranges of splits. `Attempt` sends it, the same bytes for all, down the `DispatchTree`.
+4. Each node derives the same `TaskLayout` from it and starts its own tasks. An execution thread does that, ahead of all tasks,
+   and reuses the decoded records that the plan shares with earlier ones (`RecordCache`). A worker picks its splits from those
+   ranges, and prunes them by their own statistics. A split goes to the same holder in every query, so it is cached once, and so
+   do all files of a hash bucket. A worker reserves the minimum memory of its tasks at once or rejects them all; the coordinator
+   then starts a [backup](../docs/architecture.md#backup-attempts) or tries again.
+5. When the root task has every end marker, and the markers account for each split exactly once, the query is `SPOOLED`. A marker
+   holds a count and a 64-bit fingerprint of split ids for each scan (`SplitSet`); only a satisfied limit excuses the scans below
+   it. A worker frees a query's memory when its own tasks end, without waiting for the client or the coordinator, except for the
+   output that it retains for backups.
+
+`plan/access` decides what a user may do, from the roles and grants of the statement's pinned catalog. The binder asks it for each
+relation and column that the text names, before any rewrite, so the choice of a view or a plan cannot change the decision. Arrays,
+JSON and `TIME` are variants of `VARCHAR` that hold PostgreSQL's text form, so only their functions and `Unnest` know them.

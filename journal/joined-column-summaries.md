@@ -67,3 +67,28 @@ the images were loaded. One run each; both builds gave the same row counts and f
 
 Later queries took 0.6 to 1.0 s before and 0.8 to 1.0 s after, when the compiler was still busy: their rows are probed instead of read from a join index.
 Summarizing took 6.3 s of the worker's CPU, or 56 ns for each row and replica.
+
+## The rules and the bytes read before background summaries
+
+In a table that is [ordered by a dimension's column](../docs/layouts.md#properties), a filter on that column leaves few blocks.
+The order is only a hint: a block is skipped only if none of its values, under the dimension version that the query reads, passes
+the filter. That works for comparisons with literals, `IN` and `IS [NOT] NULL`, on integers, decimals of up to 18 digits, dates,
+timestamps and strings with few values.
+
+When a worker stores a joined column whose equal values are adjacent, it also stores two *summaries* of the split in `derived/`:
+the distinct values of that column in each block, and the distinct rows of the dimension in each block. After a change of the
+dimension, the first query of a split computes the former from the latter. It reads none of the table's keys.
+
+Measured on 42M sales in files of 1M rows, ordered by the 400 subcategories of 12M products, with empty caches. The query selects
+one subcategory.
+
+| state of the split | bytes read from disk for each of its rows |
+| --- | --- |
+| Never queried on this worker, so that its keys are read once | 4.4 |
+| Summarized | 0.2 |
+| 1% of the products have changed their subcategory: the first query; later ones | 2.05; 1.05 to 1.6 |
+
+- Each row whose product has changed costs the read of one more block. To restore the order,
+  [repeat the table's `ALTER TABLE SET`](../docs/layouts.md#changing-a-layout).
+- If a change adds or deletes keys of the dimension, the blocks with an unmatched or deleted key are read by every query. If those
+  are over a quarter of a split, it is summarized again from its keys.

@@ -89,7 +89,7 @@ One worker with 4 GB, files in the page cache. The first two rows are from an ov
 | Strings, up to 16,384 distinct in a chunk | A sorted dictionary and bit-packed indexes |
 | Other strings | LZ4 for each block, which is decompressed when one of its rows is read |
 
-comparisons with literals, `IN`, `IS [NOT] NULL`, `AND` and `OR`. A coordinator has the statistics of each file and of a sample of
+A coordinator has the statistics of each file and of a sample of
 the splits. It [prunes by them first](../docs/storage.md#pruning), so a worker reads only the indexes of the remaining files, and
 it estimates the rows of a scan from them. The sample has about 8,192 splits, and fewer above 24 columns, down to 32.
 
