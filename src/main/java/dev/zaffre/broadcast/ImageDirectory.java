@@ -59,6 +59,9 @@ public final class ImageDirectory {
         transport.registerSyncHandler(
                 ImagePrefetcher.LIST_ACTIVE_SECTIONS,
                 (_, _) -> new ImagePrefetcher.ActiveSections(preparer.listActiveSections()));
+        transport.registerSyncHandler(
+                ImagePrefetcher.LIST_RECURRING_SECTIONS,
+                (_, _) -> new ImagePrefetcher.ActiveSections(preparer.listRecurringSections()));
         new RouteServer(
                         () -> liveWorkers.get().stream()
                                 .map(LiveWorker::address)

@@ -14,13 +14,14 @@ import dev.zaffre.plan.ImageSpec.TableImage;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.transport.Empty;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,11 @@ final class ImagePreparer {
     /** A starting worker loads the columns that were used within this time. */
     private static final Duration ACTIVE_TIME = Duration.ofSeconds(30);
 
+    /** Every worker keeps a column that has been used this often, without a pause of {@link #RECURRENCE_TIME}. */
+    static final int MIN_RECURRING_USE_COUNT = 10;
+
+    private static final Duration RECURRENCE_TIME = Duration.ofMinutes(5);
+
     private static final int MAX_COLUMN_COUNT = 16_384;
     private static final Duration LIVENESS_INTERVAL = Duration.ofMillis(200);
     private static final Duration MIN_PREFETCH_TIMEOUT = Duration.ofSeconds(10);
@@ -48,7 +54,11 @@ final class ImagePreparer {
 
     private record UsedColumn(String tableName, List<String> keyNames, String columnName) {}
 
-    private record LastUse(String imageId, long timeNanos, int laterVersionCount) {}
+    private record LastUse(String imageId, long timeNanos, int laterVersionCount, long recentUseCount) {
+        boolean isWithin(Duration time) {
+            return System.nanoTime() - timeNanos < time.toNanos();
+        }
+    }
 
     private final BuildCluster cluster;
     private final Function<String, SharedImage> imagesById;
@@ -63,23 +73,42 @@ final class ImagePreparer {
     }
 
     void recordUse(TableImage spec, List<String> keyNames, String imageId) {
-        LastUse use = new LastUse(imageId, System.nanoTime(), 0);
-        spec.columns()
-                .forEach(column -> usedColumns.put(new UsedColumn(spec.tableName(), keyNames, column.name()), use));
+        long nowNanos = System.nanoTime();
+        for (Column column : spec.columns()) {
+            UsedColumn key = new UsedColumn(spec.tableName(), keyNames, column.name());
+            LastUse last = usedColumns.getIfPresent(key);
+            // The count is approximate, so concurrent uses may count as one.
+            long count = last != null && last.isWithin(RECURRENCE_TIME) ? last.recentUseCount() + 1 : 1;
+            usedColumns.put(key, new LastUse(imageId, nowNanos, 0, count));
+        }
     }
 
-    /** Returns the sections that queries are reading. They read a key through the index, and seldom through its column. */
+    /** Returns the sections that queries are reading. */
     List<SectionDescriptor> listActiveSections() {
-        Set<SectionDescriptor> sections = new LinkedHashSet<>();
-        usedColumns.asMap().forEach((column, use) -> {
-            if (System.nanoTime() - use.timeNanos() < ACTIVE_TIME.toNanos()) {
-                String name = column.keyNames().contains(column.columnName())
-                        ? SectionId.INDEX_NAME
-                        : SectionId.getColumnSectionName(column.columnName());
-                imagesById.apply(use.imageId()).findSection(name).ifPresent(sections::add);
-            }
-        });
-        return List.copyOf(sections);
+        return listSections(use -> use.isWithin(ACTIVE_TIME));
+    }
+
+    /** Returns the sections that queries keep reading, the most used first. */
+    List<SectionDescriptor> listRecurringSections() {
+        return listSections(use -> use.isWithin(RECURRENCE_TIME)
+                && use.laterVersionCount() == 0
+                && use.recentUseCount() >= MIN_RECURRING_USE_COUNT);
+    }
+
+    /** Queries read a key through the index, and seldom through its column. */
+    private List<SectionDescriptor> listSections(Predicate<LastUse> isListed) {
+        return usedColumns.asMap().entrySet().stream()
+                .filter(entry -> isListed.test(entry.getValue()))
+                .sorted(Comparator.comparingLong(entry -> -entry.getValue().recentUseCount()))
+                .flatMap(entry -> {
+                    UsedColumn column = entry.getKey();
+                    String name = column.keyNames().contains(column.columnName())
+                            ? SectionId.INDEX_NAME
+                            : SectionId.getColumnSectionName(column.columnName());
+                    return imagesById.apply(entry.getValue().imageId()).findSection(name).stream();
+                })
+                .distinct()
+                .toList();
     }
 
     /** Blocks until the images are ready. It logs a failure, after which the first query builds what is missing. */
@@ -113,7 +142,11 @@ final class ImagePreparer {
                         .computeIfPresent(
                                 column,
                                 (_, use) -> use.laterVersionCount() < MAX_UNUSED_VERSION_COUNT
-                                        ? new LastUse(use.imageId(), use.timeNanos(), use.laterVersionCount() + 1)
+                                        ? new LastUse(
+                                                use.imageId(),
+                                                use.timeNanos(),
+                                                use.laterVersionCount() + 1,
+                                                use.recentUseCount())
                                         : null)
                 != null;
     }

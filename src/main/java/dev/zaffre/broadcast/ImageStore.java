@@ -1,10 +1,12 @@
 package dev.zaffre.broadcast;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Lists;
 import dev.zaffre.broadcast.cache.SectionCache;
 import dev.zaffre.broadcast.cache.SectionDownloader;
 import dev.zaffre.broadcast.cache.SectionServer;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeAddress;
@@ -47,6 +49,7 @@ import org.jspecify.annotations.Nullable;
 public final class ImageStore implements AutoCloseable {
     private static final Duration EVICTION_INTERVAL = Duration.ofMillis(200);
     private static final Duration SAVE_INTERVAL = Duration.ofMillis(500);
+    private static final Duration RECURRENCE_INTERVAL = Duration.ofSeconds(5);
     /** The selections of build filters get this fraction of the cache. */
     private static final int SELECTION_CACHE_DIVISOR = 8;
 
@@ -115,9 +118,16 @@ public final class ImageStore implements AutoCloseable {
 
     /**
      * Loads, before the worker joins {@code coordinators}, the images that it was using before a restart and those that their
-     * queries are using. The result completes normally within a bounded time.
+     * queries are using. The result completes normally within a bounded time. From then on, the store follows their recurring images.
      */
     public CompletableFuture<?> loadActiveImages(List<NodeAddress> coordinators) {
+        // A coordinator that does not respond must not delay the evictions.
+        Timers.scheduleRepeatedly(
+                backgroundExecutor,
+                RECURRENCE_INTERVAL,
+                () -> BlockingTasks.start(() -> {
+                    var _ = prefetcher.loadRecurringSections(coordinators);
+                }));
         return prefetcher.loadActiveImages(coordinators);
     }
 
@@ -195,6 +205,11 @@ public final class ImageStore implements AutoCloseable {
         sections.saveSections();
         sections.close();
         selections.clear();
+    }
+
+    @VisibleForTesting
+    ImagePrefetcher getPrefetcher() {
+        return prefetcher;
     }
 
     ImageHandle openImage(

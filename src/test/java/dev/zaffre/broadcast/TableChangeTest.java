@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.zaffre.broadcast.StoreCluster.Worker;
 import dev.zaffre.broadcast.cache.SectionProtocol;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.join.image.SectionId;
 import java.nio.file.Path;
@@ -110,6 +111,28 @@ class TableChangeTest {
 
         long receivedBytes = worker.getMetric("received_bytes");
         verifyJoins(table);
+        assertThat(worker.getMetric("received_bytes")).isPositive().isEqualTo(receivedBytes);
+    }
+
+    @Test
+    void workerLoadsARecurringImageThatNoneOfItsQueriesHasRead() {
+        cluster = new StoreCluster(root, 1);
+        Worker worker = cluster.addWorker();
+        ImagePrefetcher prefetcher = worker.store().getPrefetcher();
+        List<NodeAddress> coordinators = List.of(cluster.coordinatorTransport.getAddress());
+        cluster.removeWorker(worker);
+        table = TestTable.createProducts(cluster, 10_000);
+        for (int count = 1; count < ImagePreparer.MIN_RECURRING_USE_COUNT; count++) {
+            var _ = cluster.acquireDescriptor(table.createSpec(KEY));
+        }
+        prefetcher.loadRecurringSections(coordinators).join();
+        assertThat(worker.getMetric("received_bytes")).isZero();
+
+        ImageDescriptor descriptor = cluster.acquireDescriptor(table.createSpec(KEY));
+        prefetcher.loadRecurringSections(coordinators).join();
+
+        long receivedBytes = worker.getMetric("received_bytes");
+        table.verifyJoin(worker, descriptor);
         assertThat(worker.getMetric("received_bytes")).isPositive().isEqualTo(receivedBytes);
     }
 

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Faults that only a real process can have. */
+/** Faults that only a real process can have. Without hedging, each loss of a worker ends the query's only attempt. */
 class ProcessFaultIT {
     private static final int FILE_COUNT = 24;
     private static final int ROWS_PER_FILE = 100_000;
@@ -45,7 +45,12 @@ class ProcessFaultIT {
                     "SELECT range + %d AS x FROM range(%d)".formatted(index, ROWS_PER_FILE));
         }
         cluster = ProcessCluster.startWithoutSimulator(
-                root.resolve("data"), root.resolve("state"), "--workers=3", "--replicas=3", "--set=node.cpu_count=1");
+                root.resolve("data"),
+                root.resolve("state"),
+                "--workers=3",
+                "--replicas=3",
+                "--set=node.cpu_count=1",
+                "--set=query.hedging=off");
         state = ClusterState.read(root.resolve("state"));
     }
 

@@ -56,7 +56,9 @@ public final class SectionCache implements AutoCloseable {
         /** A build or a starting worker waits for it. */
         PREREQUISITE,
         /** Queries will need it later, so the load is throttled. */
-        PREFETCH
+        PREFETCH,
+        /** Like a prefetch, but other workers' queries are reading it, so it counts as used. */
+        RECURRING
     }
 
     /**
@@ -145,6 +147,10 @@ public final class SectionCache implements AutoCloseable {
         maxBorrowedBytes = byteCount;
     }
 
+    public synchronized long getMaxResidentBytes() {
+        return limits.memoryBytes() + maxBorrowedBytes;
+    }
+
     public synchronized long getBorrowedBytes() {
         return Math.max(0, residentBytes - limits.memoryBytes());
     }
@@ -180,14 +186,13 @@ public final class SectionCache implements AutoCloseable {
 
     private synchronized Reference addReference(
             SectionId id, @Nullable SectionOrigin origin, MemoryPool pool, Purpose purpose) {
-        CachedSection section = pinSection(id, purpose != Purpose.PREFETCH);
-        if (purpose == Purpose.QUERY) {
+        CachedSection section = pinSection(id, purpose != Purpose.PREFETCH && purpose != Purpose.RECURRING);
+        if (purpose == Purpose.QUERY || purpose == Purpose.RECURRING) {
             section.lastUseMillis = System.currentTimeMillis();
         }
         if (section.view == null) {
-            boolean isResident = id.shared()
-                    ? id.size() <= limits.memoryBytes() + maxBorrowedBytes - residentBytes
-                    : purpose != Purpose.SCAN;
+            boolean isResident =
+                    id.shared() ? id.size() <= getMaxResidentBytes() - residentBytes : purpose != Purpose.SCAN;
             View view =
                     new View(new CompletableFuture<>(), pool.createContext(), isResident ? new ResidentCopy() : null);
             section.view = view;
@@ -259,7 +264,7 @@ public final class SectionCache implements AutoCloseable {
             if (section.referenceCount == 0
                     && section.view != null
                     && section.view.copy() == null
-                    && loadedBytes <= limits.memoryBytes() + maxBorrowedBytes) {
+                    && loadedBytes <= getMaxResidentBytes()) {
                 // Its next load has room for a resident copy.
                 var _ = unload(section);
             }
