@@ -103,8 +103,8 @@ final class CsvSniffer {
         if (!hasHeader(first, lines.subList(firstIndex + 1, lines.size()))) {
             return createStart(reading, nameByPosition(first), first.number(), Set.of());
         }
-        if (options.hasHeader() == null && firstIndex + 1 < lines.size()) {
-            refuseSecondHeader(lines.get(firstIndex + 1), lines.subList(firstIndex + 2, lines.size()));
+        if (options.hasHeader() == null) {
+            refuseSecondHeader(lines.subList(firstIndex + 1, lines.size()));
         }
         Set<Integer> unnamedIndexes = new HashSet<>();
         List<String> names = readNames(first, unnamedIndexes);
@@ -289,13 +289,18 @@ final class CsvSniffer {
                 first.number(), "it may be a header or a row. Pass the option header=true or header=false");
     }
 
-    /** Loading a line of names or units would make text of every column of numbers. */
-    private void refuseSecondHeader(Line second, List<Line> rest) {
-        if (rest.size() > 1
-                && second.fields().stream()
-                        .map(String::strip)
-                        .noneMatch(field -> !field.isEmpty() && CsvValues.isTyped(field))
-                && Boolean.TRUE.equals(compareTypes(second, rest))) {
+    /** Loading a line of names or units would make text of every column of numbers. In a single column, titles look like a header. */
+    private void refuseSecondHeader(List<Line> followingLines) {
+        List<Line> lines = followingLines.stream().filter(line -> line.countValues() > 0).toList();
+        int firstTypedIndex = Iterables.indexOf(
+                lines,
+                line -> line.fields().stream().map(String::strip).anyMatch(field -> !field.isEmpty() && CsvValues.isTyped(field)));
+        if (firstTypedIndex < 1 || firstTypedIndex > MAX_TITLE_RECORD_COUNT) {
+            return;
+        }
+        Line second = lines.get(firstTypedIndex - 1);
+        List<Line> rest = lines.subList(firstTypedIndex, lines.size());
+        if (rest.size() > 1 && Boolean.TRUE.equals(compareTypes(second, rest))) {
             throw CsvText.createError(
                     second.number(),
                     "it may be a row or a second line of the header. Pass the option header=true to load it, or skip_lines="
