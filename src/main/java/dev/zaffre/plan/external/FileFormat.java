@@ -1,5 +1,6 @@
 package dev.zaffre.plan.external;
 
+import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.Expression.Literal;
 import java.util.List;
 import java.util.Map;
@@ -38,4 +39,7 @@ public sealed interface FileFormat {
             long firstLine,
             boolean isStrict)
             implements FileFormat {}
+
+    /** A file in the text or binary format of PostgreSQL's COPY, with the {@code options} of that statement. */
+    record Copy(Map<String, String> options, List<Column> targets) implements FileFormat {}
 }

@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.zaffre.common.ArrayText;
-import dev.zaffre.sql.system.PostgresType;
+import dev.zaffre.storage.postgres.ParameterDecoder;
+import dev.zaffre.storage.postgres.PostgresType;
+import dev.zaffre.storage.postgres.SqlState;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;

@@ -1,6 +1,8 @@
 package dev.zaffre.protocol.postgres;
 
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.storage.postgres.BinaryCopyDecoder;
+import dev.zaffre.storage.postgres.BinaryFormat;
 
 /** Writes CopyData messages in COPY's binary format. Drivers expect the header in the message of the first row. */
 final class BinaryCopyEncoder implements RowEncoder {

@@ -1,6 +1,8 @@
 package dev.zaffre.protocol.postgres;
 
 import dev.zaffre.common.Timeouts;
+import dev.zaffre.storage.postgres.PostgresException;
+import dev.zaffre.storage.postgres.SqlState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -2,6 +2,7 @@ package dev.zaffre.protocol.postgres;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.zaffre.sql.ast.Option;
 import dev.zaffre.sql.ast.ParsedStatement;
 import dev.zaffre.sql.ast.Query;
 import dev.zaffre.sql.ast.SessionStatement;
@@ -9,7 +10,11 @@ import dev.zaffre.sql.ast.SqlExpression;
 import dev.zaffre.sql.ast.Statement;
 import dev.zaffre.sql.ast.WriteStatement;
 import dev.zaffre.sql.binder.TableResolver;
+import dev.zaffre.storage.postgres.CopyOptions;
+import dev.zaffre.storage.postgres.SqlState;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +37,7 @@ sealed interface Command {
 
             case Statement.CopyTo copy ->
                 new Copy(
-                        new QueryText(copy.queryText(), statement),
-                        CopyOptions.from(copy.options(), /* isInput= */ false));
+                        new QueryText(copy.queryText(), statement), parseOptions(copy.options(), /* isInput= */ false));
             case WriteStatement write -> Write.from(text, write);
             case SessionStatement.DeclareCursor cursor ->
                 new Declare(
@@ -43,6 +47,12 @@ sealed interface Command {
                         cursor.isHoldable());
             case SessionStatement other -> new SessionCommand(other);
         };
+    }
+
+    private static CopyOptions parseOptions(List<Option> options, boolean isInput) {
+        Map<String, String> values = new HashMap<>();
+        options.forEach(option -> values.put(option.name(), option.value()));
+        return CopyOptions.from(values, isInput);
     }
 
     /** Returns the statement that this command submits. */
@@ -147,7 +157,7 @@ sealed interface Command {
                             && alter.alteration() instanceof WriteStatement.SetProperties,
                     statement instanceof WriteStatement.CopyToUrl,
                     statement instanceof WriteStatement.CopyFrom copy && copy.url() == null
-                            ? CopyOptions.from(copy.options(), /* isInput= */ true)
+                            ? parseOptions(copy.options(), /* isInput= */ true)
                             : null,
                     InsertBatch.findMergeableInsert(text, statement));
         }

@@ -4,13 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.NativeMemory;
+import dev.zaffre.storage.postgres.BinaryFormat;
+import dev.zaffre.storage.postgres.CopyOptions;
+import dev.zaffre.storage.postgres.TextEscapes;
 import java.time.ZoneId;
 import java.util.Arrays;
 
 /** Writes CopyData messages in COPY's text or CSV format. */
 final class CopyRowEncoder implements RowEncoder {
-    static final String CONTROL_CHARACTERS = "\b\f\n\r\t\013";
-    static final String CONTROL_ESCAPES = "bfnrtv";
     /** Alone on a line, it would end the data for COPY FROM. */
     private static final byte[] END_MARKER = {'\\', '.'};
 
@@ -23,7 +24,8 @@ final class CopyRowEncoder implements RowEncoder {
         textFormat = new TextFormat(zone);
         this.options = options;
         nullBytes = options.nullText().getBytes(UTF_8);
-        String specialCharacters = options.delimiter() + (options.isCsv() ? "\"\r\n" : "\\" + CONTROL_CHARACTERS);
+        String specialCharacters =
+                options.delimiter() + (options.isCsv() ? "\"\r\n" : "\\" + TextEscapes.CONTROL_CHARACTERS);
         specialCharacters.chars().forEach(character -> isSpecialByte[character] = true);
     }
 
@@ -51,7 +53,9 @@ final class CopyRowEncoder implements RowEncoder {
             return address + length;
         }
         byte[] text = NativeMemory.toArray(address, length);
-        return options.isCsv() ? writeQuoted(text, address) : writeEscaped(text, address);
+        return options.isCsv()
+                ? writeQuoted(text, address)
+                : TextEscapes.writeEscaped(text, options.delimiter(), address);
     }
 
     private static boolean matchesBytes(long address, int length, byte[] expected) {
@@ -65,16 +69,5 @@ final class CopyRowEncoder implements RowEncoder {
                     character, character == '"' ? BinaryFormat.writeByte('"', address) : address);
         }
         return BinaryFormat.writeByte('"', address);
-    }
-
-    private long writeEscaped(byte[] text, long address) {
-        for (byte character : text) {
-            if (isSpecialByte[character & 0xff]) {
-                address = BinaryFormat.writeByte('\\', address);
-            }
-            int index = CONTROL_CHARACTERS.indexOf(character);
-            address = BinaryFormat.writeByte(index < 0 ? character : CONTROL_ESCAPES.charAt(index), address);
-        }
-        return address;
     }
 }

@@ -14,6 +14,10 @@ import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.sql.write.Upload;
 import dev.zaffre.storage.parquet.ParquetOutput;
+import dev.zaffre.storage.postgres.CopyDecoder;
+import dev.zaffre.storage.postgres.CopyOptions;
+import dev.zaffre.storage.postgres.PostgresException;
+import dev.zaffre.storage.postgres.SqlState;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -57,11 +61,7 @@ final class CopyUpload implements AutoCloseable {
         path = directory.resolve(UUID.randomUUID() + ".parquet");
         this.maxByteCount = maxByteCount;
         this.heap = heap;
-        decoder = switch (options.format()) {
-            case TEXT, CSV -> new TextCopyDecoder(options, targets);
-            case BINARY -> new BinaryCopyDecoder(targets);
-            case PARQUET -> null;
-        };
+        decoder = options.createDecoder(targets);
     }
 
     void openFile() {

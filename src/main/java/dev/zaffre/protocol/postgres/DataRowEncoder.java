@@ -4,6 +4,8 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.protocol.http.TextValues;
+import dev.zaffre.storage.postgres.BinaryFormat;
+import dev.zaffre.storage.postgres.SqlState;
 import java.time.ZoneId;
 
 /** Writes DataRow messages. */

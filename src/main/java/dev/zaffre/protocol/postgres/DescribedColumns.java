@@ -3,7 +3,7 @@ package dev.zaffre.protocol.postgres;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.zaffre.columnar.Column;
-import dev.zaffre.sql.system.PostgresType;
+import dev.zaffre.storage.postgres.PostgresType;
 import java.util.List;
 
 /** What a client was told of a result's columns. Hashes keep its size constant for any number of columns. */

@@ -1,5 +1,6 @@
 package dev.zaffre.protocol.postgres;
 
+import dev.zaffre.storage.postgres.SqlState;
 import java.util.List;
 
 /** Tells which values are binary. No flag means that all are text, and a single flag applies to all. */

@@ -11,6 +11,7 @@ import dev.zaffre.protocol.postgres.FrontendMessage.Password;
 import dev.zaffre.protocol.postgres.FrontendMessage.Startup;
 import dev.zaffre.protocol.postgres.FrontendMessage.Terminate;
 import dev.zaffre.protocol.postgres.MessageDecoder.Frame;
+import dev.zaffre.storage.postgres.SqlState;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -91,7 +92,7 @@ final class HandshakeHandler extends SimpleChannelInboundHandler<Frame> {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (!hasFailed) {
             hasFailed = true;
-            writer.writeError("FATAL", PostgresException.from(cause));
+            writer.writeError("FATAL", ClientErrors.convertFailure(cause));
             context.close();
         }
     }

@@ -15,6 +15,8 @@ import dev.zaffre.protocol.postgres.FrontendMessage.SimpleQuery;
 import dev.zaffre.protocol.postgres.FrontendMessage.Startup;
 import dev.zaffre.protocol.postgres.FrontendMessage.Sync;
 import dev.zaffre.protocol.postgres.FrontendMessage.Terminate;
+import dev.zaffre.storage.postgres.PostgresException;
+import dev.zaffre.storage.postgres.SqlState;
 import dev.zaffre.transport.http.HttpServer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;

@@ -4,7 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.UserText;
-import dev.zaffre.sql.system.PostgresType;
+import dev.zaffre.storage.postgres.PostgresException;
+import dev.zaffre.storage.postgres.PostgresType;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

@@ -1,6 +1,7 @@
 package dev.zaffre.protocol.postgres;
 
 import dev.zaffre.protocol.postgres.Command.Declare;
+import dev.zaffre.storage.postgres.SqlState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -13,6 +13,8 @@ import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.spool.Page;
 import dev.zaffre.spool.PageCursor;
+import dev.zaffre.storage.postgres.PostgresException;
+import dev.zaffre.storage.postgres.SqlState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import java.time.Duration;
@@ -94,11 +96,11 @@ final class ResultCursor implements AutoCloseable {
             } catch (RuntimeException e) {
                 if (commits
                         && query.mayHaveCommitted()
-                        && PostgresException.from(e).getState() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+                        && ClientErrors.convertFailure(e).getState() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
                     throw new PostgresException(
                             SqlState.STATEMENT_COMPLETION_UNKNOWN,
                             ErrorCode.COMMIT_UNKNOWN + ": "
-                                    + PostgresException.from(e).getMessage()
+                                    + ClientErrors.convertFailure(e).getMessage()
                                     + ". Its commit had begun, so it may have taken effect",
                             e);
                 }

@@ -3,6 +3,8 @@ package dev.zaffre.protocol.postgres;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.protocol.http.ScalarWriter;
+import dev.zaffre.storage.postgres.BinaryCopyDecoder;
+import dev.zaffre.storage.postgres.BinaryFormat;
 
 /** Writes each row as one message. */
 interface RowEncoder {

@@ -11,6 +11,8 @@ import dev.zaffre.protocol.postgres.FrontendMessage.Parse;
 import dev.zaffre.protocol.postgres.FrontendMessage.SimpleQuery;
 import dev.zaffre.protocol.postgres.FrontendMessage.Sync;
 import dev.zaffre.protocol.postgres.MessageWriter.Signal;
+import dev.zaffre.storage.postgres.PostgresException;
+import dev.zaffre.storage.postgres.SqlState;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -93,7 +95,7 @@ final class Session implements AutoCloseable {
                 return blocker;
             }
         } catch (RuntimeException e) {
-            PostgresException error = PostgresException.from(e);
+            PostgresException error = ClientErrors.convertFailure(e);
             if (error.getState() == SqlState.INTERNAL_ERROR) {
                 LOGGER.error("A message of a PostgreSQL client failed", e);
             }
@@ -142,7 +144,7 @@ final class Session implements AutoCloseable {
     }
 
     void reportFatalError(Throwable cause) {
-        writer.writeError("FATAL", PostgresException.from(cause));
+        writer.writeError("FATAL", ClientErrors.convertFailure(cause));
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.zaffre.protocol.postgres;
 
 import dev.zaffre.common.Units;
 import dev.zaffre.coordinator.query.ClientHeap;
+import dev.zaffre.storage.postgres.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

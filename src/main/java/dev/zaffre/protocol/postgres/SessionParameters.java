@@ -9,6 +9,7 @@ import dev.zaffre.coordinator.access.User;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.system.PostgresCatalog;
 import dev.zaffre.sql.system.SessionParameter;
+import dev.zaffre.storage.postgres.SqlState;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;

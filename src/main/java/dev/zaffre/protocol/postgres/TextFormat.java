@@ -11,6 +11,7 @@ import dev.zaffre.common.TimeZones;
 import dev.zaffre.execution.expression.function.TimeText;
 import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.protocol.http.ScalarWriter;
+import dev.zaffre.storage.postgres.BinaryFormat;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.ZoneId;

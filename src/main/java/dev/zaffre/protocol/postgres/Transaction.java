@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.zaffre.sql.ast.SessionStatement;
 import dev.zaffre.sql.ast.SessionStatement.TransactionMode;
 import dev.zaffre.sql.system.SessionParameter;
+import dev.zaffre.storage.postgres.SqlState;
 import dev.zaffre.table.transaction.WriteTransaction;
 import java.util.ArrayList;
 import java.util.List;

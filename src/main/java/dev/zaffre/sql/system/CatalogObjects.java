@@ -22,6 +22,7 @@ import dev.zaffre.plan.access.Rights;
 import dev.zaffre.plan.access.Securable;
 import dev.zaffre.sql.binder.TableResolver;
 import dev.zaffre.sql.function.Session;
+import dev.zaffre.storage.postgres.PostgresType;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

@@ -13,6 +13,7 @@ import dev.zaffre.sql.ast.Position;
 import dev.zaffre.sql.binder.UnknownTableException;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.system.CatalogObjects.CatalogRelation;
+import dev.zaffre.storage.postgres.PostgresType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

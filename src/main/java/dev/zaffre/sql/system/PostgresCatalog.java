@@ -29,6 +29,7 @@ import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.parser.Parser;
 import dev.zaffre.sql.system.CatalogObjects.CatalogRelation;
+import dev.zaffre.storage.postgres.PostgresType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;

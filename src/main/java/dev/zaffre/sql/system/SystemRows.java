@@ -9,6 +9,7 @@ import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.access.Securable;
 import dev.zaffre.sql.binder.SystemCatalog.ConstantTable;
 import dev.zaffre.sql.system.CatalogObjects.CatalogRelation;
+import dev.zaffre.storage.postgres.PostgresType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -32,14 +32,14 @@ public final class Upload implements WritePlan {
 
     Upload(WriteStatement.CopyFrom copy, TableResolver resolver, SqlStatement statement) {
         TableSchema table = TargetColumns.resolveTable(resolver, copy.table());
-        url = copy.url() == null ? null : UrlOptions.parseOptions(copy.url(), copy.options());
+        url = copy.url() == null ? null : UrlOptions.parseOptions(copy.url(), copy.options(), /* isInput= */ true);
         if (url == null && statement.transaction() == null) {
             throw new ZaffreException(ErrorCode.UNSUPPORTED, "COPY FROM STDIN needs a PostgreSQL session");
         }
         targets = TargetColumns.select(
                 table, copy.columnNames(), Integer.MAX_VALUE, copy.table().position());
         matchesByName = url != null
-                ? !url.isCsv()
+                ? url.isParquet()
                 : copy.options().stream()
                         .anyMatch(option ->
                                 option.name().equals("format") && option.value().equalsIgnoreCase("parquet"));

@@ -21,15 +21,20 @@ import java.util.List;
 /** {@code COPY TO} a URL. The prefix of {@code spec} is the directory, with its final slash. */
 public record UrlExport(NewRows rows, ExportSpec spec) implements WritePlan {
     static UrlExport planExport(WriteStatement.CopyToUrl copy, QueryPlanner planner, SqlStatement statement) {
-        UrlOptions options = UrlOptions.parseOptions(copy.url(), copy.options());
+        UrlOptions options = UrlOptions.parseOptions(copy.url(), copy.options(), /* isInput= */ false);
         String directory = Locations.resolvePath(options.location(), "");
         QueryPlan query = planner.planQuery(copy.query(), statement);
-        if (!options.isCsv()) {
+        if (options.isParquet()) {
             ParquetOutput.requireDistinctNames(query.columns());
-            return new UrlExport(NewRows.of(query), new ExportSpec(directory, query.columns(), null));
+            return new UrlExport(NewRows.of(query), new ExportSpec(directory, query.columns(), null, null));
         }
-        CsvOptions csv = CsvOptions.parseOptions(options.values(), /* isStrict= */ true);
-        if (csv.encoding() != null && !Charset.forName(csv.encoding()).equals(UTF_8)) {
+        if (options.isBinary()) {
+            return new UrlExport(NewRows.of(query), new ExportSpec(directory, query.columns(), null, options.values()));
+        }
+        CsvOptions csv = options.isCsv() ? CsvOptions.parseOptions(options.values(), /* isStrict= */ true) : null;
+        if (csv != null
+                && csv.encoding() != null
+                && !Charset.forName(csv.encoding()).equals(UTF_8)) {
             throw new ZaffreException(ErrorCode.UNSUPPORTED, "An export has the encoding UTF8");
         }
         List<Column> columns = query.columns().stream()
@@ -37,7 +42,7 @@ public record UrlExport(NewRows rows, ExportSpec spec) implements WritePlan {
                 .toList();
         return new UrlExport(
                 new NewRows(query, TargetColumns.convertValues(query, columns, statement.session())),
-                new ExportSpec(directory, columns, csv));
+                new ExportSpec(directory, columns, csv, csv == null ? options.values() : null));
     }
 
     @Override

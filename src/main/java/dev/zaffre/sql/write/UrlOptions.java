@@ -5,6 +5,8 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.external.CsvOptions;
 import dev.zaffre.sql.ast.Option;
 import dev.zaffre.storage.object.Locations;
+import dev.zaffre.storage.postgres.CopyOptions;
+import dev.zaffre.storage.postgres.PostgresException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -13,13 +15,13 @@ import java.util.Map;
 /**
  * The URL and the options of a {@code COPY}.
  *
- * @param values as {@link CsvOptions} parses them, with {@code format}
+ * @param values as {@link CsvOptions} or, for the formats text and binary, {@link CopyOptions} parses them, with {@code format}
  */
 public record UrlOptions(String location, Map<String, String> values) {
     private static final List<String> CSV_OPTIONS = List.of("delimiter", "encoding", "header", "null", "quote");
 
     /** Without the option {@code format}, it is {@code csv} for a URL with that extension, and otherwise {@code parquet}. */
-    static UrlOptions parseOptions(String url, List<Option> options) {
+    static UrlOptions parseOptions(String url, List<Option> options, boolean isInput) {
         if (!Locations.isUrl(url) || !Locations.isS3(Locations.parseLocation(url))) {
             throw new ZaffreException(
                     ErrorCode.UNSUPPORTED,
@@ -50,12 +52,23 @@ public record UrlOptions(String location, Map<String, String> values) {
                             .replaceAll("(?i)^(off|0)$", "false"));
             var _ = CsvOptions.parseOptions(values, /* isStrict= */ true);
         } else if (!format.equals("parquet")) {
-            throw new ZaffreException(
-                    ErrorCode.UNSUPPORTED, "The format of a COPY with a URL is parquet or csv, and not " + format);
+            try {
+                var _ = CopyOptions.from(values, isInput);
+            } catch (PostgresException e) {
+                throw e.toZaffreException();
+            }
         } else if (values.size() > 1) {
-            throw new ZaffreException(ErrorCode.INVALID_SQL, "The options " + CSV_OPTIONS + " need FORMAT csv");
+            throw new ZaffreException(ErrorCode.INVALID_SQL, "The options " + CSV_OPTIONS + " need FORMAT csv or text");
         }
         return new UrlOptions(Locations.parseLocation(url), values);
+    }
+
+    public boolean isParquet() {
+        return "parquet".equals(values.get("format"));
+    }
+
+    boolean isBinary() {
+        return "binary".equals(values.get("format"));
     }
 
     public boolean isCsv() {

@@ -291,10 +291,13 @@ final class CsvSniffer {
 
     /** Loading a line of names or units would make text of every column of numbers. In a single column, titles look like a header. */
     private void refuseSecondHeader(List<Line> followingLines) {
-        List<Line> lines = followingLines.stream().filter(line -> line.countValues() > 0).toList();
+        List<Line> lines =
+                followingLines.stream().filter(line -> line.countValues() > 0).toList();
         int firstTypedIndex = Iterables.indexOf(
                 lines,
-                line -> line.fields().stream().map(String::strip).anyMatch(field -> !field.isEmpty() && CsvValues.isTyped(field)));
+                line -> line.fields().stream()
+                        .map(String::strip)
+                        .anyMatch(field -> !field.isEmpty() && CsvValues.isTyped(field)));
         if (firstTypedIndex < 1 || firstTypedIndex > MAX_TITLE_RECORD_COUNT) {
             return;
         }

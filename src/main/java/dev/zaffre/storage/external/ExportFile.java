@@ -16,6 +16,8 @@ import dev.zaffre.storage.object.ObjectStores;
 import dev.zaffre.storage.object.PendingUpload;
 import dev.zaffre.storage.object.S3Upload;
 import dev.zaffre.storage.parquet.ParquetOutput;
+import dev.zaffre.storage.postgres.CopyFileWriter;
+import dev.zaffre.storage.postgres.CopyOptions;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
@@ -51,7 +53,6 @@ public final class ExportFile implements AutoCloseable {
     /** See {@link ParquetOutput} for {@code writerCount}. */
     public ExportFile(ObjectStores store, ExportSpec spec, String name, int writerCount) {
         this.store = store;
-        location = spec.prefix() + name + (spec.csv() == null ? ".parquet" : ".csv");
         OutputStream output = new OutputStream() {
             @Override
             public void write(int value) {
@@ -64,9 +65,17 @@ public final class ExportFile implements AutoCloseable {
                 size += length;
             }
         };
-        encoder = spec.csv() == null
-                ? createParquetEncoder(new ParquetOutput(spec.columns(), output, writerCount))
-                : createCsvEncoder(spec.columns(), spec.csv(), output);
+        if (spec.copyOptions() != null) {
+            CopyOptions options = CopyOptions.from(spec.copyOptions(), /* isInput= */ false);
+            location = spec.prefix() + name + (options.isBinary() ? ".bin" : ".txt");
+            encoder = createCopyEncoder(spec.columns(), options, output);
+        } else if (spec.csv() != null) {
+            location = spec.prefix() + name + ".csv";
+            encoder = createCsvEncoder(spec.columns(), spec.csv(), output);
+        } else {
+            location = spec.prefix() + name + ".parquet";
+            encoder = createParquetEncoder(new ParquetOutput(spec.columns(), output, writerCount));
+        }
     }
 
     public void encodeBatch(Batch batch) {
@@ -122,6 +131,22 @@ public final class ExportFile implements AutoCloseable {
                 output.finishFile();
             } else {
                 output.writeBatch(batch);
+            }
+        };
+    }
+
+    private static Encoder createCopyEncoder(List<Column> columns, CopyOptions options, OutputStream output) {
+        CopyFileWriter writer;
+        try {
+            writer = new CopyFileWriter(options, columns, output);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return batch -> {
+            if (batch == null) {
+                writer.finishFile();
+            } else {
+                writer.writeBatch(batch);
             }
         };
     }

@@ -94,12 +94,13 @@ public final class ExternalFiles implements AutoCloseable {
     public SplitStream openSlice(ExternalSlice slice, List<Column> columns) {
         ExternalFile file = requireNonNull(slice.file());
         RangeReader reader = createReader(file.host());
-        SplitStream splits = readFile(
-                file.object(),
-                () -> file.format() instanceof FileFormat.CsvRange range
-                        ? new CsvSplits(file, range, columns, reader)
-                        : new ParquetReader(file, deleteFiles, reader, scratchDirectory)
-                                .openRowGroups(slice.firstSplitIndex(), slice.splitCount(), columns));
+        SplitStream splits = readFile(file.object(), () -> switch (file.format()) {
+            case FileFormat.CsvRange range -> new CsvSplits(file, range, columns, reader);
+            case FileFormat.Copy copy -> new CopyFile(file.object(), copy, reader);
+            default ->
+                new ParquetReader(file, deleteFiles, reader, scratchDirectory)
+                        .openRowGroups(slice.firstSplitIndex(), slice.splitCount(), columns);
+        });
         return new SplitStream() {
             @Override
             public @Nullable SourceSplit readNextSplit(MemoryContext memory) {
@@ -134,6 +135,9 @@ public final class ExternalFiles implements AutoCloseable {
             RangeReader reader = createReader(file.host());
             if (file.format() instanceof FileFormat.Csv csv) {
                 return new CsvProfiler(file.object(), csv, reader).describeFile(threadCount);
+            }
+            if (file.format() instanceof FileFormat.Copy copy) {
+                return CopyFile.describeFile(file.object(), copy, reader);
             }
             try (ParquetReader parquet = new ParquetReader(file, deleteFiles, reader, scratchDirectory)) {
                 return parquet.describeFile(boundedColumns);

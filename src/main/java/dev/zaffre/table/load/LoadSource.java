@@ -15,6 +15,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.external.ExternalFile;
 import dev.zaffre.plan.external.FileFormat;
 import dev.zaffre.plan.external.TableField;
+import dev.zaffre.storage.external.CopyFile;
 import dev.zaffre.storage.external.ExternalFiles;
 import dev.zaffre.storage.external.FileSummary;
 import dev.zaffre.storage.lakehouse.Lakehouses;
@@ -225,7 +226,9 @@ public final class LoadSource {
     }
 
     private @Nullable List<TableField> listFields() {
-        List<Column> copyColumns = source.options().copyColumns();
+        FileFormat.Copy copy = source.options().findCopyFormat();
+        List<Column> copyColumns =
+                copy != null ? CopyFile.listColumns(copy) : source.options().copyColumns();
         return copyColumns != null
                 ? Lists.transform(copyColumns, TableField::ofColumn)
                 : findSnapshot().map(SourceSnapshot::fields).orElse(null);

@@ -114,6 +114,10 @@ record ObjectListing(
     }
 
     private FileFormat chooseFormat(List<String> locations) {
+        FileFormat copy = options.findCopyFormat();
+        if (copy != null) {
+            return copy;
+        }
         return options.isCsv(locations)
                 ? new FileFormat.Csv(options.getCsvOptions(), tableColumnNames)
                 : new FileFormat.Parquet();

@@ -5,6 +5,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.external.CsvOptions;
+import dev.zaffre.plan.external.FileFormat;
 import dev.zaffre.sql.ast.SqlExpression;
 import dev.zaffre.sql.binder.Binder;
 import dev.zaffre.sql.parser.Parser;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param values {@code format}, and the keys of {@link CsvOptions}
  * @param columnTypes by column name, the SQL types that are declared for CSV files
  * @param icebergTable the table of the REST catalog that is the source
- * @param copyColumns for a {@code COPY} of CSV files, their columns, so that nothing is inferred
+ * @param copyColumns for a {@code COPY} of other files than Parquet, their columns, so that nothing is inferred
  */
 public record SourceOptions(
         Map<String, String> values,
@@ -53,6 +54,13 @@ public record SourceOptions(
                     "The options apply only to CSV files. If the source has such files under other names than *.csv, pass the option format=csv");
         }
         return isCsv;
+    }
+
+    /** Returns null unless the files have the text or the binary format of {@code COPY}. */
+    FileFormat.@Nullable Copy findCopyFormat() {
+        return copyColumns == null || "csv".equals(values.get("format"))
+                ? null
+                : new FileFormat.Copy(values, copyColumns);
     }
 
     public CsvOptions getCsvOptions() {

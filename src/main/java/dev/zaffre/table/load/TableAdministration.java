@@ -92,7 +92,7 @@ public final class TableAdministration {
             this(directory, onWorkers, replicaCount, clusteringKey, Map.of());
         }
 
-        /** Returns the source of a COPY into {@code columns}. A field whose cast depends on the session is loaded as text. */
+        /** Returns the source of a COPY into {@code columns}. A CSV field whose cast depends on the session is loaded as text. */
         public static Source ofCopy(UrlOptions url, List<Column> columns, int replicaCount) {
             List<Column> fields = columns.stream()
                     .map(column -> column.type().getLayout() == Layout.STRING
@@ -106,7 +106,8 @@ public final class TableAdministration {
                     replicaCount,
                     null,
                     Map.of(),
-                    new SourceOptions(url.values(), Map.of(), null, url.isCsv() ? fields : null));
+                    new SourceOptions(
+                            url.values(), Map.of(), null, url.isParquet() ? null : url.isCsv() ? fields : columns));
         }
 
         /** Returns {@code properties}, with {@code clusteringKey} as the value of {@code cluster_by}. */

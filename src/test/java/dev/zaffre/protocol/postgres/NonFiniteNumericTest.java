@@ -4,7 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.common.TimeZones;
-import dev.zaffre.sql.system.PostgresType;
+import dev.zaffre.storage.postgres.ParameterDecoder;
+import dev.zaffre.storage.postgres.PostgresType;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -13,7 +13,9 @@ import dev.zaffre.sql.RetailCatalog;
 import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.ast.ParsedStatement;
 import dev.zaffre.sql.parser.Parser;
-import dev.zaffre.sql.system.PostgresType;
+import dev.zaffre.storage.postgres.ParameterDecoder;
+import dev.zaffre.storage.postgres.PostgresType;
+import dev.zaffre.storage.postgres.SqlState;
 import dev.zaffre.testing.Fuzzer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -28,7 +30,7 @@ import org.junit.jupiter.api.Test;
 class PostgresFuzzTest {
     private static final String STARTUP = encodeMessage("", "\0\3\0\0user\0ann\0\0");
     private static final Fuzzer FUZZER = new Fuzzer(
-            "PostgreSQL input", 500, error -> PostgresException.from(error).getState() != SqlState.INTERNAL_ERROR);
+            "PostgreSQL input", 500, error -> ClientErrors.convertFailure(error).getState() != SqlState.INTERNAL_ERROR);
 
     @Test
     void messagesAreDecodedOrRefused() throws Exception {

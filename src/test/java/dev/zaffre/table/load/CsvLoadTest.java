@@ -127,7 +127,8 @@ class CsvLoadTest {
                 Arguments.of("name,price\na,1\nb,2\nTotal,3\n", "line 4: it may be a row or the totals"),
                 Arguments.of("name,price\n,EUR\na,1\nb,2\n", "line 2: it may be a row or a second line of the header"),
                 Arguments.of("Campaign\n\"\"\nid\n17\n42\n", "line 3: it may be a row or a second line of the header"),
-                Arguments.of("Campaign\nInternal\nid\n17\n42\n", "line 3: it may be a row or a second line of the header"),
+                Arguments.of(
+                        "Campaign\nInternal\nid\n17\n42\n", "line 3: it may be a row or a second line of the header"),
                 Arguments.of("2025,2026\n1,2\n", "line 1: it may be a header or a row"),
                 Arguments.of("", "is empty"));
     }

@@ -13,6 +13,7 @@ import dev.zaffre.storage.object.Locations;
 import dev.zaffre.storage.object.ObjectStore;
 import dev.zaffre.storage.object.S3Server;
 import dev.zaffre.testing.QueryRows;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 @EnabledIf(S3Server.IS_INSTALLED)
 class UrlCopyTest {
@@ -75,7 +77,15 @@ class UrlCopyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "(FORMAT csv)", "WITH (FORMAT csv, HEADER, DELIMITER '|', NULL 'NA')"})
+    @ValueSource(
+            strings = {
+                "",
+                "(FORMAT csv)",
+                "WITH (FORMAT csv, HEADER, DELIMITER '|', NULL 'NA')",
+                "(FORMAT text)",
+                "(FORMAT text, HEADER, DELIMITER ',', NULL 'none')",
+                "(FORMAT binary)"
+            })
     void anExportIsCopiedBackUnchanged(String options) {
         cluster.fetchRows("CREATE TABLE " + table + " " + COLUMNS);
 
@@ -88,6 +98,38 @@ class UrlCopyTest {
                 .isEqualTo(cluster.fetchRows("SELECT * FROM items ORDER BY id"));
         assertThatThrownBy(() -> cluster.fetchRows("COPY items TO '" + prefix + "'"))
                 .hasMessageContaining("already has objects");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "binary"})
+    void anExportHasTheBytesOfCopyToStandardOutput(String format) throws SQLException, IOException {
+        String copy =
+                "COPY (SELECT id, name || e'\\t\\\\', price, at, tags, 0.5::REAL, '\\x00ff'::BYTEA, ARRAY[id] FROM items ORDER BY id) TO %s (FORMAT %s)";
+        ByteArrayOutputStream expected = new ByteArrayOutputStream();
+        try (Connection session = SqlSessions.connect(cluster.nodes.getUrl())) {
+            session.unwrap(PGConnection.class).getCopyAPI().copyOut(copy.formatted("STDOUT", format), expected);
+            SqlSessions.execute(session, copy.formatted("'" + prefix + "'", format));
+        }
+
+        StoredObject part = server.getStore().listObjects(prefix).getLast();
+        assertThat(server.getStore().readRange(part, 0, (int) part.size())).isEqualTo(expected.toByteArray());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "binary"})
+    void allWorkersWriteAndReadTheFormatsOfPostgres(String format) {
+        cluster.fetchRows("CREATE TABLE " + table + " (id BIGINT, label TEXT)");
+        cluster.fetchRows(
+                "COPY (SELECT id, CASE WHEN id = 10001 THEN repeat('x', 700000) END FROM numbers) TO '%s/rows' (FORMAT %s)"
+                        .formatted(prefix, format));
+        cluster.fetchRows("COPY %s TO '%s/empty' (FORMAT %s)".formatted(table, prefix, format));
+
+        cluster.fetchRows("COPY %s FROM '%s' (FORMAT %s)".formatted(table, prefix, format));
+
+        assertThat(server.getStore().listObjects(prefix + "/rows")).hasSizeGreaterThan(2);
+        assertThat(cluster.fetchRows(
+                        "SELECT count(*), count(DISTINCT id), count(label), max(length(label)) FROM " + table))
+                .containsExactly("[1210000,1210000,1,700000]");
     }
 
     @Test
@@ -205,7 +247,10 @@ class UrlCopyTest {
                         "'%s/text.csv'", "text.csv: line 2: the value 'x' of column id",
                         "'%s/null.csv'", "is NOT NULL",
                         "'%s/other'", "has the column other",
-                        "'%s/other' (FORMAT binary)", "is parquet or csv",
+                        "'%s/other' (FORMAT binary)", "does not start with the header of the binary format",
+                        "'%s/other' (FORMAT avro)", "does not support the option format 'avro'",
+                        "'%s/null.csv' (FORMAT text, QUOTE '$')", "does not apply to the format TEXT",
+                        "'%s/text.csv' (FORMAT text, DELIMITER 'x')", "does not support the option delimiter",
                         "'/data/rows.csv'", "COPY needs STDIN, STDOUT or s3://")
                 .forEach((source, message) -> assertThatThrownBy(
                                 () -> cluster.fetchRows("COPY " + table + " FROM " + source.formatted(prefix)))

@@ -1,4 +1,4 @@
-package dev.zaffre.protocol.postgres;
+package dev.zaffre.storage.postgres;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,36 +14,35 @@ import dev.zaffre.execution.expression.function.TextTypes;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.memory.NativeMemory;
-import dev.zaffre.sql.system.PostgresType;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes values in PostgreSQL's big-endian binary format. Each method returns the end address. */
-final class BinaryFormat {
-    static final long EPOCH_DAY = LocalDate.of(2000, 1, 1).toEpochDay();
-    static final long MICROS_PER_DAY = 86_400_000_000L;
+public final class BinaryFormat {
+    public static final long EPOCH_DAY = LocalDate.of(2000, 1, 1).toEpochDay();
+    public static final long MICROS_PER_DAY = 86_400_000_000L;
     /** A numeric is a sequence of digits of this base. */
-    static final int NUMERIC_BASE = 10_000;
+    public static final int NUMERIC_BASE = 10_000;
 
-    static final int DECIMALS_PER_DIGIT = 4;
-    static final int NEGATIVE_SIGN = 0x4000;
+    public static final int DECIMALS_PER_DIGIT = 4;
+    public static final int NEGATIVE_SIGN = 0x4000;
 
-    static final int JSONB_VERSION = 1;
+    public static final int JSONB_VERSION = 1;
 
     private BinaryFormat() {}
 
-    static boolean isInfiniteDate(long day) {
+    public static boolean isInfiniteDate(long day) {
         return day >= Integer.MAX_VALUE || day <= -Integer.MAX_VALUE;
     }
 
-    static boolean isInfiniteTimestamp(long micros) {
+    public static boolean isInfiniteTimestamp(long micros) {
         return micros == Long.MAX_VALUE || micros <= -Long.MAX_VALUE;
     }
 
     /** Writes a value that is not NULL. */
-    static long writeValue(Vector column, int row, long address) {
+    public static long writeValue(Vector column, int row, long address) {
         return switch (column.type().kind()) {
             case BOOLEAN -> writeByte((int) column.getLong(row), address);
             case TINYINT, SMALLINT -> writeShort((int) column.getLong(row), address);
@@ -72,6 +71,14 @@ final class BinaryFormat {
                         address);
             }
         };
+    }
+
+    /** Writes the length of a value, which is -1 for NULL, and the value. */
+    static long writeField(Vector column, int row, long address) {
+        long valueAddress = address + Integer.BYTES;
+        long endAddress = column.isNull(row) ? valueAddress : writeValue(column, row, valueAddress);
+        writeInt(column.isNull(row) ? -1 : (int) (endAddress - valueAddress), address);
+        return endAddress;
     }
 
     private static long writeText(Vector column, int row, long address) {
@@ -105,37 +112,34 @@ final class BinaryFormat {
                                     .getValue()));
             Vector elements = builder.build();
             for (int index = 0; index < texts.size(); index++) {
-                long valueAddress = address + Integer.BYTES;
-                long endAddress = elements.isNull(index) ? valueAddress : writeValue(elements, index, valueAddress);
-                writeInt(elements.isNull(index) ? -1 : (int) (endAddress - valueAddress), address);
-                address = endAddress;
+                address = writeField(elements, index, address);
             }
         }
         return address;
     }
 
-    static long writeString(Vector column, int row, long address) {
+    public static long writeString(Vector column, int row, long address) {
         int length = column.getStringLength(row);
         NativeMemory.copy(column.getStringAddress(row), address, length);
         return address + length;
     }
 
-    static long writeBytes(byte[] bytes, long address) {
+    public static long writeBytes(byte[] bytes, long address) {
         NativeMemory.copyFromArray(bytes, 0, address, bytes.length);
         return address + bytes.length;
     }
 
-    static long writeByte(int value, long address) {
+    public static long writeByte(int value, long address) {
         NativeMemory.setByte(address, (byte) value);
         return address + Byte.BYTES;
     }
 
-    static long writeShort(int value, long address) {
+    public static long writeShort(int value, long address) {
         NativeMemory.setShort(address, Short.reverseBytes((short) value));
         return address + Short.BYTES;
     }
 
-    static long writeInt(int value, long address) {
+    public static long writeInt(int value, long address) {
         NativeMemory.setInt(address, Integer.reverseBytes(value));
         return address + Integer.BYTES;
     }

@@ -1,11 +1,11 @@
-package dev.zaffre.protocol.postgres;
+package dev.zaffre.storage.postgres;
 
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.VectorBuilder;
 import java.util.List;
 
-/** Splits the data of one COPY FROM STDIN into rows. A message may end anywhere. Its methods throw a PostgresException. */
-interface CopyDecoder {
+/** Splits the data of one COPY into rows. A message may end anywhere. Its methods throw a PostgresException. */
+public interface CopyDecoder {
     /** The longest row, which the decoder buffers. */
     int MAX_ROW_BYTE_COUNT = 16 << 20;
 

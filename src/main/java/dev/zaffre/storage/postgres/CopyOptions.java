@@ -1,20 +1,20 @@
-package dev.zaffre.protocol.postgres;
+package dev.zaffre.storage.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableMap;
-import dev.zaffre.sql.ast.Option;
+import dev.zaffre.columnar.Column;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The options of COPY. Only its input may have another {@code quote}, {@code escape} or {@code charset}. */
-record CopyOptions(
+public record CopyOptions(
         Format format, char delimiter, String nullText, Header header, char quote, char escape, Charset charset) {
-    enum Format {
+    public enum Format {
         TEXT,
         CSV,
         BINARY,
@@ -22,7 +22,7 @@ record CopyOptions(
     }
 
     /** MATCH requires the names of the target columns. */
-    enum Header {
+    public enum Header {
         ABSENT,
         PRESENT,
         MATCH
@@ -45,9 +45,7 @@ record CopyOptions(
             .put("freeze", "(?i)true|false|on|off|0|1")
             .buildKeepingLast();
 
-    static CopyOptions from(List<Option> optionList, boolean isInput) {
-        Map<String, String> options = new HashMap<>();
-        optionList.forEach(option -> options.put(option.name(), option.value()));
+    public static CopyOptions from(Map<String, String> options, boolean isInput) {
         options.forEach((name, value) -> {
             String pattern = (isInput ? INPUT_PATTERNS_BY_OPTION : OUTPUT_PATTERNS_BY_OPTION).get(name);
             if (pattern == null || !value.matches(pattern)) {
@@ -84,11 +82,20 @@ record CopyOptions(
                 parseCharset(options.getOrDefault("encoding", "utf8").toLowerCase(Locale.ROOT)));
     }
 
-    boolean isCsv() {
+    /** Returns null for Parquet. */
+    public @Nullable CopyDecoder createDecoder(List<Column> targets) {
+        return switch (format) {
+            case TEXT, CSV -> new TextCopyDecoder(this, targets);
+            case BINARY -> new BinaryCopyDecoder(targets);
+            case PARQUET -> null;
+        };
+    }
+
+    public boolean isCsv() {
         return format == Format.CSV;
     }
 
-    boolean isBinary() {
+    public boolean isBinary() {
         return format == Format.BINARY || format == Format.PARQUET;
     }
 

@@ -1,4 +1,4 @@
-package dev.zaffre.protocol.postgres;
+package dev.zaffre.storage.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
@@ -228,8 +228,8 @@ final class TextCopyDecoder implements CopyDecoder {
             field[fieldLength++] = (byte) value;
             return end;
         }
-        int control = CopyRowEncoder.CONTROL_ESCAPES.indexOf(line[start]);
-        field[fieldLength++] = control < 0 ? line[start] : (byte) CopyRowEncoder.CONTROL_CHARACTERS.charAt(control);
+        int control = TextEscapes.CONTROL_ESCAPES.indexOf(line[start]);
+        field[fieldLength++] = control < 0 ? line[start] : (byte) TextEscapes.CONTROL_CHARACTERS.charAt(control);
         return start + 1;
     }
 

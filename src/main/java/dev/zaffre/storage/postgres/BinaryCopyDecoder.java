@@ -1,4 +1,4 @@
-package dev.zaffre.protocol.postgres;
+package dev.zaffre.storage.postgres;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,7 +12,6 @@ import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.expression.function.TimeText;
 import dev.zaffre.plan.Expression;
-import dev.zaffre.sql.system.PostgresType;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -22,11 +21,11 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Decodes COPY's binary format: a header, rows of values with their lengths, and a trailer. */
-final class BinaryCopyDecoder implements CopyDecoder {
+public final class BinaryCopyDecoder implements CopyDecoder {
     /** The signature, no flags, and an empty extension. */
-    static final byte[] HEADER = Arrays.copyOf("PGCOPY\n\377\r\n".getBytes(StandardCharsets.ISO_8859_1), 19);
+    public static final byte[] HEADER = Arrays.copyOf("PGCOPY\n\377\r\n".getBytes(StandardCharsets.ISO_8859_1), 19);
 
-    static final short TRAILER = -1;
+    public static final short TRAILER = -1;
 
     private static final int FLAGS_END = 13;
 
@@ -72,8 +71,7 @@ final class BinaryCopyDecoder implements CopyDecoder {
     /** Values that Parquet cannot hold exactly, or that a cast must check, are text. */
     private static Type chooseType(Type target) {
         if (target.isArray()) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.createError(
-                    "COPY FROM STDIN reads an array only in the formats text and csv");
+            throw SqlState.FEATURE_NOT_SUPPORTED.createError("COPY reads an array only in the formats text and csv");
         }
         return switch (target.kind()) {
             case BOOLEAN, REAL, DOUBLE -> target;

@@ -1,4 +1,4 @@
-package dev.zaffre.sql.system;
+package dev.zaffre.storage.postgres;
 
 import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Type;

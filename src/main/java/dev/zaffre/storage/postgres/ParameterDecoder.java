@@ -1,4 +1,4 @@
-package dev.zaffre.protocol.postgres;
+package dev.zaffre.storage.postgres;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -15,7 +15,6 @@ import dev.zaffre.execution.expression.function.TextTypes;
 import dev.zaffre.execution.expression.function.TimeText;
 import dev.zaffre.execution.expression.function.Uuids;
 import dev.zaffre.plan.Expression.Literal;
-import dev.zaffre.sql.system.PostgresType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -28,7 +27,7 @@ import java.util.Map;
 import java.util.UUID;
 
 /** Decodes text and binary parameter values to the objects that {@code SqlStatement} accepts. */
-final class ParameterDecoder {
+public final class ParameterDecoder {
     /** It exceeds the digits of every NUMERIC, and of the exact value of every double, which asyncpg sends. */
     private static final int MAX_NUMERIC_LENGTH = 1_100;
 
@@ -39,12 +38,12 @@ final class ParameterDecoder {
 
     private ParameterDecoder() {}
 
-    static String decodeUtf8(ByteBuffer bytes, String subject) {
+    public static String decodeUtf8(ByteBuffer bytes, String subject) {
         return UserText.decodeUtf8(readRemainder(bytes.duplicate()), subject);
     }
 
     /** The text of a {@code timestamptz} without an offset is in {@code zone}. */
-    static Object decodeValue(int index, int oid, boolean isBinary, ByteBuffer bytes, ZoneId zone) {
+    public static Object decodeValue(int index, int oid, boolean isBinary, ByteBuffer bytes, ZoneId zone) {
 
         String subject = "Parameter $" + (index + 1);
         PostgresType type = PostgresType.findByOid(oid)
@@ -63,7 +62,7 @@ final class ParameterDecoder {
         }
     }
 
-    static PostgresException createFormatError(String message, boolean isBinary, Exception cause) {
+    public static PostgresException createFormatError(String message, boolean isBinary, Exception cause) {
         return new PostgresException(
                 isBinary ? SqlState.INVALID_BINARY_REPRESENTATION : SqlState.INVALID_TEXT_REPRESENTATION,
                 message,
