@@ -117,7 +117,8 @@ def time_syncs() -> None:
             print(f"{day_count} days: added in {add_table(f'days_{day_count}', table.location())}", flush=True)
         for repeat in range(options.repeats + 1):
             for day_count, table in tables.items():
-                table.overwrite(create_day(day_count - 3, repeat + 2), f"day = '{FIRST_DAY + datetime.timedelta(day_count - 3)}'")
+                day_index = day_count * (repeat + 1) // (options.repeats + 2)
+                table.overwrite(create_day(day_index, 2), f"day = '{FIRST_DAY + datetime.timedelta(day_index)}'")
                 times = run_table_command("sync", f"days_{day_count}")
                 assert fetch_row(f"SELECT count(*), sum(amount) FROM days_{day_count}") == (
                     f"{day_count * options.day_rows},{(day_count + repeat + 1) * options.day_rows}")
