@@ -100,18 +100,21 @@ class Cluster:
                 raise RuntimeError(f"The node on port {http_port} did not start; the logs are in {self.directory}")
             time.sleep(0.1)
 
-    def check_count(self, condition, expected_count):
-        """Counts the rows of `sales` that satisfy `condition`, and returns the milliseconds that it took."""
+    def check_statement(self, sql: str, expected_count: int) -> float:
+        """Runs a statement whose result is a row count, and returns the milliseconds that it took."""
         url = f"http://127.0.0.1:{self.http_port}/v1/queries"
-        body = json.dumps({"sql": f"SELECT count(*) FROM sales WHERE {condition}", "limit": 1, "wait": "2m"}).encode()
+        body = json.dumps({"sql": sql, "limit": 1, "wait": "2m"}).encode()
         start = time.monotonic()
         request = urllib.request.Request(url, body, {"Content-Type": "application/json"})
         response = json.load(urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS))
         milliseconds = 1e3 * (time.monotonic() - start)
         if response.get("page", {}).get("rows") != [[expected_count]]:
-            raise AssertionError(f"Expected {expected_count} rows for {condition}, but got {response}")
+            raise AssertionError(f"Expected {expected_count} rows for {sql}, but got {response}")
         urllib.request.urlopen(urllib.request.Request(f"{url}/{response['query_id']}", method="DELETE")).close()
         return milliseconds
+
+    def check_count(self, condition: str, expected_count: int) -> float:
+        return self.check_statement(f"SELECT count(*) FROM sales WHERE {condition}", expected_count)
 
     def check_one_store(self):
         date = LAST_DATE - datetime.timedelta(random.randrange(min(7, self.options.days)))
@@ -176,6 +179,14 @@ def append_files(cluster, table_name):
     print(f"one append to {table_name}, with the command's start: median {statistics.median(durations):.2f} s, maximum {max(durations):.2f} s")
 
 
+def insert_rows(cluster: Cluster) -> None:
+    store_id = random.randrange(1 << 20, 1 << 30)
+    sql = f"INSERT INTO sales (sale_id, sale_date, store_id) SELECT n, DATE '2027-01-02', {store_id} FROM generate_series(1, 1000) s (n)"
+    durations = [cluster.check_statement(sql, 1_000) for _ in range(10)]
+    cluster.check_count(f"sale_date = DATE '2027-01-02' AND store_id = {store_id}", 10_000)
+    print(f"one INSERT of 1,000 rows into sales: median {statistics.median(durations):.0f} ms, maximum {max(durations):.0f} ms")
+
+
 def measure_cluster(cluster):
     worker_port = cluster.options.port_base + 2
     cluster.start_worker("worker-0", worker_port)
@@ -207,6 +218,7 @@ def measure_cluster(cluster):
     measure_event(cluster, "table add", lambda: cluster.run_command("table", "add", table_name, f"--data={cluster.directory / 'template'}"))
     measure_event(cluster, "five appends to small_0", lambda: append_files(cluster, "small_0"))
     measure_event(cluster, "five appends to sales", lambda: append_files(cluster, "sales"))
+    measure_event(cluster, "ten inserts into sales", lambda: insert_rows(cluster))
     measure_event(cluster, "worker loss", lambda: cluster.kill_process("worker-0"))
     measure_event(cluster, "worker return", lambda: start_worker("worker-0"))
     measure_event(cluster, "drain", lambda: cluster.run_command("cluster", "drain", "worker-0"))

@@ -89,7 +89,7 @@ class Cluster:
         commands = ["link set lo up", "link add switch up type bridge", f"address add {SUBNET}.1/24 dev switch"]
         for node in self.nodes:
             node.directory.mkdir()
-            run_command("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "tmpfs", node.directory)
+            self.create_disk(node)
             interface = "veth" + node.address.rsplit(".", 1)[1]
             commands += [
                 f"netns add {node.id}",
@@ -100,6 +100,9 @@ class Cluster:
             ]
         for command in commands:
             run_command("ip", *command.split())
+
+    def create_disk(self, node):
+        run_command("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "tmpfs", node.directory)
 
     def start_nodes(self, nodes):
         for node in nodes:

@@ -20,12 +20,13 @@ import faults
 from cluster import Cluster, Node
 from feature_history import report_history
 from feature_recorder import Recorder
-from feature_workloads import REDIS_PORT, WORKLOADS
+from feature_workloads import REDIS_PORT, WORKLOADS, Workload
 from run import DEFAULT_SETTINGS, GAP_SECONDS, WARM_UP_SECONDS
 
 READ_INTERVAL_SECONDS = 0.5
 STOP_TIMEOUT_SECONDS = 120
 Labels = list[tuple[str, str, list[Node]]]
+Fault = Callable[[Cluster, Random, float], Labels]
 
 
 class RedisCluster(Cluster):
@@ -52,7 +53,7 @@ class RedisCluster(Cluster):
         return "" if node is self.simulator else super().fetch_text(node, path)
 
 
-def create_signal_fault(target: str, signal_number: signal.Signals) -> Callable[[Cluster, Random, float], Labels]:
+def create_signal_fault(target: str, signal_number: signal.Signals) -> Fault:
     def inject_fault(cluster: Cluster, random: Random, seconds: float) -> Labels:
         node = random.choice({"WORKER": cluster.workers, "COORDINATOR": cluster.coordinators, "SIMULATOR": [cluster.simulator]}[target])
         node.process.send_signal(signal_number)
@@ -74,17 +75,18 @@ FAULTS = faults.FAULTS | {
 }
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+def parse_arguments(description: str, faults_by_name: dict[str, Fault]) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=description, allow_abbrev=False)
     parser.add_argument("data_directory", type=Path, help="the output of `zaffre generate --preset small`")
     parser.add_argument("work_directory", type=Path, help="a new directory for the logs and the history")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--coordinators", type=int, default=3)
     parser.add_argument("--workers", type=int, default=4)
-    parser.add_argument("--faults", nargs="*", choices=FAULTS, default=list(FAULTS), help="in a random order")
+    parser.add_argument("--faults", nargs="*", choices=faults_by_name, default=list(faults_by_name), help="in a random order")
     parser.add_argument("--fault-seconds", nargs=2, type=float, default=[2, 15], metavar=("MIN", "MAX"))
     parser.add_argument("--set", action="append", default=DEFAULT_SETTINGS, metavar="KEY=VALUE")
     parser.add_argument("--seconds", type=int, default=600, help="the period in which faults are injected")
+    parser.set_defaults(faults_by_name=faults_by_name)
     return parser.parse_args()
 
 
@@ -107,7 +109,7 @@ def inject_faults(recorder: Recorder, options: argparse.Namespace) -> None:
     while options.faults and time.monotonic() < deadline:
         names = names or random.sample(options.faults, len(options.faults))
         with recorder.record_event("fault", "faults/" + (name := names.pop())) as event:
-            labels = FAULTS[name](recorder.cluster, random, random.uniform(*options.fault_seconds))
+            labels = options.faults_by_name[name](recorder.cluster, random, random.uniform(*options.fault_seconds))
             recorder.cluster.wait_until_healthy()
             event["nodes"] = [node.id for _, _, nodes in labels for node in nodes]
             event["permits_errors"] = any(target in ("OUTAGE", "SIMULATOR") for _, target, _ in labels)
@@ -116,8 +118,8 @@ def inject_faults(recorder: Recorder, options: argparse.Namespace) -> None:
     time.sleep(max(0, deadline - time.monotonic()))
 
 
-def run_workloads(recorder: Recorder, options: argparse.Namespace) -> None:
-    workloads, stop, threads = [create(recorder) for create in WORKLOADS], threading.Event(), []
+def run_workloads(recorder: Recorder, workload_classes: list[type[Workload]], options: argparse.Namespace) -> None:
+    workloads, stop, threads = [create(recorder) for create in workload_classes], threading.Event(), []
     for workload in workloads:
         workload.set_up()
     for workload in workloads:
@@ -141,23 +143,24 @@ def run_workloads(recorder: Recorder, options: argparse.Namespace) -> None:
         workload.check_end_state()
 
 
-def main() -> int:
-    options = parse_arguments()
+def run_audit(description: str, cluster_class: type[Cluster], workload_classes: list[type[Workload]], faults_by_name: dict[str, Fault]) -> int:
+    """Returns the exit code."""
+    options = parse_arguments(description, faults_by_name)
     zaffre = os.environ.get("ZAFFRE", Path(__file__).resolve().parents[2] / "bin" / "zaffre")
     work_directory = options.work_directory.resolve()
     work_directory.mkdir()
     counts_by_role = {"coordinator": options.coordinators, "worker": options.workers}
-    cluster = RedisCluster(zaffre, work_directory, options.data_directory.resolve(), counts_by_role, options.set)
+    cluster = cluster_class(zaffre, work_directory, options.data_directory.resolve(), counts_by_role, options.set)
     recorder = Recorder(cluster, options.seed)
     try:
         cluster.deploy_nodes()
         recorder.add_users()
         time.sleep(3)
-        run_workloads(recorder, options)
+        run_workloads(recorder, workload_classes, options)
     finally:
         cluster.kill_nodes(cluster.nodes)
     return report_history(recorder.history_file)
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(run_audit(__doc__, RedisCluster, WORKLOADS, FAULTS))

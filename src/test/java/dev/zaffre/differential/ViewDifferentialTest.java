@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Tag;
@@ -157,7 +158,7 @@ class ViewDifferentialTest {
     private void changeTables(boolean isFirst) throws IOException, SQLException {
         String dimension = choices.pick(RandomStar.DIMENSIONS);
         // The first change leaves uncovered rows.
-        int kind = isFirst ? 0 : choices.nextInt(12);
+        int kind = isFirst ? 0 : choices.nextInt(14);
         history.add("change " + kind + " with " + dimension);
         switch (kind) {
             case 0, 1, 2 -> {
@@ -185,6 +186,21 @@ class ViewDifferentialTest {
             }
             case 9 -> tables.deleteRows(dimension, "cost < " + choices.nextInt(3));
             case 10 -> tables.loadTable(Action.REPLACE, "f", star.selectFacts(800), star.chooseFactProperties());
+            case 11 -> {
+                String sql = "UPDATE f SET %s WHERE %s"
+                        .formatted(
+                                choices.pick("k1 = k2", "dt = dt + 1", "amt = NULL"),
+                                choices.pick("amt < -90", "k2 = 3"));
+                tables.execute(sql, sql);
+            }
+            case 12 -> {
+                String properties = star.chooseFactProperties().entrySet().stream()
+                        .map(entry -> "%s = '%s'"
+                                .formatted(entry.getKey(), entry.getValue().replace("'", "''")))
+                        .sorted()
+                        .collect(Collectors.joining(", "));
+                tables.execute("ALTER TABLE f SET (" + properties + ")", "SELECT 1");
+            }
             default -> {
                 createView();
                 String name = views.getFirst().name();
