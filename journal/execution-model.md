@@ -114,7 +114,7 @@ expands to its definition, which is then answered in the same way.
    and reuses the decoded records that the plan shares with earlier ones (`RecordCache`). A worker picks its splits from those
    ranges, and prunes them by their own statistics. A split goes to the same holder in every query, so it is cached once, and so
    do all files of a hash bucket. A worker reserves the minimum memory of its tasks at once or rejects them all; the coordinator
-   then starts a [backup](../docs/architecture.md#backup-attempts) or tries again.
+   then starts a [backup](hedging.md) or tries again.
 5. When the root task has every end marker, and the markers account for each split exactly once, the query is `SPOOLED`. A marker
    holds a count and a 64-bit fingerprint of split ids for each scan (`SplitSet`); only a satisfied limit excuses the scans below
    it. A worker frees a query's memory when its own tasks end, without waiting for the client or the coordinator, except for the
