@@ -94,7 +94,7 @@ def main():
     print_thread_times(first_times, read_thread_times(nodes), duration)
     print_log_statistics(first_logs, read_logs(state_directory))
     for line in bench.communicate()[0].splitlines():
-        if re.match(r"dashboard.* / |D\d |Dashboard p99|Answers", line):
+        if re.match(r"(dashboard|analyst).* / |D\d |Dashboard p99|Answers|Error", line):
             print(" ".join(line.split()))
     if "TIMELINE" in os.environ:
         sys.stdout.flush()
