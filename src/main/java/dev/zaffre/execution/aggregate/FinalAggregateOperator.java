@@ -110,7 +110,9 @@ final class FinalAggregateOperator extends AggregateOperator {
     private boolean tryAddInput(Batch batch) {
         if (!hasInput && aggregation.acceptsOwnOutput()) {
             PackedFormat packedFormat = new PackedFormatPlanner(aggregation, false).planFormat(batch);
-            packedTable = packedFormat == null ? null : new PackedTable(packedFormat, seed, context);
+            packedTable = packedFormat == null
+                    ? null
+                    : new PackedTable(packedFormat, seed, /* expectedGroupCount= */ 0, context);
         }
         hasInput = true;
         if (packedTable == null) {

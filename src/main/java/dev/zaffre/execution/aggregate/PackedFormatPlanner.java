@@ -117,7 +117,7 @@ final class PackedFormatPlanner {
     /** Records that {@code table} could not take a batch. */
     void recordReplacement(PackedTable table) {
         rowCount += table.getRowCount();
-        cost += COST_PER_FORMAT + table.countOccupiedSlots();
+        cost += COST_PER_FORMAT + table.countGroups();
         isUsable &= cost <= FREE_COST + rowCount / ROWS_PER_COST;
         minHeadroomBitCount += table.hasTooManyCarries() ? 4 : 0;
     }

@@ -65,10 +65,7 @@ final class PartialAggregateOperator extends AggregateOperator {
             PackedFormat packedFormat = formatPlanner.planFormat(batch);
             table = packedFormat == null
                     ? new GroupTable(format, SEED, context)
-                    : new PackedTable(packedFormat, SEED, context);
-            if (table instanceof PackedTable packed) {
-                packed.setExpectedGroupCount(policy.getExpectedGroupCount());
-            }
+                    : new PackedTable(packedFormat, SEED, policy.getExpectedGroupCount(), context);
             policy.startTable(packedFormat != null);
         }
         if ((table.needsGrowth(batch) && !policy.decideGrowth(table.getGroupCount(), format.selectKeys(batch)))

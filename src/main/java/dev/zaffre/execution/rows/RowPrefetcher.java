@@ -1,5 +1,6 @@
 package dev.zaffre.execution.rows;
 
+import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
 
 /**
@@ -27,6 +28,14 @@ public final class RowPrefetcher {
         if (CACHE_LINE_SIZE % elementSize != 0) {
             prefetchBytes(firstAddress + elementSize - 1, elementSize, indexes, rows, count);
         }
+    }
+
+    public void prefetchRange(Buffer range) {
+        int sum = 0;
+        for (long offset = 0; offset < range.size(); offset += CACHE_LINE_SIZE) {
+            sum += NativeMemory.getByte(range.address() + offset);
+        }
+        checksum = sum;
     }
 
     private void prefetchBytes(long firstAddress, long stride, long[] indexes, int[] rows, int count) {

@@ -29,6 +29,8 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Aggregates rows whose values are small enough to be packed, until their ranges, signs or NULLs change. */
 class PackedTableTest {
@@ -75,6 +77,31 @@ class PackedTableTest {
             List<List<Object>> actual = harness.run(
                     createSource(TYPES, rows), createFactory(describeAggregation(TYPES, keys, calls), false));
             assertThat(AggregateModel.findDifferences(actual, AggregateModel.aggregate(rows, keys, calls)))
+                    .isEmpty();
+        }
+    }
+
+    /** The phases have busy keys with carries, mostly new keys, repeated keys, and addends that end the packing. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+    void aTableThatExceedsTheCacheKeepsItsGroups(boolean isPartial, boolean endsPacking) {
+        Random random = new Random(1);
+        List<Type> types = List.of(Type.BIGINT, Type.BIGINT);
+        List<List<Object>> rows = new ArrayList<>();
+        for (int row = 0; row < 1_600_000; row++) {
+            boolean isBusy = random.nextInt(4) == 0;
+            long key = isBusy ? random.nextInt(2) : random.nextLong(400_000) * 1_000_003;
+            long addend = random.nextLong(isBusy ? 1L << 40 : 100);
+            rows.add(Arrays.asList(key == 1 ? null : key, endsPacking && row == 1_200_000 ? -addend - 1 : addend));
+        }
+        List<AggregateCall> calls = List.of(new AggregateCall(Function.SUM, 1, Type.BIGINT));
+        Aggregation aggregation = describeAggregation(types, List.of(0), calls);
+        try (OperatorHarness harness = new OperatorHarness(4096)) {
+            List<List<Object>> actual = harness.run(
+                    createSource(types, rows),
+                    createFactory(aggregation, isPartial),
+                    createFactory(aggregation.createMerge(), false));
+            assertThat(AggregateModel.findDifferences(actual, AggregateModel.aggregate(rows, List.of(0), calls)))
                     .isEmpty();
         }
     }
