@@ -1,6 +1,7 @@
 package dev.zaffre.execution.regex;
 
 import dev.zaffre.common.Cancellation;
+import dev.zaffre.execution.regex.Backtracker.Outcome;
 import dev.zaffre.execution.regex.Node.Assertion;
 import dev.zaffre.execution.regex.State.Accept;
 import dev.zaffre.execution.regex.State.Branch;
@@ -33,6 +34,7 @@ final class Automaton {
     /** The text with which every match starts. */
     private final String prefix;
 
+    private final @Nullable Backtracker backtracker;
     private final ThreadList pendingThreads = new ThreadList();
     private ThreadList threads = new ThreadList();
     private ThreadList previousThreads = new ThreadList();
@@ -61,10 +63,29 @@ final class Automaton {
         Arrays.fill(unsetSlots, -1);
         firstCodePoints = findFirstCodePoints(start, step);
         prefix = findPrefix(start);
+        backtracker = Backtracker.create(start);
     }
 
     /** Returns the slots of the leftmost match from {@code startIndex} on, or null without one. */
     int @Nullable [] findMatch(String input, int startIndex) {
+        if (backtracker == null || !backtracker.tryStartSearch(input, startIndex)) {
+            return advanceThreads(input, startIndex);
+        }
+        int[] slots = unsetSlots.clone();
+        int index = skipToCandidate(input, startIndex);
+        Outcome outcome = backtracker.matchAt(input, index, slots);
+        while (outcome == Outcome.MISMATCH && index < input.length()) {
+            index = skipToCandidate(input, index + Character.charCount(input.codePointAt(index)));
+            outcome = backtracker.matchAt(input, index, slots);
+        }
+        return switch (outcome) {
+            case MATCH -> slots;
+            case MISMATCH -> null;
+            case STACK_OVERFLOW -> advanceThreads(input, index);
+        };
+    }
+
+    private int @Nullable [] advanceThreads(String input, int startIndex) {
         int[] match = null;
         int index = startIndex;
         threads.size = 0;

@@ -32,7 +32,7 @@ public final class Regex {
         this.pattern = pattern;
         this.capturedGroups = capturedGroups;
         try {
-            budget.addBytes(SYNTAX_BYTES_PER_CHARACTER * pattern.length());
+            budget.addBytes(Backtracker.HEAP_BYTES + SYNTAX_BYTES_PER_CHARACTER * pattern.length());
             PatternParser parser = new PatternParser(pattern, budget);
             State start =
                     new AutomatonBuilder(capturedGroups, budget).buildStates(parser.parsePattern(), new State.Accept());

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,6 +46,40 @@ class RegexTest {
                         .isEqualTo(expected.find(startIndex) ? List.of(expected.start(), expected.end(1)) : List.of());
             }
         }
+    }
+
+    /** A suffix makes the input too long for the {@link Backtracker}. No term matches a part of it. */
+    @Test
+    void backtrackingAndThreadsFindTheSameGroups() {
+        List<String> terms =
+                List.of("| a b a* b+? (a|ab) (|a)* (a*)* (a?b?)+ (b|(a))*? \\b ^ (?:a{0,2}){2} [ab]? é".split(" "));
+        String suffix = "-".repeat(300);
+        Random random = new Random(1);
+        for (int index = 0; index < 20_000; index++) {
+            String pattern =
+                    random.ints(4, 0, terms.size()).mapToObj(terms::get).collect(joining());
+            Regex regex = new Regex(pattern, List.of(0, 1, 2));
+            String input = random.ints(random.nextInt(7), 0, 6)
+                    .mapToObj(offset -> "aaabbé".substring(offset, offset + 1))
+                    .collect(joining());
+            assertThat(listBounds(regex, input + "-"))
+                    .as("%s ~ %s", input, pattern)
+                    .isEqualTo(listBounds(regex, input + suffix));
+        }
+    }
+
+    @Test
+    void aSearchThatOverflowsTheStackOfTheBacktrackerContinuesWithThreads() {
+        Regex regex = new Regex("((a)|b)*c", List.of(0, 1, 2));
+        assertThat(listBounds(regex, "-" + "a".repeat(250) + "c")).containsExactly(1, 252, 250, 251, 250, 251);
+    }
+
+    private static List<Integer> listBounds(Regex regex, String input) {
+        return regex.findMatch(input, 0)
+                ? Stream.of(0, 1, 2)
+                        .flatMap(group -> Stream.of(regex.getStart(group), regex.getEnd(group)))
+                        .toList()
+                : List.of();
     }
 
     @ParameterizedTest

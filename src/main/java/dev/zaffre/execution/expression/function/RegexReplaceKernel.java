@@ -2,21 +2,24 @@ package dev.zaffre.execution.expression.function;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.zaffre.columnar.Strings;
 import dev.zaffre.execution.regex.Regex;
+import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.plan.Expression.Call;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** REGEXP_REPLACE. It matches twice, first for the length, so that the result takes only accounted memory. */
+/** REGEXP_REPLACE. A result that exceeds the buffer is computed twice, first for its length, so that it takes only accounted memory. */
 final class RegexReplaceKernel implements Kernel {
-    private static final long NO_TARGET = 0;
+    private static final int BUFFER_SIZE = 1 << 10;
 
     private final Regex pattern;
     private final String replacement;
     private final boolean replacesAll;
-    private long targetAddress;
+    private final Buffer buffer;
+    private Buffer target = Buffer.EMPTY;
     private long resultLength;
 
     RegexReplaceKernel(Call call, MemoryContext memory) {
@@ -28,6 +31,7 @@ final class RegexReplaceKernel implements Kernel {
                 .toList();
         pattern = new Regex((flags.contains("i") ? "(?i)" : "") + Kernels.getLiteralText(call, 1), groups);
         memory.reserveHeap(pattern.getHeapBytes());
+        buffer = memory.allocate(BUFFER_SIZE);
         replacesAll = flags.contains("g");
     }
 
@@ -36,15 +40,20 @@ final class RegexReplaceKernel implements Kernel {
         for (int row = 0; row < invocation.rowCount(); row++) {
             if (!invocation.isNull(row)) {
                 String input = Utf8.decode(invocation.getArgument(0), row);
-                replaceMatches(input, NO_TARGET);
-                replaceMatches(input, invocation.allocateString(row, resultLength));
+                replaceMatches(input, buffer);
+                long address = invocation.allocateString(row, resultLength);
+                if (resultLength <= BUFFER_SIZE) {
+                    Strings.copy(buffer.address(), address, (int) resultLength);
+                } else {
+                    replaceMatches(input, new Buffer(address, resultLength));
+                }
             }
         }
     }
 
-    /** Sets {@code resultLength}, and writes the result unless {@code address} is NO_TARGET. */
-    private void replaceMatches(String input, long address) {
-        targetAddress = address;
+    /** Sets {@code resultLength}, and writes the result to {@code resultBuffer} if it fits. */
+    private void replaceMatches(String input, Buffer resultBuffer) {
+        target = resultBuffer;
         resultLength = 0;
         int copiedEnd = 0;
         int searchStart = 0;
@@ -79,10 +88,14 @@ final class RegexReplaceKernel implements Kernel {
     }
 
     private void appendText(String text, int start, int end) {
-        if (start < end) {
-            byte[] bytes = text.substring(start, end).getBytes(UTF_8);
-            if (targetAddress != NO_TARGET) {
-                NativeMemory.copyFromArray(bytes, 0, targetAddress + resultLength, bytes.length);
+        int index = start;
+        for (; index < end && text.charAt(index) < 0x80 && resultLength < target.size(); index++) {
+            target.setByte(resultLength++, (byte) text.charAt(index));
+        }
+        if (index < end) {
+            byte[] bytes = text.substring(index, end).getBytes(UTF_8);
+            if (resultLength + bytes.length <= target.size()) {
+                NativeMemory.copyFromArray(bytes, 0, target.address() + resultLength, bytes.length);
             }
             resultLength += bytes.length;
             Invocation.checkStringLength(resultLength);
