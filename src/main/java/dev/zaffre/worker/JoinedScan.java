@@ -42,6 +42,9 @@ final class JoinedScan {
     private final PlanNode.Scan storedScan;
     private final List<Column> columns;
     private final List<Expression> conjuncts;
+    /** The derived column of the fingerprints of each stored column that has one. */
+    private final Map<Integer, Integer> fingerprintIndexes = new HashMap<>();
+
     private final List<DerivedColumn> derivedColumns = new ArrayList<>();
     private List<Integer> outputs;
 
@@ -144,27 +147,55 @@ final class JoinedScan {
     void addFingerprintTests(Predicate<Column> isWide, MemoryContext memory) {
         List<Expression> tests = new ArrayList<>();
         for (Iterator<Expression> iterator = conjuncts.iterator(); iterator.hasNext(); ) {
-            if (iterator.next() instanceof Call(ScalarFunction function, List<Expression> arguments, Type _)
-                    && (function == ScalarFunction.EQUAL || function == ScalarFunction.IN)
-                    && arguments.getFirst() instanceof ColumnReference column
-                    && column.type().getLayout() == Layout.STRING
-                    && arguments.stream().skip(1).allMatch(Literal.class::isInstance)
-                    && isWide.test(columns.get(column.index()))) {
-                List<Literal> strings = Lists.transform(arguments.subList(1, arguments.size()), Literal.class::cast);
-                List<Expression> operands = new ArrayList<>(new FingerprintMapper(memory).mapLiterals(strings, memory));
-                operands.addFirst(new ColumnReference(
-                        addColumn(
-                                Type.INTEGER,
-                                List.of(column.index()),
-                                context -> new FingerprintMapper(context.getMemory())),
-                        Type.INTEGER));
-                tests.add(new Call(function, operands, Type.BOOLEAN));
+            Expression conjunct = iterator.next();
+            Expression test = convertToFingerprints(conjunct, isWide, memory);
+            if (conjunct instanceof Call search && !test.equals(search)) {
+                tests.add(test);
                 // A scan would test an equality before any derived column.
-                tests.add(new Call(ScalarFunction.IN, arguments, Type.BOOLEAN));
+                tests.add(
+                        search.function() == ScalarFunction.OR
+                                ? search
+                                : new Call(ScalarFunction.IN, search.arguments(), Type.BOOLEAN));
                 iterator.remove();
             }
         }
         conjuncts.addAll(0, tests);
+    }
+
+    /** Returns a condition that is true for at least the rows of {@code condition}, and is equal to it if that is no search. */
+    private Expression convertToFingerprints(Expression condition, Predicate<Column> isWide, MemoryContext memory) {
+        if (!(condition instanceof Call search)) {
+            return condition;
+        }
+        List<Expression> arguments = search.arguments();
+        if (search.function() == ScalarFunction.OR && arguments.stream().allMatch(JoinedScan::isSearch)) {
+            List<Expression> tests = arguments.stream()
+                    .map(argument -> convertToFingerprints(argument, isWide, memory))
+                    .toList();
+            return new Call(ScalarFunction.OR, tests, search.type());
+        }
+        if (!isSearch(search)
+                || !(arguments.getFirst() instanceof ColumnReference column)
+                || column.type().getLayout() != Layout.STRING
+                || !isWide.test(columns.get(column.index()))) {
+            return condition;
+        }
+        List<Literal> strings = Lists.transform(arguments.subList(1, arguments.size()), Literal.class::cast);
+        List<Expression> operands = new ArrayList<>(new FingerprintMapper(memory).mapLiterals(strings, memory));
+        int columnIndex = fingerprintIndexes.computeIfAbsent(
+                column.index(),
+                index ->
+                        addColumn(Type.INTEGER, List.of(index), context -> new FingerprintMapper(context.getMemory())));
+        operands.addFirst(new ColumnReference(columnIndex, Type.INTEGER));
+        return new Call(search.function(), operands, Type.BOOLEAN);
+    }
+
+    /** Returns whether {@code condition} looks for constants in a column, and so cannot fail. */
+    private static boolean isSearch(Expression condition) {
+        return condition instanceof Call(ScalarFunction function, List<Expression> arguments, Type _)
+                && (function == ScalarFunction.EQUAL || function == ScalarFunction.IN)
+                && arguments.getFirst() instanceof ColumnReference
+                && arguments.stream().skip(1).allMatch(Literal.class::isInstance);
     }
 
     PlanNode.Scan toScan() {

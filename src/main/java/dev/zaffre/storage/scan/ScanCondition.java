@@ -29,10 +29,16 @@ sealed interface ScanCondition {
     /** IS NULL, or IS NOT NULL if {@code negated}. */
     record NullTest(int columnIndex, boolean negated, Expression expression) implements ScanCondition {}
 
+    /** An OR of a few of the tests above, or a short IN list of integers. */
+    record Disjunction(List<ScanCondition> tests, Expression expression) implements ScanCondition {
+        /** Each test takes a pass over the chunk, and decoding takes about this many. */
+        static final int MAX_TEST_COUNT = 8;
+    }
+
     /** Any other conjunct. */
     record Residual(Expression expression) implements ScanCondition {}
 
-    /** Returns the tests in the order of their columns, so those of stored columns first, and then the residuals as written. */
+    /** Returns the tests in the order of their columns, so those of stored columns first, and then the others as written. */
     static List<ScanCondition> analyzeFilter(@Nullable Expression filter) {
         List<ScanCondition> conditions = new ArrayList<>();
         for (Expression conjunct : Expressions.splitConjuncts(filter)) {
@@ -45,7 +51,7 @@ sealed interface ScanCondition {
             case RangeTest test -> test.columnIndex();
             case StringTest test -> test.columnIndex();
             case NullTest test -> test.columnIndex();
-            case Residual _ -> Integer.MAX_VALUE;
+            case Disjunction _, Residual _ -> Integer.MAX_VALUE;
         }));
         return conditions;
     }
@@ -64,6 +70,21 @@ sealed interface ScanCondition {
         return false;
     }
 
+    private static ScanCondition parseDisjunction(List<Expression> disjuncts, Expression conjunct) {
+        List<ScanCondition> tests = new ArrayList<>();
+        for (Expression disjunct : disjuncts) {
+            List<ScanCondition> parts = analyzeFilter(disjunct);
+            if (parts.size() != 1 || parts.getFirst() instanceof Residual) {
+                return new Residual(conjunct);
+            }
+            tests.addAll(parts.getFirst() instanceof Disjunction inner ? inner.tests() : parts);
+            if (tests.size() > Disjunction.MAX_TEST_COUNT) {
+                return new Residual(conjunct);
+            }
+        }
+        return new Disjunction(tests, conjunct);
+    }
+
     private static ScanCondition parseConjunct(Expression conjunct) {
         LongRange range = LongRange.fromComparison(conjunct);
         if (range != null && range.operand() instanceof ColumnReference column) {
@@ -71,6 +92,20 @@ sealed interface ScanCondition {
         }
         if (!(conjunct instanceof Call(ScalarFunction function, List<Expression> arguments, Type _))) {
             return new Residual(conjunct);
+        }
+        if (function == ScalarFunction.OR) {
+            return parseDisjunction(arguments, conjunct);
+        }
+        if (function == ScalarFunction.IN
+                && arguments.getFirst().type().getLayout() == Layout.LONG
+                && arguments.size() - 1 <= Disjunction.MAX_TEST_COUNT) {
+            return parseDisjunction(
+                    arguments.stream()
+                            .skip(1)
+                            .<Expression>map(member ->
+                                    new Call(ScalarFunction.EQUAL, List.of(arguments.getFirst(), member), Type.BOOLEAN))
+                            .toList(),
+                    conjunct);
         }
         if ((function == ScalarFunction.IS_NULL || function == ScalarFunction.IS_NOT_NULL)
                 && arguments.getFirst() instanceof ColumnReference column) {

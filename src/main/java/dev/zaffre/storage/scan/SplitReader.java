@@ -16,15 +16,19 @@ import dev.zaffre.execution.rows.ScratchArrays;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expressions;
+import dev.zaffre.storage.scan.ScanCondition.Disjunction;
 import dev.zaffre.storage.scan.ScanCondition.NullTest;
 import dev.zaffre.storage.scan.ScanCondition.RangeTest;
 import dev.zaffre.storage.scan.ScanCondition.Residual;
 import dev.zaffre.storage.scan.ScanCondition.StringTest;
 import dev.zaffre.storage.segment.Chunk;
 import dev.zaffre.storage.segment.ChunkFilters;
+import dev.zaffre.storage.segment.RowMask;
 import dev.zaffre.storage.segment.Rows;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +42,10 @@ final class SplitReader {
     private final int batchSize;
     private final MemoryContext memory;
 
+    /** The rows that no test of a disjunction has accepted, and those that its current test accepts. */
+    private final RowMask rejectedRows = new RowMask();
+
+    private final RowMask acceptedRows = new RowMask();
     private int[] rowIndexes = {};
 
     SplitReader(
@@ -118,15 +126,15 @@ final class SplitReader {
         private final List<Integer> columnIndexes;
         private final SliceSizer sizer;
         private final boolean hasUnboundedRowCost;
+        private final Map<Object, Vector> stringsByValue = new HashMap<>();
         private @Nullable Predicate predicate;
-        private @Nullable Vector string;
         private int lastRowCount;
 
         Selector(ScanCondition condition, OperatorContext context) {
             this.condition = condition;
             sizer = new SliceSizer(context);
-            hasUnboundedRowCost =
-                    condition instanceof Residual && ExpressionCost.isUnbounded(List.of(condition.expression()));
+            hasUnboundedRowCost = (condition instanceof Residual || condition instanceof Disjunction)
+                    && ExpressionCost.isUnbounded(List.of(condition.expression()));
             columnIndexes = Expressions.findColumns(condition.expression()).stream()
                     .boxed()
                     .toList();
@@ -147,32 +155,64 @@ final class SplitReader {
 
         /** Returns false if the condition needs decoded rows. */
         private boolean tryFilterChunk(SplitLoad load) {
-            ColumnLoad column = condition instanceof Residual ? null : load.getColumn(columnIndexes.getFirst());
-            Chunk chunk = column == null ? null : column.getChunk();
-            if (column == null || chunk == null) {
+            if (!canFilterChunk(condition, load)) {
                 return false;
             }
-            if (condition instanceof RangeTest(int _, LongRange range, Expression _)) {
-                ChunkFilters.retainRange(chunk, range.minimum(), range.maximum(), range.negated(), load.getMask());
-            } else if (condition instanceof NullTest test) {
-                ChunkFilters.retainNulls(chunk, test.negated(), load.getMask());
-            } else if (condition instanceof StringTest test
-                    && (chunk.hasDictionary() || column instanceof DerivedLoad)) {
-                int code = findCode(test, column, chunk);
-                ChunkFilters.retainRange(chunk, code, code, test.negated(), load.getMask());
-            } else {
-                return false;
-            }
+            filterChunk(condition, load, load.getMask());
             return true;
+        }
+
+        private static boolean canFilterChunk(ScanCondition test, SplitLoad load) {
+            return switch (test) {
+                case RangeTest range -> load.getColumn(range.columnIndex()).getChunk() != null;
+                case NullTest nullTest -> load.getColumn(nullTest.columnIndex()).getChunk() != null;
+                case StringTest string -> {
+                    ColumnLoad column = load.getColumn(string.columnIndex());
+                    Chunk chunk = column.getChunk();
+                    yield chunk != null && (chunk.hasDictionary() || column instanceof DerivedLoad);
+                }
+                case Disjunction disjunction ->
+                    disjunction.tests().stream().allMatch(part -> canFilterChunk(part, load));
+                case Residual _ -> false;
+            };
+        }
+
+        private void filterChunk(ScanCondition test, SplitLoad load, RowMask mask) {
+            switch (test) {
+                case RangeTest(int columnIndex, LongRange range, Expression _) ->
+                    ChunkFilters.retainRange(
+                            getChunk(load, columnIndex), range.minimum(), range.maximum(), range.negated(), mask);
+                case NullTest(int columnIndex, boolean negated, Expression _) ->
+                    ChunkFilters.retainNulls(getChunk(load, columnIndex), negated, mask);
+                case StringTest string -> {
+                    Chunk chunk = getChunk(load, string.columnIndex());
+                    int code = findCode(string, load.getColumn(string.columnIndex()), chunk);
+                    ChunkFilters.retainRange(chunk, code, code, string.negated(), mask);
+                }
+                case Disjunction disjunction -> {
+                    rejectedRows.copyFrom(mask);
+                    for (ScanCondition part : disjunction.tests()) {
+                        acceptedRows.copyFrom(rejectedRows);
+                        filterChunk(part, load, acceptedRows);
+                        rejectedRows.subtract(acceptedRows);
+                    }
+                    mask.subtract(rejectedRows);
+                }
+                case Residual _ -> throw new IllegalArgumentException(test + " needs decoded rows");
+            }
+        }
+
+        private static Chunk getChunk(SplitLoad load, int columnIndex) {
+            return requireNonNull(load.getColumn(columnIndex).getChunk());
         }
 
         /** Returns the integer that the string of {@code test} has in {@code chunk}, or -1. */
         private int findCode(StringTest test, ColumnLoad column, Chunk chunk) {
-            if (string == null) {
+            Vector string = stringsByValue.computeIfAbsent(test.value(), value -> {
                 VectorBuilder builder = new VectorBuilder(Type.VARBINARY, memory);
-                JavaValues.append(builder, test.value());
-                string = builder.build();
-            }
+                JavaValues.append(builder, value);
+                return builder.build();
+            });
             long address = string.getStringAddress(0);
             int length = string.getStringLength(0);
             return chunk.hasDictionary()

@@ -21,6 +21,22 @@ public final class RowMask {
         isDense = true;
     }
 
+    public void copyFrom(RowMask source) {
+        reset(source.rowCount);
+        if (!source.isDense) {
+            System.arraycopy(source.words, 0, getWords(), 0, Math.ceilDiv(rowCount, Long.SIZE));
+        }
+    }
+
+    /** Removes the rows of {@code other}, which has the same row count. */
+    public void subtract(RowMask other) {
+        long[] bits = getWords();
+        int wordCount = Math.ceilDiv(rowCount, Long.SIZE);
+        for (int word = 0; word < wordCount; word++) {
+            bits[word] &= ~other.getWord(word);
+        }
+    }
+
     public int countRows() {
         if (selectedCount == UNKNOWN_COUNT) {
             selectedCount = countBits(words, Math.ceilDiv(rowCount, Long.SIZE));
