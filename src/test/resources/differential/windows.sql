@@ -48,6 +48,9 @@ SELECT flag, label, median(n), quantile_cont(weight, 0.37), quantile_disc(k, 0.8
 SELECT flag, median(k), quantile_cont(k, 0.37), quantile_disc(k, 0.8) FILTER (WHERE k > 2), count(*), avg(price) FROM facts GROUP BY flag;
 SELECT flag, median(weight), count(*) FROM facts GROUP BY ROLLUP (flag);
 SELECT median(k), count(*) FROM nothing;
+SELECT flag, string_agg(DISTINCT label, ',' ORDER BY label), string_agg(DISTINCT note, '' ORDER BY note DESC) FILTER (WHERE k > 2) FROM orders GROUP BY ROLLUP (flag);
+SELECT flag, string_agg(DISTINCT label, ',' ORDER BY label), string_agg(label, ',' ORDER BY label) FROM orders GROUP BY flag;
+SELECT string_agg(DISTINCT label, ',' ORDER BY label) FROM nothing;
 SELECT flag, max_by(id, n * 10000 + id) FROM facts GROUP BY ROLLUP (flag);
 SELECT median(k), string_agg(note, ','), max_by(k, n) FROM nothing;
 SELECT k % 3 AS remainder, 1, corr(n, weight), covar_samp(n, price), covar_pop(id, n), regr_slope(n, id), regr_intercept(n, id) FROM facts GROUP BY ALL;

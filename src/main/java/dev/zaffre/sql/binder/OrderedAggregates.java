@@ -49,8 +49,9 @@ final class OrderedAggregates {
             "median", "percentile_cont", "percentile_disc", "quantile_cont", "quantile_disc", "approx_percentile");
     private static final Set<String> EXTREMES = Set.of("min_by", "max_by");
 
+    private static final Set<String> CONCATENATIONS = Set.of("string_agg", "listagg");
     static final Set<String> NAMES =
-            Set.copyOf(Sets.union(Sets.union(PERCENTILES, EXTREMES), Set.of("mode", "string_agg", "listagg")));
+            Set.copyOf(Sets.union(Sets.union(PERCENTILES, EXTREMES), Sets.union(CONCATENATIONS, Set.of("mode"))));
 
     /** With fewer, counting the rows of each value takes longer than sorting them. */
     private static final int MIN_ROWS_PER_VALUE = 4;
@@ -84,6 +85,8 @@ final class OrderedAggregates {
     /** Whether the windows can read distinct values instead of rows. */
     private final boolean canMergeEqualRows;
 
+    /** Whether every aggregate is a concatenation with DISTINCT, as far as they are bound. */
+    private boolean ignoresDuplicates;
     /** The number of input rows that a row of the windows stands for. */
     private final ColumnReference frequency;
 
@@ -96,6 +99,7 @@ final class OrderedAggregates {
             List<String> names,
             boolean hasDistinct) {
         hasOnlyExtremes = EXTREMES.containsAll(names);
+        ignoresDuplicates = CONCATENATIONS.containsAll(names);
         Set<String> orderedNames = Sets.intersection(NAMES, Set.copyOf(names));
         canMergeEqualRows = !hasDistinct && PERCENTILES.containsAll(orderedNames);
         columns = context.columns;
@@ -122,7 +126,8 @@ final class OrderedAggregates {
             inputs.add(column);
             return column;
         };
-        if (name.equals("string_agg") || name.equals("listagg")) {
+        ignoresDuplicates &= isDistinct;
+        if (CONCATENATIONS.contains(name)) {
             return bindConcatenation(name, directions, operands, isDistinct, addInput);
         }
         if (isDistinct) {
@@ -175,7 +180,8 @@ final class OrderedAggregates {
             return accumulators.aggregateAround(
                     rows, valueKeys, frequency, this::addWindows, selectedValues.keySet(), groupKeys);
         }
-        return accumulators.aggregate(addWindows(new Extend(rows, Map.of(frequency, toLiteral(1)))), groupKeys);
+        Relation windowRows = ignoresDuplicates ? new Aggregate(rows, valueKeys, Map.of()) : rows;
+        return accumulators.aggregate(addWindows(new Extend(windowRows, Map.of(frequency, toLiteral(1)))), groupKeys);
     }
 
     private ColumnReference addKey(ColumnReference column) {
