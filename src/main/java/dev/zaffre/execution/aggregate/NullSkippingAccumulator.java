@@ -12,7 +12,7 @@ import dev.zaffre.memory.MemoryContext;
 abstract class NullSkippingAccumulator implements Accumulator {
     private static final int HEAP_BYTES = 400;
 
-    private final int argumentIndex;
+    final int argumentIndex;
     private final ScratchVector selectedValues;
 
     NullSkippingAccumulator(int argumentIndex, Type argumentType, MemoryContext memory) {

@@ -1,6 +1,8 @@
 package dev.zaffre.execution.aggregate;
 
+import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.LongBounds;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.execution.rows.RowPages;
@@ -42,6 +44,24 @@ final class SelectingAccumulator extends NullSkippingAccumulator {
     }
 
     @Override
+    public void addToSingleGroup(Batch batch, long[] groups, RowPages stringPages) {
+        Vector argument = batch.getColumn(argumentIndex);
+        if (state.field().layout() != Layout.LONG
+                || replacingSign == 0
+                || argument.nulls() != null
+                || batch.rowCount() == 0) {
+            add(batch, groups, stringPages);
+            return;
+        }
+        LongBounds bounds = LongBounds.compute(argument.values(), batch.rowCount());
+        addLong(
+                replacingSign < 0 ? bounds.minimum() : bounds.maximum(),
+                groups[0],
+                state.field(),
+                replacingSign < 0 ? -1 : 0);
+    }
+
+    @Override
     public Vector read(long[] groups, int count, ScratchVector target) {
         return state.field().read(groups, count, target);
     }
@@ -64,16 +84,18 @@ final class SelectingAccumulator extends NullSkippingAccumulator {
         }
     }
 
-    /** Keeps the value that is largest after XOR with {@code inversion}. */
     private static void addLongs(Buffer values, int count, long[] groups, ValueField field, long inversion) {
         for (int row = 0; row < count; row++) {
-            long group = groups[row];
-            long value = values.getLong(row);
-            if (!field.isPresent(group)
-                    || (value ^ inversion) > (NativeMemory.getLong(group + field.offset()) ^ inversion)) {
-                NativeMemory.setLong(group + field.offset(), value);
-                field.setPresent(group);
-            }
+            addLong(values.getLong(row), groups[row], field, inversion);
+        }
+    }
+
+    /** Keeps the value that is largest after XOR with {@code inversion}. */
+    private static void addLong(long value, long group, ValueField field, long inversion) {
+        if (!field.isPresent(group)
+                || (value ^ inversion) > (NativeMemory.getLong(group + field.offset()) ^ inversion)) {
+            NativeMemory.setLong(group + field.offset(), value);
+            field.setPresent(group);
         }
     }
 }

@@ -22,7 +22,8 @@ record BlendingCaseEvaluator(List<Evaluator> arguments, ScratchVector scratch, S
                 && call.arguments().stream().skip(1).allMatch(BlendingCaseEvaluator::isCheap);
     }
 
-    private static boolean isCheap(Expression argument) {
+    /** Returns whether {@code argument} is a column, a literal or their comparison with an integer constant. */
+    static boolean isCheap(Expression argument) {
         LongRange range = LongRange.fromComparison(argument);
         return !((range == null ? argument : range.operand()) instanceof Call);
     }

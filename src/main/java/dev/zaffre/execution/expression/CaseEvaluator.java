@@ -12,6 +12,7 @@ final class CaseEvaluator implements Evaluator {
     /** Pairs of a condition and a result, then the ELSE result. */
     private final List<SubsetEvaluator> arguments;
 
+    private final ScratchVector scratch;
     private final ScatteredVector result;
     private final MemoryContext memory;
     private int[] remainingRows = new int[0];
@@ -19,6 +20,7 @@ final class CaseEvaluator implements Evaluator {
 
     CaseEvaluator(List<SubsetEvaluator> arguments, ScratchVector scratch) {
         this.arguments = arguments;
+        this.scratch = scratch;
         this.result = new ScatteredVector(scratch);
         memory = scratch.getMemory();
     }
@@ -31,12 +33,33 @@ final class CaseEvaluator implements Evaluator {
         takenRows = RowIndexes.ensureCapacity(takenRows, remainingCount, memory);
         for (int index = 0; index + 1 < arguments.size() && remainingCount > 0; index += 2) {
             Vector flags = arguments.get(index).evaluate(batch, remainingRows, remainingCount);
+            if (remainingCount == batch.rowCount() && areAllTrue(flags, remainingCount)) {
+                return evaluateForAllRows(arguments.get(index + 1), batch);
+            }
             int takenCount = moveTrueRows(flags, remainingRows, remainingCount, takenRows);
             remainingCount -= takenCount;
             evaluateBranch(arguments.get(index + 1), batch, takenRows, takenCount);
         }
         evaluateBranch(arguments.getLast(), batch, remainingRows, remainingCount);
         return result.build();
+    }
+
+    /** The result has no dictionary, like that of any other batch. */
+    private Vector evaluateForAllRows(SubsetEvaluator branch, Batch batch) {
+        Vector values = scratch.flatten(branch.evaluator().evaluate(batch), batch.rowCount());
+        return new Vector(scratch.getType(), values.values(), values.nulls(), null);
+    }
+
+    private static boolean areAllTrue(Vector flags, int count) {
+        Buffer values = flags.values();
+        if (flags.nulls() != null || values.getLong(0) == 0) {
+            return false;
+        }
+        long conjunction = 1;
+        for (int row = 0; row < count; row++) {
+            conjunction &= values.getLong(row);
+        }
+        return conjunction != 0;
     }
 
     private void evaluateBranch(SubsetEvaluator branch, Batch batch, int[] rows, int count) {

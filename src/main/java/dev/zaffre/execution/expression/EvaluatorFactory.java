@@ -80,7 +80,13 @@ record EvaluatorFactory(MemoryContext memory, boolean memoizes) {
         Expression first = arguments.getFirst();
         ScratchVector scratch = new ScratchVector(call.type(), memory);
         return switch (call.function()) {
-            case AND, OR -> new LogicEvaluator(call.function(), createSubsetEvaluators(arguments), scratch);
+            case AND, OR ->
+                BitwiseLogicEvaluator.canEvaluate(call)
+                        ? new BitwiseLogicEvaluator(
+                                arguments.stream().map(this::createEvaluator).toList(),
+                                call.function() == ScalarFunction.AND ? 1 : 0,
+                                scratch)
+                        : new LogicEvaluator(call.function(), createSubsetEvaluators(arguments), scratch);
             case NOT -> createRangeTest(new LongRange(first, 0, 0, false), scratch);
             case IS_NULL -> new NullTestEvaluator(createEvaluator(first), false, scratch);
             case IS_NOT_NULL -> new NullTestEvaluator(createEvaluator(first), true, scratch);

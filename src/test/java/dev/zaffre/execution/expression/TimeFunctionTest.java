@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the functions of dates and timestamps with java.time. */
-@PropertyDefaults(tries = 60)
+@PropertyDefaults(tries = 120)
 class TimeFunctionTest {
     private static final int ROW_COUNT = 300;
     private static final List<Type> TYPES = List.of(Type.TIMESTAMP);
@@ -57,7 +57,7 @@ class TimeFunctionTest {
                 Map.entry("second", LocalDateTime::getSecond),
                 Map.entry("epoch", time -> time.toEpochSecond(ZoneOffset.UTC)));
         Random random = new Random(seed);
-        List<List<Object>> rows = generateRows(random, ROW_COUNT, () -> generateTime(random));
+        List<List<Object>> rows = generateTimeRows(random);
         models.forEach((field, model) -> verifyExpression(
                 createCall(ScalarFunction.EXTRACT, Type.BIGINT, createText(field), createColumn(0, Type.TIMESTAMP)),
                 TYPES,
@@ -76,7 +76,7 @@ class TimeFunctionTest {
                 "hour", time -> time.truncatedTo(ChronoUnit.HOURS),
                 "milliseconds", time -> time.truncatedTo(ChronoUnit.MILLIS));
         Random random = new Random(seed);
-        List<List<Object>> rows = generateRows(random, ROW_COUNT, () -> generateTime(random));
+        List<List<Object>> rows = generateTimeRows(random);
         models.forEach((unit, model) -> verifyExpression(
                 createCall(
                         ScalarFunction.DATE_TRUNC, Type.TIMESTAMP, createText(unit), createColumn(0, Type.TIMESTAMP)),
@@ -142,6 +142,17 @@ class TimeFunctionTest {
                         "out of range for " + start.type());
             }
         }
+    }
+
+    /** Half of the results have times within seconds to days of each other, and no NULL. */
+    private static List<List<Object>> generateTimeRows(Random random) {
+        if (random.nextBoolean()) {
+            return generateRows(random, ROW_COUNT, () -> generateTime(random));
+        }
+        long start = random.nextLong() >> random.nextInt(2, 16);
+        return random.longs(ROW_COUNT, 0, 1L << random.nextInt(25, 39))
+                .mapToObj(offset -> List.<Object>of(JavaValues.toDateTime(start + offset)))
+                .toList();
     }
 
     private static LocalDateTime generateTime(Random random) {

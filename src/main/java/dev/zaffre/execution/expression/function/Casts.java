@@ -131,7 +131,11 @@ final class Casts {
 
     private static void divideAsDoubles(Buffer values, double divisor, int rowCount, Buffer output) {
         for (int row = 0; row < rowCount; row++) {
-            output.setDouble(row, (double) values.getLong(row) / divisor);
+            output.setDouble(row, (double) values.getLong(row));
+        }
+        int dividedCount = divisor == 1 ? 0 : rowCount;
+        for (int row = 0; row < dividedCount; row++) {
+            output.setDouble(row, output.getDouble(row) / divisor);
         }
     }
 

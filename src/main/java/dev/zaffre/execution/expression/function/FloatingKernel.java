@@ -38,6 +38,8 @@ final class FloatingKernel implements Kernel {
             case MULTIPLY -> multiply(left, right, rowCount, output);
             case DIVIDE -> divide(left, right, rowCount, output);
             case ROUND, TRUNCATE -> round(invocation);
+            case FLOOR -> roundDown(left, 1, rowCount, output);
+            case CEILING -> roundDown(left, -1, rowCount, output);
             default -> computeAll(left, right, rowCount, output);
         }
         if (type.kind() == Kind.REAL) {
@@ -63,6 +65,13 @@ final class FloatingKernel implements Kernel {
     private static void divide(Buffer left, Buffer right, int rowCount, Buffer output) {
         for (int row = 0; row < rowCount; row++) {
             output.setDouble(row, left.getDouble(row) / right.getDouble(row));
+        }
+    }
+
+    /** Rounds up if {@code sign} is -1. */
+    private static void roundDown(Buffer values, double sign, int rowCount, Buffer output) {
+        for (int row = 0; row < rowCount; row++) {
+            output.setDouble(row, sign * Math.floor(sign * values.getDouble(row)));
         }
     }
 
@@ -107,8 +116,6 @@ final class FloatingKernel implements Kernel {
             case ABS -> Math.abs(left);
             case SIGN -> Double.isNaN(left) ? 0 : Math.signum(left) + 0.0;
             case ROUND -> Math.rint(left);
-            case FLOOR -> Math.floor(left);
-            case CEILING -> Math.ceil(left);
             case POWER -> computePower(left, right);
             case SQRT -> Math.sqrt(left);
             case CBRT -> Math.cbrt(left);

@@ -69,6 +69,10 @@ final class TimeFieldKernel implements Kernel {
     public void apply(Invocation invocation) {
         Buffer values = invocation.getArgument(1).values();
         if (invocation.rowCount() >= MIN_CACHED_ROW_COUNT) {
+            if (!invocation.isNull(0) && isOnePeriod(values, invocation.rowCount(), getPeriodLength())) {
+                fillLongs(computeResult(values.getLong(0)), invocation.rowCount(), invocation.output());
+                return;
+            }
             if (cache.length == 0) {
                 invocation.scratch().getMemory().reserveHeap(2L * Long.BYTES * CACHE_SLOT_COUNT);
                 cache = new long[2 * CACHE_SLOT_COUNT];
@@ -89,15 +93,46 @@ final class TimeFieldKernel implements Kernel {
         }
     }
 
+    /** Returns the number of consecutive stored values that are certain to have one result. */
+    private long getPeriodLength() {
+        return isDate
+                ? 1
+                : switch (field) {
+                    case MICROSECOND, MILLISECOND, SECOND, MINUTE, EPOCH -> 1;
+                    case HOUR -> Calendar.MICROS_PER_HOUR;
+                    default -> Calendar.MICROS_PER_DAY;
+                };
+    }
+
+    /** Returns whether all values are in the period of the first, as is usual in a table that is clustered by time. */
+    private static boolean isOnePeriod(Buffer values, int rowCount, long periodLength) {
+        long first = values.getLong(0);
+        long start = first - Math.floorMod(first, periodLength);
+        long lastDistance = values.getLong(rowCount - 1) - start;
+        // Far from 0, a distance could wrap around into the period.
+        if (first != first << 1 >> 1 || Long.compareUnsigned(lastDistance, periodLength) >= 0) {
+            return false;
+        }
+        long signBits = 0;
+        for (int row = 0; row < rowCount; row++) {
+            long distance = values.getLong(row) - start;
+            signBits |= distance | (periodLength - 1 - distance);
+        }
+        return signBits >= 0;
+    }
+
+    private static void fillLongs(long value, int rowCount, Buffer target) {
+        for (int row = 0; row < rowCount; row++) {
+            target.setLong(row, value);
+        }
+    }
+
     /** Returns the period number of each value, in {@code target} unless that is the value itself. */
     private Buffer numberPeriods(Buffer values, int rowCount, Buffer target) {
-        return isDate
-                ? values
-                : switch (field) {
-                    case MICROSECOND, MILLISECOND, SECOND, MINUTE, EPOCH -> values;
-                    case HOUR -> numberHours(values, rowCount, target);
-                    default -> numberDays(values, rowCount, target);
-                };
+        if (getPeriodLength() == 1) {
+            return values;
+        }
+        return field == Field.HOUR ? numberHours(values, rowCount, target) : numberDays(values, rowCount, target);
     }
 
     private static Buffer numberHours(Buffer timestamps, int rowCount, Buffer target) {

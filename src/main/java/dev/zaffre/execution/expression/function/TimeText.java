@@ -1,14 +1,15 @@
 package dev.zaffre.execution.expression.function;
 
-import dev.zaffre.columnar.JavaValues;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.math.IntMath;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.ZoneOffsets;
 import dev.zaffre.common.TimeZones;
 import dev.zaffre.common.ZaffreException;
+import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
 import java.util.Locale;
 import java.util.Objects;
@@ -27,6 +28,7 @@ public final class TimeText {
             Pattern.CASE_INSENSITIVE);
 
     private static final int MAX_OFFSET_HOUR = 15;
+    private static final int MAX_DATE_TIME_LENGTH = 32;
 
     private TimeText() {}
 
@@ -41,16 +43,24 @@ public final class TimeText {
         if (InfiniteTimes.isInfinite(value, type)) {
             return value < 0 ? "-infinity" : "infinity";
         }
-        if (type.equals(Type.DATE)) {
-            return formatDate(LocalDate.ofEpochDay(value), "");
-        }
+        boolean isDate = type.equals(Type.DATE);
         boolean isInstant = type.equals(Type.TIMESTAMPTZ);
         int offset = isInstant ? zone.getOffsetAtInstant(value) : 0;
-        LocalDateTime time = JavaValues.toDateTime(value).plusSeconds(offset);
-        return formatDate(
-                time.toLocalDate(),
-                " " + DateTimeFormatter.ISO_LOCAL_TIME.format(time)
-                        + (isInstant ? TimeZones.formatOffset(offset) : ""));
+        long micros = Math.floorMod(value, Calendar.MICROS_PER_DAY) + offset * Calendar.MICROS_PER_SECOND;
+        long day = isDate
+                ? value
+                : Math.floorDiv(value, Calendar.MICROS_PER_DAY) + Math.floorDiv(micros, Calendar.MICROS_PER_DAY);
+        long month = Calendar.getMonth(day);
+        int year = (int) Math.floorDiv(month, 12);
+        int yearOfEra = year > 0 ? year : 1 - year;
+        byte[] text = new byte[MAX_DATE_TIME_LENGTH];
+        int length = writeDigits(yearOfEra, Math.max(4, IntMath.log10(yearOfEra, RoundingMode.DOWN) + 1), text, 0);
+        length = writeField('-', Math.floorMod(month, 12) + 1, text, length);
+        length = writeField('-', (int) (day - Calendar.getFirstDay(month)) + 1, text, length);
+        length = isDate ? length : writeTimeOfDay(Math.floorMod(micros, Calendar.MICROS_PER_DAY), text, length);
+        String result = new String(text, 0, length, ISO_8859_1);
+        result = isInstant ? result + TimeZones.formatOffset(offset) : result;
+        return year > 0 ? result : result + " BC";
     }
 
     /**
@@ -135,11 +145,33 @@ public final class TimeText {
         return Integer.parseInt(Objects.requireNonNullElse(fields.group(name), "0"));
     }
 
-    private static String formatDate(LocalDate date, String timeText) {
-        StringBuilder text = new StringBuilder();
-        ValueFormatter.appendPadded(text, date.get(ChronoField.YEAR_OF_ERA), 4).append('-');
-        ValueFormatter.appendPadded(text, date.getMonthValue(), 2).append('-');
-        ValueFormatter.appendPadded(text, date.getDayOfMonth(), 2);
-        return text.append(timeText).append(date.getYear() <= 0 ? " BC" : "").toString();
+    /** Like the next two methods, it writes at {@code index} and returns the end index. */
+    private static int writeTimeOfDay(long micros, byte[] text, int index) {
+        int seconds = (int) (micros / Calendar.MICROS_PER_SECOND);
+        int end = writeField(' ', seconds / 3600, text, index);
+        end = writeField(':', seconds % 60, text, writeField(':', seconds / 60 % 60, text, end));
+        int fraction = (int) (micros % Calendar.MICROS_PER_SECOND);
+        if (fraction > 0) {
+            text[end] = '.';
+            end = writeDigits(fraction, 6, text, end + 1);
+            while (text[end - 1] == '0') {
+                end--;
+            }
+        }
+        return end;
+    }
+
+    private static int writeField(char separator, int value, byte[] text, int index) {
+        text[index] = (byte) separator;
+        return writeDigits(value, 2, text, index + 1);
+    }
+
+    private static int writeDigits(int value, int digitCount, byte[] text, int index) {
+        int remainder = value;
+        for (int offset = digitCount - 1; offset >= 0; offset--) {
+            text[index + offset] = (byte) ('0' + remainder % 10);
+            remainder /= 10;
+        }
+        return index + digitCount;
     }
 }
