@@ -72,13 +72,7 @@ public interface WritePlan {
         }
     }
 
-    record Insertion(String tableName, NewRows rows) implements WritePlan {
-        /** Its table is gone. */
-        @Override
-        public boolean isRepeatable() {
-            return false;
-        }
-    }
+    record Insertion(String tableName, NewRows rows) implements WritePlan {}
 
     /** Removes rows from {@code tableName}, and depends on all rows of {@code readTableNames}. */
     interface RowChange extends WritePlan {

@@ -199,7 +199,7 @@ public record Definitions(CatalogUpdate update) {
                 .toList();
         if (!viewNames.isEmpty()) {
             throw new ZaffreException(
-                    ErrorCode.UNSUPPORTED,
+                    ErrorCode.INVALID_REQUEST,
                     "Cannot rename a column of %s, because the views %s read it. Drop them first"
                             .formatted(RelationName.formatKey(key), viewNames));
         }

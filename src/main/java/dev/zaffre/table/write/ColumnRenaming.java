@@ -1,5 +1,7 @@
 package dev.zaffre.table.write;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.RelationName;
@@ -20,43 +22,76 @@ import dev.zaffre.table.transaction.CatalogUpdate;
 import dev.zaffre.table.transaction.Definitions;
 import dev.zaffre.table.transaction.Operation;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Renames a column of a table among {@code tables}. It rewrites every file, because a file has its columns by name. */
-record ColumnRenaming(WritePlan.ColumnRenaming plan, TableSet tables, WriteServices services) {
-    /** Blocks until the new files are stored. */
-    PreparedWrite prepareWrite(WriteJob job, BlobReader blobs) {
+/** Renames a column. It rewrites every file, because a file has its columns by name. Its methods block. Not thread-safe. */
+final class ColumnRenaming {
+    private final Map<Long, List<Manifest.Entry>> outputsByFileId = new HashMap<>();
+    private final WritePlan.ColumnRenaming plan;
+    private final WriteServices services;
+    private final FileRewrites fileRewrites;
+
+    ColumnRenaming(WritePlan.ColumnRenaming plan, WriteJob job, WriteServices services) {
+        this.plan = plan;
+        this.services = services;
+        fileRewrites = new FileRewrites(job, services);
+    }
+
+    /** With {@code isCommitted}, the operation also rewrites the files that other transactions add first, so they cannot starve it. */
+    PreparedWrite prepareWrite(TableSet tables, BlobReader blobs, boolean isCommitted) {
         TableIdentity table = TableIdentity.read(tables, plan.tableName());
-        TableVersion version = table.resolveIn(tables);
-        Manifest read = version.getManifest();
+        Manifest read = table.resolveIn(tables).getManifest();
         new Definitions(new CatalogUpdate(tables.getState())).requireRenamableColumns(table.name());
         refuseSynchronizedTable(read, blobs);
-        Manifest renamed = renameColumn(read);
-        List<Manifest.Entry> files = new FileRewrites(job, services)
-                        .renameColumns(
-                                tables,
-                                version,
-                                Manifest.listStoredColumns(renamed.schema().columns()),
-                                renamed.properties())
-                        .stream()
-                        .flatMap(rewrite -> rewrite.requireOutputs().stream())
-                        .toList();
+        var _ = rewriteFiles(tables, table.resolveIn(tables));
         // A new id invalidates the concurrent writes, whose files have the old name.
         long tableId = ThreadLocalRandom.current().nextLong();
         Operation operation = (latest, update) -> {
-            table.requireSameRows(read, latest, update, null);
+            TableVersion version = table.resolveIn(latest);
+            if (!listColumnNames(version.getManifest()).equals(listColumnNames(read))
+                    || !Manifest.listStoredColumns(
+                                    version.getManifest().schema().columns())
+                            .equals(table.columns())) {
+                throw table.createConflict("got other columns");
+            }
+            if (!isCommitted) {
+                table.requireSameRows(read, latest, update, null);
+            }
             new Definitions(update).requireRenamableColumns(table.name());
+            List<Manifest.Entry> files = services.workerCalls()
+                    .evacuateFiles(
+                            rewriteFiles(latest, version), latest.getState().drainedWorkerIds());
             update.createTable(
-                    table.name(),
-                    tableId,
-                    renameColumn(table.resolveIn(latest).getManifest())
-                            .withEntries(services.workerCalls()
-                                    .evacuateFiles(files, latest.getState().drainedWorkerIds())));
+                    table.name(), tableId, renameColumn(version.getManifest()).withEntries(files));
             AccessEntries.moveColumnGrants(update, Securable.ofRelation(table.name()), plan.oldName(), plan.newName());
         };
         return new PreparedWrite(operation, table.name(), () -> 0);
+    }
+
+    /** Returns the replacements of all files of {@code table}, and writes those that it has not written yet. */
+    private List<Manifest.Entry> rewriteFiles(TableSet tables, TableVersion table) {
+        List<Manifest.Entry> files = table.getManifest().entries();
+        List<Manifest.Entry> newFiles = files.stream()
+                .filter(file -> !outputsByFileId.containsKey(file.fileId()))
+                .toList();
+        if (!newFiles.isEmpty()) {
+            fileRewrites
+                    .renameColumns(tables, table, newFiles, renameColumn(table.getManifest()))
+                    .forEach(rewrite ->
+                            outputsByFileId.put(rewrite.inputs().getFirst().fileId(), rewrite.requireOutputs()));
+        }
+        return files.stream()
+                .flatMap(file -> requireNonNull(outputsByFileId.get(file.fileId())).stream()
+                        .map(output -> output.withDistribution(file.distribution())))
+                .toList();
+    }
+
+    private static List<String> listColumnNames(Manifest table) {
+        return table.schema().columns().stream().map(TableColumn::name).toList();
     }
 
     private void refuseSynchronizedTable(Manifest table, BlobReader blobs) {

@@ -1,11 +1,9 @@
 package dev.zaffre.table.write;
 
 import com.google.common.collect.Lists;
-import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.table.metadata.Manifest;
-import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableVersion;
 import java.util.List;
@@ -53,15 +51,17 @@ public final class FileRewrites {
         });
     }
 
-    /** Rewrites all files of {@code table}, with its stored columns under the names of {@code newColumns}. */
-    List<Rewrite> renameColumns(
-            TableSet tables, TableVersion table, List<Column> newColumns, TableProperties newProperties) {
+    /** Rewrites {@code files} of {@code table} with the column names and the properties of {@code renamed}. */
+    List<Rewrite> renameColumns(TableSet tables, TableVersion table, List<Manifest.Entry> files, Manifest renamed) {
         WriteTarget target = WriteTarget.forExistingTable(
                         table, tables.getState().drainedWorkerIds())
-                .withProperties(newProperties);
-        RowFilter rows = new RowFilter(newColumns, keepAllRows(table).readColumns(), List.of());
+                .withProperties(renamed.properties());
+        RowFilter rows = new RowFilter(
+                Manifest.listStoredColumns(renamed.schema().columns()),
+                keepAllRows(table).readColumns(),
+                List.of());
         DistributedWrite write = new DistributedWrite(job, new WriteSteps(target, rows, 0), services);
-        return runRewrites(Lists.transform(table.getManifest().entries(), List::of), inputs -> {
+        return runRewrites(Lists.transform(files, List::of), inputs -> {
             Manifest.Entry input = inputs.getFirst();
             // The partition directories in the input's name would supply the values of a later column with the old
             // name.

@@ -194,8 +194,8 @@ public final class StatementWriter {
                             addition.tableName(),
                             () -> 0);
                 case WritePlan.ColumnRenaming renaming ->
-                    new ColumnRenaming(renaming, tables.getTables(), services)
-                            .prepareWrite(context.getJob(), catalog::fetchBlob);
+                    new ColumnRenaming(renaming, context.getJob(), services)
+                            .prepareWrite(tables.getTables(), catalog::fetchBlob, ticket.commitsStatement());
                 case WritePlan.KeyedChange change -> rows.changeRows(change);
                 case WritePlan.ViewCreation creation -> {
                     // Its size is known only at the commit, and counts from then on.

@@ -7,6 +7,7 @@ import static dev.zaffre.coordinator.write.SqlSessions.fetchText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.plan.RelationName;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.Polling;
@@ -22,6 +23,8 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,6 +79,7 @@ final class TransactionTest {
             DELETE FROM t; DROP TABLE list                      | DROP TABLE list; CREATE TABLE list (id int)   | 80
             DELETE FROM t; DROP TABLE list                      | CREATE VIEW reader AS SELECT * FROM list      | 80
             INSERT INTO t VALUES (3, 1)                         | ALTER TABLE t RENAME COLUMN id TO code        | 80
+            DELETE FROM t; ALTER TABLE list RENAME id TO code   | CREATE VIEW reader AS SELECT id FROM list     | 80
             ALTER TABLE t RENAME id TO code                     | INSERT INTO t VALUES (1, 7)                   | 87
             DELETE FROM t; CREATE VIEW reader AS SELECT id FROM list | ALTER TABLE list RENAME id TO code       | 80
             DELETE FROM t; CREATE VIEW reader AS TABLE list     | DROP TABLE list                               | 80
@@ -325,7 +329,30 @@ final class TransactionTest {
         assertThatThrownBy(() -> execute(second, "ALTER TABLE other RENAME id TO \"Code\""))
                 .hasMessageContaining("already has a column Code");
         execute(second, "CREATE VIEW reader AS SELECT code FROM other");
-        assertFailure("0A000", second, "ALTER TABLE other RENAME code TO key");
+        assertThatThrownBy(() -> execute(second, "ALTER TABLE other RENAME code TO key"))
+                .hasMessageContaining("the views [reader] read it");
+    }
+
+    @Test
+    void renamesAndConcurrentInsertsAllSucceed() throws SQLException {
+        CompletableFuture<Void> inserts = CompletableFuture.runAsync(
+                () -> {
+                    try {
+                        for (int id = 100; id < 160; id++) {
+                            execute(second, "INSERT INTO t VALUES (" + id + ", 1)");
+                        }
+                    } catch (SQLException e) {
+                        throw new CompletionException(e);
+                    }
+                },
+                BlockingTasks::start);
+        for (int round = 0; round < 4; round++) {
+            execute(first, "ALTER TABLE t RENAME amount TO total");
+            execute(first, "ALTER TABLE t RENAME total TO amount");
+        }
+        inserts.join();
+
+        assertThat(fetchLong(first, "SELECT sum(amount) FROM t")).isEqualTo(140);
     }
 
     private long copyParquet(String tableName, byte[] data) throws SQLException, IOException {
