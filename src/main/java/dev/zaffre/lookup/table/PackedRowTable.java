@@ -221,6 +221,9 @@ public final class PackedRowTable {
     /** An entry keeps its bucket index, except that one from an alternate bucket is added anew. */
     private void splitPage(Page page) {
         Page upperPage = pages.splitRange(page);
+        if (page.entryCount == 0) {
+            return;
+        }
         int tagShift = layout.getTagShift();
         LongStream.Builder displacedPairs = LongStream.builder();
         page.entryCount = 0;
@@ -255,8 +258,10 @@ public final class PackedRowTable {
     private boolean replaceEntry(long key, long entry) {
         int tagShift = layout.getTagShift();
         long tag = PackedKeys.getTag(key);
-        return PackedBuckets.replaceEntry(pages.getHomeBucket(key), tag, tagShift, entry)
-                || PackedBuckets.replaceEntry(pages.getAlternateBucket(key), tag | ALTERNATE_BIT, tagShift, entry);
+        long home = pages.getHomeBucket(key);
+        return PackedBuckets.replaceEntry(home, tag, tagShift, entry)
+                || (PackedBuckets.isFull(home)
+                        && PackedBuckets.replaceEntry(pages.getAlternateBucket(key), tag | ALTERNATE_BIT, tagShift, entry));
     }
 
     private void locateBuckets(PackedKeys keys, int startRow, int count) {
