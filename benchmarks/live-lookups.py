@@ -1,14 +1,15 @@
 #!/usr/bin/env python3
-"""Measures `steady` from empty caches while profiles change, on the simulator or on one Redis.
+"""Measures `steady` from empty or warm caches while profiles change, on the simulator or on one Redis.
 
 `prepare` generates and imports the data, and saves the profiles as a Redis snapshot. `run` starts a new cluster for each
-store. Redis needs `redis-server` and `redis-cli`. ZAFFRE names another build's launcher.
+store. The simulator `slow` takes 4 s, and `absent` is killed. Redis needs `redis-server` and `redis-cli`. ZAFFRE names another build's launcher.
 """
 import argparse
 import contextlib
 import json
 import os
 import re
+import signal
 import subprocess
 import threading
 import time
@@ -27,6 +28,8 @@ PROFILE_COLUMNS = {
     "birth_year": "INTEGER",
     "lifetime_value": "DECIMAL(12,2)",
 }
+FILL_QUERY = """SELECT count(c.segment), count(c.loyalty_tier), count(c.city)
+FROM sales s JOIN customer_profile c ON s.customer_id = c.customer_id"""
 WORKER_COUNTERS = ("cache_hits", "cache_misses", "sent_keys", "copied_keys", "fallback_keys", "barriers", "changed_keys", "gaps")
 
 
@@ -67,7 +70,8 @@ def start_cluster(options, store):
         arguments += ["--set", f"lookup.redis_file={options.directory / 'redis.json'}"]
     else:
         arguments += ["--lookup-table", "customer_profile:customer_id", "--simulator-cpus", options.store_cpus]
-        arguments += ["--set", f"lookup_simulator.update_rate={UPDATE_RATE if store == 'live' else 0}"]
+        arguments += ["--set", f"lookup_simulator.update_rate={0 if store == 'unchanging' else UPDATE_RATE}"]
+        arguments += ["--set", "lookup_simulator.latency=4s"] if store == "slow" else []
     subprocess.run([ZAFFRE, "cluster", "start", *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
     try:
         yield
@@ -116,8 +120,29 @@ def update_redis(options):
             updater.kill()
 
 
+def list_nodes(options: argparse.Namespace) -> list[dict]:
+    return json.loads((options.directory / "state/cluster.json").read_text())["nodes"]
+
+
+def fill_caches(options: argparse.Namespace) -> None:
+    start = time.monotonic()
+    run_zaffre("sql", "--state-dir", options.directory / "state", "--execute", FILL_QUERY, cpus=options.client_cpus)
+    print(f"the caches filled in {time.monotonic() - start:.0f} s:", *(f"{k} {v}" for k, v in sum_counters(options).items()))
+
+
+def kill_simulator(options: argparse.Namespace) -> None:
+    for node in list_nodes(options):
+        if node["id"].startswith("lookup"):
+            os.kill(node["pid"], signal.SIGKILL)
+
+
+def count_redis_reads(options: argparse.Namespace) -> str:
+    calls = re.findall(r"cmdstat_(hmget|hlen|hstrlen|pttl|eval_ro):calls=(\d+)", call_redis(options, "INFO", "commandstats"))
+    return " ".join(f"{command} {count}" for command, count in calls)
+
+
 def sum_counters(options):
-    nodes = json.loads((options.directory / "state/cluster.json").read_text())["nodes"]
+    nodes = list_nodes(options)
     metrics = "".join(
         urllib.request.urlopen(node["http_url"] + "/metrics").read().decode()
         for node in nodes
@@ -166,8 +191,14 @@ def run_steady(options, store):
         if store == "redis":
             wait_for_redis(options)
             stack.enter_context(update_redis(options))
+        if options.warm:
+            fill_caches(options)
+        if store == "absent":
+            kill_simulator(options)
         report = run_bench(options, f"{store}-{options.seed}", options.seed, *options.bench_options.split())
         print_summary(store, report, sum_counters(options))
+        if store == "redis":
+            print(" Redis commands:", count_redis_reads(options))
         for rate in options.surge_rates:
             run_surge(options, rate)
 
@@ -192,7 +223,8 @@ def main():
     parser.add_argument("command", choices=["prepare", "run"])
     parser.add_argument("directory", type=lambda text: Path(text).resolve())
     stores = ["unchanging", "live", "redis"]
-    parser.add_argument("--stores", nargs="+", choices=stores, default=stores)
+    parser.add_argument("--stores", nargs="+", choices=[*stores, "slow", "absent"], default=stores)
+    parser.add_argument("--warm", action="store_true", help="first fill the caches with a join of all sales")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--generate-options", default="")

@@ -328,6 +328,7 @@ public final class ChangeFeed {
     private void applySet(ChangeSet set) {
         log.appendSet(set);
         if (set.isGap()) {
+            LOGGER.info("Emptying the cache of lookup table {}: no parent has all changes since the last barrier", id.tableName());
             applyGap();
             return;
         }
