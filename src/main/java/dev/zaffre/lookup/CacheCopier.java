@@ -45,6 +45,12 @@ final class CacheCopier {
     /** Without a miss or a follower for this long, new rows are not worth copying. */
     private static final long MAX_IDLE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+    private static final int MIN_BACKLOG_KEY_COUNT = 16_384;
+
+    /** Queues that have sent many keys in vain resume after the shorter time if the copy has no backlog, and else after the longer. */
+    private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** An ancestor, or with {@code isOwner}, an owner from which this worker collects. */
@@ -63,6 +69,9 @@ final class CacheCopier {
 
         long responseNanos;
 
+        /** The rows of the last response, or at least {@link #MIN_BACKLOG_KEY_COUNT} if more are on their way. */
+        int backlogCount;
+
         Source(SourceId id) {
             this.id = id;
         }
@@ -71,10 +80,18 @@ final class CacheCopier {
             return position != null && !position.scan().equals(ScanPosition.END);
         }
 
+        void recordCopy(Copy copy) {
+            position = copy.position();
+            OwnerProtocol.Rows rows = copy.rows();
+            backlogCount =
+                    copy.hasMore() || copy.isBehind() ? MIN_BACKLOG_KEY_COUNT : rows == null ? 0 : rows.hitCount();
+        }
+
         void recordOutcome(@Nullable Throwable failure) {
             isInFlight = false;
             isLost = failure != null && ZaffreException.from(failure) instanceof TransportException;
             responseNanos = System.nanoTime();
+            backlogCount = 0;
         }
     }
 
@@ -94,6 +111,9 @@ final class CacheCopier {
     private @Nullable Checkpoint nextCheckpoint;
     private volatile long lastDemandNanos;
     private volatile boolean hasStarted;
+    private volatile boolean isFilling;
+    private volatile boolean isBehind;
+    private long resumptionNanos = System.nanoTime();
 
     CacheCopier(CacheResources resources, RowCache cache) {
         this.resources = resources;
@@ -117,10 +137,21 @@ final class CacheCopier {
         return hasStarted;
     }
 
+    /** Returns whether the rows that the owners gain will arrive here. While it does, {@link KeyRouter#resumeRequests} is called. */
+    boolean isFilling() {
+        return isFilling;
+    }
+
+    /** Returns whether many rows of the owners have not arrived yet. */
+    boolean isBehind() {
+        return isBehind;
+    }
+
     void startPolling() {
         lastDemandNanos = System.nanoTime();
         if (cache.getFeed() != null && isPolling.compareAndSet(false, true)) {
             hasStarted = true;
+            isFilling = true;
             resources.copyExecutor().execute(this::pollSources);
         }
     }
@@ -131,7 +162,10 @@ final class CacheCopier {
                 || !cache.getFreshness().isTrackedAt(nowNanos)
                 || !cache.getPackedCache().isOpen()) {
             nextCheckpoint = null;
+            isFilling = false;
+            isBehind = false;
             isPolling.set(false);
+            cache.getRouter().resumeRequests();
             return;
         }
         var _ = resources.copyExecutor().schedule(this::pollSources, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -143,6 +177,22 @@ final class CacheCopier {
         sourcesById.values().forEach(this::requestRows);
         if (isCollector) {
             requestedKeys.fetchRows();
+        }
+        updateBacklog(nowNanos);
+    }
+
+    private void updateBacklog(long nowNanos) {
+        boolean wasFilling = isFilling;
+        isFilling = requireNonNull(cache.getFeed()).isAvailable()
+                && cache.getPackedCache().hasRoom();
+        isBehind = isFilling
+                && sourcesById.values().stream()
+                                .mapToInt(source -> source.backlogCount)
+                                .sum()
+                        >= MIN_BACKLOG_KEY_COUNT;
+        if (wasFilling != isFilling || nowNanos - resumptionNanos >= (isBehind ? MAX_PAUSE_NANOS : MIN_PAUSE_NANOS)) {
+            resumptionNanos = nowNanos;
+            cache.getRouter().resumeRequests();
         }
     }
 
@@ -191,7 +241,7 @@ final class CacheCopier {
                             if (failure != null) {
                                 throw ZaffreException.from(failure);
                             }
-                            source.position = copy.position();
+                            source.recordCopy(copy);
                             // The source prepares its next response while this one is stored.
                             if ((copy.hasMore() || (!source.id.isOwner() && requestedKeys.hasFullRequest()))
                                     && source.equals(sourcesById.get(source.id))) {

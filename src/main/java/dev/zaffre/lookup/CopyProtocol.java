@@ -40,14 +40,22 @@ final class CopyProtocol {
             @Ignorable long ageNanos,
             @Ignorable byte @Nullable [] requestedKeyFrame) {}
 
-    /** {@code rows} is absent if there is no key. With {@code hasMore}, the next request follows at once. {@code pageCount} is that of the cache. */
+    /**
+     * The next rows.
+     *
+     * @param hasMore whether the next request follows at once
+     * @param rows absent if there is no key
+     * @param pageCount that of the sender's cache
+     * @param isBehind whether the sender's own copy has a backlog
+     */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record Copy(
             Position position,
             boolean hasMore,
             byte[] keyFrame,
             OwnerProtocol.@Nullable Rows rows,
-            @Ignorable int pageCount) {}
+            @Ignorable int pageCount,
+            @Ignorable boolean isBehind) {}
 
     private CopyProtocol() {}
 }

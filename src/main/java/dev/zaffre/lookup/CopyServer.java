@@ -69,9 +69,10 @@ record CopyServer(CacheRegistry registry, CacheResources resources) {
                     cache.getCopier().requestKey(keyVector.getLong(index));
                 }
             }
+            boolean isBehind = !request.isOwnedOnly() && cache.getCopier().isBehind();
             int hitCount = cached.hitIndexes().length;
             if (hitCount == 0) {
-                return new Copy(position, hasMore, new byte[0], null, packedCache.getPageCount());
+                return new Copy(position, hasMore, new byte[0], null, packedCache.getPageCount(), isBehind);
             }
             return new Copy(
                     position,
@@ -83,7 +84,8 @@ record CopyServer(CacheRegistry registry, CacheResources resources) {
                             cache.getFreshness().getExpiryNanos() - System.nanoTime(),
                             List.of(),
                             0),
-                    packedCache.getPageCount());
+                    packedCache.getPageCount(),
+                    isBehind);
         }
     }
 

@@ -131,6 +131,10 @@ final class KeyGroup {
         }
     }
 
+    long getCreationNanos() {
+        return creationNanos;
+    }
+
     long getExpiryNanos() {
         return expiryNanos;
     }

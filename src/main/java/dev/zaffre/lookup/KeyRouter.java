@@ -5,6 +5,7 @@ import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.lookup.change.ChangeFeed;
 import dev.zaffre.lookup.table.PartitionedKeys;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +64,7 @@ final class KeyRouter {
                                     : rowCount / MAX_DIRECT_ROW_DIVISOR);
             cache.getCopier().recordMisses(keyCount);
             if (isDirect) {
-                readDirectly(group);
+                readDirectly(group, RequestPacker.listIndexes(keyCount));
                 return;
             }
         }
@@ -81,6 +82,11 @@ final class KeyRouter {
         packer.flushRequests();
     }
 
+    /** See {@link OwnerQueue#resumeRequests}. */
+    void resumeRequests() {
+        queuesByTarget.values().forEach(OwnerQueue::resumeRequests);
+    }
+
     /** Requests keys from the store, after {@code target} has failed to deliver them. */
     void fallBack(OwnerQueue.Target target, List<StoreRequest.Part> parts) {
         if (target.isRefill()) {
@@ -89,8 +95,12 @@ final class KeyRouter {
         for (StoreRequest.Part part : parts) {
             if (part.group().tryRetain()) {
                 try {
-                    owners.countFallbackKeys(target.isRefill() ? 0 : part.keyIndexes().length);
-                    packer.addKeys(part.group(), part.keyIndexes());
+                    if (target.isRefill()) {
+                        packer.addKeys(part.group(), part.keyIndexes());
+                    } else {
+                        owners.countFallbackKeys(part.keyIndexes().length);
+                        readDirectly(part.group(), part.keyIndexes());
+                    }
                 } finally {
                     part.group().release();
                 }
@@ -110,12 +120,11 @@ final class KeyRouter {
     }
 
     /** The other workers get these rows from the collector, which reads them once more. */
-    private void readDirectly(KeyGroup group) {
-        int keyCount = group.getRows().getRowCount();
-        packer.addKeys(group, RequestPacker.listIndexes(keyCount));
-        Vector keys = group.getKeys();
-        for (int index = 0; index < keyCount; index++) {
-            cache.getCopier().requestKey(keys.getLong(index));
+    private void readDirectly(KeyGroup group, int[] keyIndexes) {
+        packer.addKeys(group, keyIndexes);
+        if (group.isPacked() && cache.getCopier().isFilling()) {
+            Vector keys = group.getKeys();
+            Arrays.stream(keyIndexes).forEach(index -> cache.getCopier().requestKey(keys.getLong(index)));
         }
     }
 
@@ -156,7 +165,7 @@ final class KeyRouter {
             }
             NodeAddress address = addresses.get(destination % addresses.size());
             OwnerLink link = owners.getLink(address);
-            if (destination == storeIndex || !link.checkAvailability()) {
+            if (destination == storeIndex || (group.getPriority().isInteractive() && !link.checkAvailability())) {
                 packer.addKeys(group, keyIndexes);
             } else {
                 OwnerQueue.Target target = new OwnerQueue.Target(

@@ -41,6 +41,7 @@ final class LookupJoinOperator implements Operator {
     private final MemoryContext memory;
     private final CacheLease lease;
     private final KeyDemand demand;
+    private final ProbeOptions.Route route;
     private final CpuAccount cpuAccount;
     private final CacheProber prober;
     private final JoinOutput output;
@@ -67,6 +68,7 @@ final class LookupJoinOperator implements Operator {
             PlanNode.LookupJoin node,
             CacheLease lease,
             KeyDemand demand,
+            ProbeOptions.Route route,
             LookupMetrics metrics,
             long maxQueuedBytes,
             OperatorContext context) {
@@ -78,6 +80,7 @@ final class LookupJoinOperator implements Operator {
         this.memory = context.getMemory();
         this.lease = lease;
         this.demand = demand;
+        this.route = route;
         this.prober = new CacheProber(metrics);
         this.cpuAccount = context.getFragment().cpuAccount();
         this.output = new JoinOutput(node, memory);
@@ -315,7 +318,7 @@ final class LookupJoinOperator implements Operator {
         held.selectRange(Math.clamp(RANGE_BYTE_COUNT / cache.estimateRowBytes(), 1, maxRangeRowCount));
         Batch input = held.getProbedInput();
         try {
-            ProbeOptions options = new ProbeOptions(lease.getFreshNanos(), getPriority(), ProbeOptions.Route.OWNERS);
+            ProbeOptions options = new ProbeOptions(lease.getFreshNanos(), getPriority(), route);
             prober.probeKeys(cache, input.getColumn(keyColumnIndex), input.rowCount(), options, held.getProbeResult());
             KeyGroup requestedKeys = held.getProbeResult().getOwnGroup();
             if (requestedKeys != null) {

@@ -26,7 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** The lookup joins of one worker, which share a cache and the requests in flight. */
@@ -44,11 +44,9 @@ public final class LookupService implements AutoCloseable {
     private final ScheduledThreadPoolExecutor feedExecutor = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("zaffre-lookup-changes").daemon().factory());
 
-    /** It discards tasks once it is shut down. */
-    private final ScheduledThreadPoolExecutor copyExecutor = new ScheduledThreadPoolExecutor(
-            1,
-            Thread.ofPlatform().name("zaffre-lookup-copy").daemon().factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
+    private volatile BooleanSupplier interactiveLoad = () -> false;
+    private final ScheduledThreadPoolExecutor copyExecutor = new BackgroundExecutor(
+            1, Thread.ofPlatform().name("zaffre-lookup-copy").daemon().factory(), this::hasInteractiveLoad);
 
     private final MemoryPool cachePool;
     /** Dictionaries have a fixed size, so they do not compete with the rows for {@link #cachePool}. */
@@ -124,7 +122,7 @@ public final class LookupService implements AutoCloseable {
                         new MemoryPool(LookupSettings.BUFFER_LIMIT.key(), bufferPool.getLimit()).createContext(),
                         configuration.get(LookupSettings.TIMEOUT),
                         FeedServices.Counters.register(metrics)));
-        server = new OwnerServer(registry, owners, client, configuration, metrics);
+        server = new OwnerServer(registry, owners, client, configuration, metrics, this::hasInteractiveLoad);
         copyServer = new CopyServer(registry, resources);
         maxOwnerCount = configuration.get(LookupSettings.OWNER_COUNT);
         maxStalenessByTable = configuration.get(LookupSettings.MAX_STALENESS);
@@ -153,6 +151,11 @@ public final class LookupService implements AutoCloseable {
         owners.setTopology(topology);
     }
 
+    /** While {@code isBusy} is true, copies and the keys of other workers' batch queries leave the cores to interactive queries. */
+    public void setInteractiveLoad(BooleanSupplier isBusy) {
+        interactiveLoad = isBusy;
+    }
+
     /** Returns the factory of one join of one query, and requests the barrier that the join needs, if any. */
     public OperatorFactory createJoinFactory(PlanNode.LookupJoin node, FragmentContext fragment) {
         if (client.shardQueues().isEmpty()) {
@@ -169,10 +172,15 @@ public final class LookupService implements AutoCloseable {
         Workload workload = fragment.cpuAccount().getWorkload();
         CacheLease lease = new CacheLease(registry, projection, freshNanos, Submission.from(workload));
         KeyDemand demand = demandHistory.openDemand(workload, projection);
+        // An owner would serve such a key to one worker. In a small cluster, it saves the store a second read for other
+        // joins.
+        ProbeOptions.Route route = node.hasLocalKeys() && !owners.getTopology().isSmall()
+                ? ProbeOptions.Route.STORE
+                : ProbeOptions.Route.OWNERS;
         return new OperatorFactory() {
             @Override
             public Operator createOperator(OperatorContext context) {
-                return new LookupJoinOperator(node, lease, demand, client.metrics(), taskWindowBytes, context);
+                return new LookupJoinOperator(node, lease, demand, route, client.metrics(), taskWindowBytes, context);
             }
 
             @Override
@@ -217,6 +225,10 @@ public final class LookupService implements AutoCloseable {
                 RelayLog.GET_CHANGES,
                 (_, request, _) ->
                         registry.openFeed(request.id()).relayChanges(request).thenApply(Response::of));
+    }
+
+    private boolean hasInteractiveLoad() {
+        return interactiveLoad.getAsBoolean();
     }
 
     CacheRegistry getRegistry() {

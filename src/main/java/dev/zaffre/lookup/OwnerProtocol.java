@@ -3,11 +3,12 @@ package dev.zaffre.lookup;
 import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.RequestType;
+import dev.zaffre.transport.codec.Ignorable;
 import java.util.List;
 
 /** The requests that an owner of keys serves to other workers. */
 final class OwnerProtocol {
-    /** The rows were current when the request arrived, or later, exactly as the store's would be. */
+    /** The rows were current {@link GetRows#ageNanos} before the request, or later. */
     static final RequestType<GetRows, Rows> GET_ROWS =
             new RequestType<>("lookup.get_owned_rows", GetRows.class, Rows.class);
 
@@ -24,6 +25,7 @@ final class OwnerProtocol {
      * @param serverSetId that of the stream which reports the changes of the rows to the caller
      * @param fingerprint the caller's {@link PeerTopology#getFingerprint}
      * @param minCacheAgeNanos positive if the caller owns the keys and refills its cache. Only an older cache answers.
+     * @param ageNanos how long the keys have waited, so that an earlier barrier of the owner may suffice
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record GetRows(
@@ -32,13 +34,14 @@ final class OwnerProtocol {
             KeyPriority priority,
             String serverSetId,
             long fingerprint,
-            long minCacheAgeNanos) {}
+            long minCacheAgeNanos,
+            @Ignorable long ageNanos) {}
 
     /**
-     * The rows of a request. A TTL counts from its arrival.
+     * The rows of a request. A TTL counts from a time after its arrival.
      *
      * @param rowFrame in the layout of {@link LookupResult#rows}
-     * @param hitCount the keys that the owner had cached
+     * @param hitCount the keys that the owner had cached or already requested
      * @param cacheTtlNanos no row expires sooner, except {@code expiringRows}
      * @param expiringTtlNanos none of those expires sooner
      */

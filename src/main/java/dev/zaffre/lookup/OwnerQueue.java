@@ -62,6 +62,10 @@ final class OwnerQueue {
     @GuardedBy("this")
     private int inFlightKeyCount;
 
+    /** The keys since {@link #resumeRequests} that the owner already had or did not deliver. They count as in flight. */
+    @GuardedBy("this")
+    private int redundantKeyCount;
+
     @GuardedBy("this")
     private boolean isTimerScheduled;
 
@@ -84,6 +88,28 @@ final class OwnerQueue {
             queuedKeyCount += keyIndexes.length;
         }
         sendRequests(/* mayHold= */ true);
+    }
+
+    /** Lets the queue send as many redundant keys again. */
+    void resumeRequests() {
+        synchronized (this) {
+            redundantKeyCount = 0;
+        }
+        sendRequests(/* mayHold= */ true);
+    }
+
+    /** Such keys cost ten times as much as the copy that is about to deliver them, and would delay it. */
+    private synchronized void countRedundantKeys(int keyCount) {
+        if (!target.priority().isInteractive()
+                && !target.isRefill()
+                && cache.getCopier().isFilling()) {
+            redundantKeyCount += keyCount;
+        }
+    }
+
+    private void fallBack(List<Part> parts) {
+        countRedundantKeys(countKeys(parts));
+        cache.getRouter().fallBack(target, parts);
     }
 
     private void sendRequests(boolean mayHold) {
@@ -123,7 +149,7 @@ final class OwnerQueue {
 
     private synchronized List<Part> takeParts(boolean mayHold) {
         List<Part> parts = new ArrayList<>();
-        if (queuedParts.isEmpty() || inFlightKeyCount >= maxInFlightKeyCount) {
+        if (queuedParts.isEmpty() || inFlightKeyCount + redundantKeyCount >= maxInFlightKeyCount) {
             return parts;
         }
         if (mayHold && queuedKeyCount <= MAX_SMALL_KEY_COUNT && inFlightCount >= client.maxSmallRequestCount()) {
@@ -137,7 +163,7 @@ final class OwnerQueue {
         }
         int keyCount = 0;
         while (!queuedParts.isEmpty()
-                && inFlightKeyCount + keyCount < maxInFlightKeyCount
+                && inFlightKeyCount + redundantKeyCount + keyCount < maxInFlightKeyCount
                 && keyCount + queuedParts.element().keyIndexes().length <= OwnerProtocol.MAX_KEY_COUNT) {
             parts.add(queuedParts.remove());
             keyCount += parts.getLast().keyIndexes().length;
@@ -172,7 +198,7 @@ final class OwnerQueue {
                 }
             }
             if (sentParts.isEmpty() || !link.checkAvailability()) {
-                cache.getRouter().fallBack(target, sentParts);
+                fallBack(sentParts);
                 return CompletableFuture.completedFuture(true);
             }
             long ageNanos = sendNanos - cache.getFreshness().getCreationNanos();
@@ -183,16 +209,21 @@ final class OwnerQueue {
                                     target.priority(),
                                     requireNonNull(cache.getServerSetId()),
                                     target.fingerprint(),
-                                    target.isRefill() ? ageNanos + MIN_AGE_DIFFERENCE_NANOS : 0),
+                                    target.isRefill() ? ageNanos + MIN_AGE_DIFFERENCE_NANOS : 0,
+                                    sentParts.stream()
+                                            .mapToLong(part ->
+                                                    sendNanos - part.group().getCreationNanos())
+                                            .min()
+                                            .orElseThrow()),
                             requireNonNull(cache.getFeed()).getLatencyNanos())
                     .thenAccept(rows -> storeRows(rows, sentParts, sendNanos))
                     .exceptionally(failure -> {
                         LOGGER.debug("A lookup at {} failed: {}", target, failure.getMessage());
-                        cache.getRouter().fallBack(target, sentParts);
+                        fallBack(sentParts);
                         return null;
                     });
         } catch (RuntimeException _) {
-            cache.getRouter().fallBack(target, parts);
+            fallBack(parts);
             return CompletableFuture.completedFuture(true);
         }
     }
@@ -202,6 +233,7 @@ final class OwnerQueue {
             Batch rows =
                     Frames.decodeRows(response.rowFrame(), cache.getProjection().columns(), memory);
             cache.getFreshness().limitExpiry(sendNanos + response.cacheTtlNanos());
+            countRedundantKeys(response.hitCount());
             if (target.isRefill()) {
                 cache.getRouter().recordRefill(rows.rowCount(), response.hitCount());
             }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.common.Ages;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
@@ -23,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers other workers from this one's cache. Each request is like a query: it needs a barrier, and fetches what it misses. */
@@ -40,7 +42,8 @@ final class OwnerServer implements AutoCloseable {
             OwnerLinks owners,
             StoreClient client,
             Configuration configuration,
-            Metrics metrics) {
+            Metrics metrics,
+            BooleanSupplier hasInteractiveLoad) {
         this.registry = registry;
         this.owners = owners;
         memory = client.bufferMemory();
@@ -49,15 +52,18 @@ final class OwnerServer implements AutoCloseable {
         int threadCount = Math.ceilDiv(configuration.get(NodeSettings.CPU_COUNT), 2);
         ThreadFactory threads =
                 Thread.ofPlatform().name("zaffre-lookup-owner-", 0).daemon().factory();
-        executorsByPriority =
-                Maps.toMap(EnumSet.allOf(KeyPriority.class), _ -> Executors.newFixedThreadPool(threadCount, threads));
+        executorsByPriority = Maps.toMap(
+                EnumSet.allOf(KeyPriority.class),
+                priority -> priority == KeyPriority.BULK
+                        ? new BackgroundExecutor(threadCount, threads, hasInteractiveLoad)
+                        : Executors.newFixedThreadPool(threadCount, threads));
     }
 
     CompletableFuture<OwnerProtocol.Rows> serveRows(OwnerProtocol.GetRows request) {
         Executor executor = requireNonNull(executorsByPriority.get(request.priority()));
-        long arrivalNanos = System.nanoTime();
+        long freshNanos = Ages.toLocalNanos(request.ageNanos());
         return CompletableFuture.completedFuture(request)
-                .thenComposeAsync(_ -> startCall(request, arrivalNanos, executor), executor);
+                .thenComposeAsync(_ -> startCall(request, freshNanos, executor), executor);
     }
 
     /** Throws if this worker may be cut off from the store, which the caller may still reach. */
@@ -74,7 +80,7 @@ final class OwnerServer implements AutoCloseable {
     }
 
     private CompletableFuture<OwnerProtocol.Rows> startCall(
-            OwnerProtocol.GetRows request, long arrivalNanos, Executor executor) {
+            OwnerProtocol.GetRows request, long freshNanos, Executor executor) {
         if (!memory.canGrow(0)) {
             throw new ZaffreException(ErrorCode.BUSY, "The owner has no free " + LookupSettings.BUFFER_LIMIT.key());
         }
@@ -82,9 +88,9 @@ final class OwnerServer implements AutoCloseable {
         boolean isOwner = request.minCacheAgeNanos() == 0
                 && request.fingerprint() == owners.getTopology().getFingerprint();
         ProbeOptions options = new ProbeOptions(
-                arrivalNanos, request.priority(), isOwner ? ProbeOptions.Route.REFILL : ProbeOptions.Route.STORE);
+                freshNanos, request.priority(), isOwner ? ProbeOptions.Route.REFILL : ProbeOptions.Route.STORE);
         MemoryContext callMemory = memory.createChild();
-        CacheLease lease = new CacheLease(registry, request.projection(), arrivalNanos, /* submission= */ null);
+        CacheLease lease = new CacheLease(registry, request.projection(), freshNanos, /* submission= */ null);
         CompletableFuture<OwnerProtocol.Rows> response;
         try {
             Call call = new Call(request, options, lease, callMemory);
@@ -170,7 +176,7 @@ final class OwnerServer implements AutoCloseable {
             List<Integer> expiringRows = new ArrayList<>();
             int hitCount = listExpiringRows(rows, expiringRows);
             long expiringTtlNanos = result.listDependencies().stream()
-                    .mapToLong(group -> group.getExpiryNanos() - options.freshNanos())
+                    .mapToLong(group -> group.getExpiryNanos() - System.nanoTime())
                     .min()
                     .orElse(0);
 
@@ -182,20 +188,20 @@ final class OwnerServer implements AutoCloseable {
                     Frames.encodeBatch(
                             cache.decodeRows(rows, request.projection().columns(), callMemory), callMemory),
                     hitCount,
-                    cache.getFreshness().getExpiryNanos() - options.freshNanos(),
+                    cache.getFreshness().getExpiryNanos() - System.nanoTime(),
                     expiringRows,
                     expiringTtlNanos);
         }
 
-        /** Returns the number of rows that were cached. */
+        /** Returns the number of rows that were cached or already requested. */
         private int listExpiringRows(LookupRows rows, List<Integer> expiringRows) {
             int hitCount = 0;
             for (int row = 0; row < keys.rowCount(); row++) {
                 long header = rows.getHeader(row);
-                if (RowHeader.isResolved(header)) {
-                    hitCount++;
-                } else if (result.getGroup((int) RowHeader.getGroupId(header))
-                        .isExpiring(RowHeader.getKeyIndex(header))) {
+                KeyGroup group =
+                        RowHeader.isResolved(header) ? null : result.getGroup((int) RowHeader.getGroupId(header));
+                hitCount += group == null || !group.equals(result.getOwnGroup()) ? 1 : 0;
+                if (group != null && group.isExpiring(RowHeader.getKeyIndex(header))) {
                     expiringRows.add(row);
                 }
             }

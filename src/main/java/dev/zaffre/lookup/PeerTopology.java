@@ -107,6 +107,11 @@ public final class PeerTopology {
                 .toList();
     }
 
+    /** Returns whether every worker may be an owner. */
+    boolean isSmall() {
+        return workerCount <= MIN_OWNER_COUNT;
+    }
+
     int getWorkerCount() {
         return workerCount;
     }

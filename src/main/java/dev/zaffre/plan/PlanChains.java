@@ -65,7 +65,8 @@ public final class PlanChains {
                         join.lookupColumns(),
                         join.residual(),
                         join.probeOutputs(),
-                        join.lookupOutputs());
+                        join.lookupOutputs(),
+                        join.hasLocalKeys());
             case PlanNode.Aggregate aggregate ->
                 new PlanNode.Aggregate(
                         input,

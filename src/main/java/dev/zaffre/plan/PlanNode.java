@@ -5,6 +5,7 @@ import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.external.ExportSpec;
+import dev.zaffre.transport.codec.Ignorable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -238,6 +239,7 @@ public sealed interface PlanNode {
      * @param probeKey the input column, with the layout and scale of the table's key
      * @param lookupColumns the columns to fetch, which may include the key or be empty
      * @param residual over the input's columns followed by {@code lookupColumns}
+     * @param hasLocalKeys whether the input is stored in hash buckets of the key, so that only their workers look a key up
      */
     record LookupJoin(
             PlanNode input,
@@ -247,7 +249,8 @@ public sealed interface PlanNode {
             List<Column> lookupColumns,
             @Nullable Expression residual,
             List<Integer> probeOutputs,
-            List<Integer> lookupOutputs)
+            List<Integer> lookupOutputs,
+            @Ignorable boolean hasLocalKeys)
             implements PlanNode {
         @Override
         public List<Type> getOutputTypes() {

@@ -98,7 +98,7 @@ public final class PlanPrinter {
             case PlanNode.LookupJoin join ->
                 "LookupJoin " + join.joinType() + " " + join.tableName() + format(join.lookupColumns(), Column::name)
                         + " key=" + join.probeKey() + formatOption("residual", join.residual()) + " outputs="
-                        + join.probeOutputs() + join.lookupOutputs();
+                        + join.probeOutputs() + join.lookupOutputs() + (join.hasLocalKeys() ? " local keys" : "");
             case PlanNode.Aggregate aggregate ->
                 "Aggregate " + (aggregate.partial() ? "partial " : "") + "keys=" + aggregate.keys() + " "
                         + format(aggregate.calls(), PlanPrinter::formatCall);

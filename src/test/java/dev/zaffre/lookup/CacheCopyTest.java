@@ -119,6 +119,24 @@ class CacheCopyTest {
     }
 
     @Test
+    void theKeysOfAHashBucketAreReadFromTheStoreAndStartNoCopy() {
+        PlanNode.LookupJoin join =
+                LookupFixture.createJoin(JoinType.LEFT, Type.BIGINT, COLUMNS, /* hasLocalKeys= */ true);
+        List<Long> keys = createKeys(0, 2 * CacheCopier.MIN_MISS_COUNT);
+        try (LookupWorkers workers = new LookupWorkers(store, 9, Map.of())) {
+            LookupFixture worker = workers.getWorker(8);
+
+            assertThat(worker.runJoin(join, keys, 4096)).isEqualTo(worker.runJoin(JOIN, keys, 4096));
+
+            assertThat(worker.readCounter("zaffre_lookup_sent_keys_total")).isEqualTo(keys.size());
+            assertThat(store.listRequestedKeys()).hasSameSizeAs(keys);
+            RowCache cache = acquireCache(worker);
+            assertThat(cache.getCopier().hasStarted()).isFalse();
+            cache.release();
+        }
+    }
+
+    @Test
     void aScanOfAFullCacheFillsAllPagesEvenly() {
         // These fill 16 pages beyond the load at which they split, but a worker has only 27.
         int keyCount = 3_200_000;

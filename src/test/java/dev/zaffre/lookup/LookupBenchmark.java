@@ -100,7 +100,7 @@ public final class LookupBenchmark {
                                 Expression.Literal.of(Type.VARCHAR, SEGMENT)),
                         Type.BOOLEAN);
         join = new PlanNode.LookupJoin(
-                input, JoinType.INNER, "customer_profile", 0, columns, residual, List.of(0), outputs);
+                input, JoinType.INNER, "customer_profile", 0, columns, residual, List.of(0), outputs, false);
     }
 
     public static void main(String[] arguments) {

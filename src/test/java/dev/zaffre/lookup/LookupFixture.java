@@ -75,9 +75,14 @@ final class LookupFixture implements AutoCloseable {
 
     /** Returns a join of one key column that emits the key and every lookup column. */
     static PlanNode.LookupJoin createJoin(JoinType joinType, Type keyType, List<Column> columns) {
+        return createJoin(joinType, keyType, columns, /* hasLocalKeys= */ false);
+    }
+
+    static PlanNode.LookupJoin createJoin(JoinType joinType, Type keyType, List<Column> columns, boolean hasLocalKeys) {
         PlanNode input = new PlanNode.Values(List.of(keyType), List.of());
         List<Integer> lookupOutputs = IntStream.range(0, columns.size()).boxed().toList();
-        return new PlanNode.LookupJoin(input, joinType, "profiles", 0, columns, null, List.of(0), lookupOutputs);
+        return new PlanNode.LookupJoin(
+                input, joinType, "profiles", 0, columns, null, List.of(0), lookupOutputs, hasLocalKeys);
     }
 
     static List<Long> createKeys(long start, long end) {

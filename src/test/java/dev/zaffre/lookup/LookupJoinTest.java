@@ -77,7 +77,7 @@ class LookupJoinTest {
         Expression residual = new Call(ScalarFunction.EQUAL, List.of(quotient, key), Type.BOOLEAN);
         PlanNode.LookupJoin plain = createJoin(joinType, Type.BIGINT, List.of(new Column("score", Type.BIGINT)));
         PlanNode.LookupJoin join = new PlanNode.LookupJoin(
-                plain.input(), joinType, "profiles", 0, plain.lookupColumns(), residual, List.of(0), List.of(0));
+                plain.input(), joinType, "profiles", 0, plain.lookupColumns(), residual, List.of(0), List.of(0), false);
 
         try (LookupFixture fixture = new LookupFixture(store, Map.of())) {
             List<List<Object>> expected = joinType == JoinType.INNER

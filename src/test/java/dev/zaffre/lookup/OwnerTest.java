@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.lookup.change.ChangeFeed;
+import dev.zaffre.lookup.change.FeedId;
 import dev.zaffre.lookup.change.Submission;
 import dev.zaffre.lookup.table.PartitionedKeys;
 import dev.zaffre.testing.Polling;
@@ -105,6 +107,35 @@ class OwnerTest {
             } finally {
                 resumption.complete(true);
             }
+        }
+    }
+
+    @Test
+    void overlappingBarriersApplyABacklogThatExceedsTheirLimit() {
+        List<Long> changedKeys = LongStream.range(0, 20_000)
+                .map(index -> index * 1_000_003)
+                .boxed()
+                .toList();
+        List<Long> keys = changedKeys.subList(19_000, 20_000);
+        try (LookupWorkers workers =
+                new LookupWorkers(store, 3, Map.of("lookup.timeout", "10m", "lookup.owner_count", "0"))) {
+            LookupFixture worker = workers.getWorker(2);
+            worker.runJoin(keys);
+            ChangeFeed feed = worker.service.getRegistry().openFeed(new FeedId("profiles", Type.BIGINT));
+            // The first barrier, whose response has no limit, stays in flight.
+            CompletableFuture<Boolean> gate = store.holdBarriers();
+            long barrierCount = workers.getWorker(0).readCounter("zaffre_lookup_barriers_total");
+            var _ = feed.requestBarrier(System.nanoTime(), null);
+            Polling.waitUntil(
+                    "the root waits for the store",
+                    () -> workers.getWorker(0).readCounter("zaffre_lookup_barriers_total") > barrierCount);
+            store.isPresent = _ -> false;
+            changedKeys.forEach(store.changeLog::appendKey);
+            store.barrierGate = () -> CompletableFuture.completedFuture(true);
+
+            assertThat(worker.runJoin(keys)).hasSameSizeAs(keys).allMatch(row -> row.get(1) == null);
+            assertThat(worker.readCounter("zaffre_lookup_gaps_total")).isZero();
+            gate.complete(true);
         }
     }
 

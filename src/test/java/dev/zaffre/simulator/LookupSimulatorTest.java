@@ -403,8 +403,8 @@ class LookupSimulatorTest {
     private List<List<Object>> runJoin(String tableName, Type keyType, List<?> keys, Column... columns) {
         PlanNode input = new PlanNode.Values(List.of(keyType), List.of());
         List<Integer> outputs = IntStream.range(0, columns.length).boxed().toList();
-        PlanNode.LookupJoin join =
-                new PlanNode.LookupJoin(input, JoinType.LEFT, tableName, 0, List.of(columns), null, List.of(), outputs);
+        PlanNode.LookupJoin join = new PlanNode.LookupJoin(
+                input, JoinType.LEFT, tableName, 0, List.of(columns), null, List.of(), outputs, false);
         try (OperatorHarness harness = new OperatorHarness(4096)) {
             OperatorFactory factory = service.createJoinFactory(join, harness.getFragment());
             try {

@@ -50,6 +50,8 @@ final class BarrierRounds {
         }
     }
 
+    private record SentRound(Round round, long sendNanos) {}
+
     private final ScheduledExecutorService executor;
     private final BooleanSupplier followsStore;
     private final Consumer<Round> sender;
@@ -60,7 +62,7 @@ final class BarrierRounds {
     private volatile long confirmedNanos = creationNanos - 1;
 
     @GuardedBy("this")
-    private final Deque<Round> sentRounds = new ArrayDeque<>();
+    private final Deque<SentRound> sentRounds = new ArrayDeque<>();
 
     @GuardedBy("this")
     private @Nullable Round nextRound;
@@ -89,13 +91,14 @@ final class BarrierRounds {
         if (confirmedNanos - barrierNanos >= 0) {
             return CompletableFuture.completedFuture(true);
         }
-        for (Round round : sentRounds) {
+        for (SentRound sent : sentRounds) {
+            Round round = sent.round();
             if (round.coversQuery(barrierNanos, submission) && !round.result().isDone()) {
                 return round.result();
             }
         }
         if (nextRound == null) {
-            var _ = executor.schedule(this::sendRound, nextSendNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            var _ = executor.schedule(this::sendRound, computeDelayNanos(), TimeUnit.NANOSECONDS);
             nextRound = new Round(barrierNanos, submission, new CompletableFuture<>());
         } else {
             nextRound = nextRound.addQuery(barrierNanos, submission);
@@ -108,7 +111,8 @@ final class BarrierRounds {
         List<Round> completedRounds = new ArrayList<>();
         synchronized (this) {
             confirmedNanos = barrierNanos;
-            sentRounds.removeIf(round -> barrierNanos - round.barrierNanos() >= 0 && completedRounds.add(round));
+            sentRounds.removeIf(
+                    sent -> barrierNanos - sent.round().barrierNanos() >= 0 && completedRounds.add(sent.round()));
         }
         completedRounds.forEach(round -> round.result().complete(true));
     }
@@ -123,6 +127,20 @@ final class BarrierRounds {
     long getLatencyNanos() {
         long averageNanos = latencyNanos;
         return averageNanos == 0 ? INITIAL_LATENCY_NANOS : averageNanos;
+    }
+
+    /** The later a parent answers, the fewer rounds it gets, so that overload does not multiply them. */
+    @GuardedBy("this")
+    private long computeDelayNanos() {
+        long nowNanos = System.nanoTime();
+        sentRounds.removeIf(sent -> sent.round().result().isDone());
+        if (sentRounds.size() < ROUNDS_PER_ROUND_TRIP) {
+            return nextSendNanos - nowNanos;
+        }
+        long oldestAgeNanos = nowNanos - sentRounds.element().sendNanos();
+        return Math.max(
+                nextSendNanos - nowNanos,
+                sentRounds.getLast().sendNanos() + oldestAgeNanos / ROUNDS_PER_ROUND_TRIP - nowNanos);
     }
 
     private static long getLaterNanos(long firstNanos, long secondNanos) {
@@ -142,8 +160,7 @@ final class BarrierRounds {
             nextSendNanos = nowNanos
                     + intervalNanos
                     - Math.min(nowNanos - nextSendNanos, MAX_BURST_ROUND_COUNT * intervalNanos);
-            sentRounds.removeIf(sent -> sent.result().isDone());
-            sentRounds.add(round);
+            sentRounds.add(new SentRound(round, nowNanos));
         }
         if (confirmedNanos - round.barrierNanos() >= 0) {
             round.result().complete(true);

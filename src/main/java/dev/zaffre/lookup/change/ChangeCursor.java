@@ -44,6 +44,17 @@ abstract class ChangeCursor {
         return serverSetId;
     }
 
+    /** Returns whether {@link #position} is at {@code target} or after it. */
+    final boolean hasReached(StreamPosition target) {
+        return position != null
+                && position.epoch().equals(target.epoch())
+                && target.changeCount() <= position.changeCount();
+    }
+
+    final @Nullable StreamPosition getPosition() {
+        return position;
+    }
+
     /** Returns the result of {@link #acceptResponse}. */
     abstract CompletableFuture<Void> sendRequest(
             @Nullable StreamPosition start, List<Column> columns, long barrierNanos, @Nullable Submission submission);
@@ -56,14 +67,12 @@ abstract class ChangeCursor {
             String barrierServerSetId,
             @Nullable ChangeReader reader) {
         StreamPosition current = position;
-        if (current != null) {
-            if (current.epoch().equals(barrier.epoch()) && barrier.changeCount() <= current.changeCount()) {
-                return delivery;
-            }
-            if (start == null || !start.epoch().equals(current.epoch())) {
-                // Another response has started an epoch, and this one may be from an earlier epoch.
-                return fetchChanges(columns, System.nanoTime(), null);
-            }
+        if (hasReached(barrier)) {
+            return delivery;
+        }
+        if (current != null && (start == null || !start.epoch().equals(current.epoch()))) {
+            // Another response has started an epoch, and this one may be from an earlier epoch.
+            return fetchChanges(columns, System.nanoTime(), null);
         }
         CompletableFuture<List<ChangeSet>> sets = reader == null || start == null || current == null
                 ? CompletableFuture.completedFuture(List.of(ChangeSet.GAP))

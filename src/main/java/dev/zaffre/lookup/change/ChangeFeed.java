@@ -129,7 +129,7 @@ public final class ChangeFeed {
                                 throw new ZaffreException(
                                         ErrorCode.UNSUPPORTED, "The worker has no change stream for " + id.tableName());
                             }
-                            return log.readSuffix(request.start(), serverSetId, getLatencyNanos());
+                            return log.readSuffix(request, serverSetId, getLatencyNanos());
                         },
                         services.executor());
     }
@@ -328,7 +328,9 @@ public final class ChangeFeed {
     private void applySet(ChangeSet set) {
         log.appendSet(set);
         if (set.isGap()) {
-            LOGGER.info("Emptying the cache of lookup table {}: no parent has all changes since the last barrier", id.tableName());
+            LOGGER.info(
+                    "Emptying the cache of lookup table {}: no parent has all changes since the last barrier",
+                    id.tableName());
             applyGap();
             return;
         }

@@ -3,6 +3,7 @@ package dev.zaffre.lookup.change;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.lookup.source.StreamPosition;
 import dev.zaffre.transport.RequestType;
+import dev.zaffre.transport.codec.Ignorable;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -18,17 +19,23 @@ public final class RelayLog {
     private static final long MAX_BYTE_COUNT = 4 << 20;
     private static final int SET_OVERHEAD_BYTES = 80;
 
-    /** The caller would like the changed rows with {@code columns}. */
+    /** The caller would like the changed rows with {@code columns}, and no sets if they exceed a positive {@code maxByteCount}. */
     public record GetChanges(
             FeedId id,
             @Nullable StreamPosition start,
             List<Column> columns,
             long ageNanos,
-            @Nullable Submission submission) {}
+            @Nullable Submission submission,
+            @Ignorable int maxByteCount) {}
 
     /** {@code latencyNanos} is the average duration of the barriers of the worker that responds. */
     public record Suffix(
-            StreamPosition end, String serverSetId, boolean isGap, List<ChangeSet> sets, long latencyNanos) {}
+            StreamPosition end,
+            String serverSetId,
+            boolean isGap,
+            List<ChangeSet> sets,
+            long latencyNanos,
+            boolean areSetsOmitted) {}
 
     private final Deque<ChangeSet> sets = new ArrayDeque<>();
     private final String epoch = UUID.randomUUID().toString();
@@ -49,14 +56,27 @@ public final class RelayLog {
         }
     }
 
-    Suffix readSuffix(@Nullable StreamPosition start, String serverSetId, long latencyNanos) {
+    Suffix readSuffix(GetChanges request, String serverSetId, long latencyNanos) {
+        StreamPosition start = request.start();
         hasReaders = true;
         StreamPosition end = new StreamPosition(epoch, setCount);
         if (start == null || !start.epoch().equals(epoch) || setCount - start.changeCount() > sets.size()) {
-            return new Suffix(end, serverSetId, /* isGap= */ true, List.of(), latencyNanos);
+            return new Suffix(
+                    end, serverSetId, /* isGap= */ true, List.of(), latencyNanos, /* areSetsOmitted= */ false);
         }
         List<ChangeSet> suffix =
                 sets.reversed().stream().limit(setCount - start.changeCount()).toList();
-        return new Suffix(end, serverSetId, /* isGap= */ false, suffix.reversed(), latencyNanos);
+        boolean isOmitted = request.maxByteCount() > 0
+                && suffix.stream()
+                                .mapToLong(set -> SET_OVERHEAD_BYTES + set.getByteCount())
+                                .sum()
+                        > request.maxByteCount();
+        return new Suffix(
+                end,
+                serverSetId,
+                /* isGap= */ false,
+                isOmitted ? List.of() : suffix.reversed(),
+                latencyNanos,
+                isOmitted);
     }
 }

@@ -261,7 +261,8 @@ public final class PackedRowTable {
         long home = pages.getHomeBucket(key);
         return PackedBuckets.replaceEntry(home, tag, tagShift, entry)
                 || (PackedBuckets.isFull(home)
-                        && PackedBuckets.replaceEntry(pages.getAlternateBucket(key), tag | ALTERNATE_BIT, tagShift, entry));
+                        && PackedBuckets.replaceEntry(
+                                pages.getAlternateBucket(key), tag | ALTERNATE_BIT, tagShift, entry));
     }
 
     private void locateBuckets(PackedKeys keys, int startRow, int count) {

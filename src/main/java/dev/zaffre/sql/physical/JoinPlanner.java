@@ -175,6 +175,7 @@ final class JoinPlanner {
         Probe probe = prepareProbe(
                 columns -> fragmenter.plan(join.left(), columns), List.of(key.convertLeft()), residual, leftOutputs);
         List<ColumnReference> layout = probe.rows().layout();
+        boolean hasLocalKeys = ScanBuckets.find(probe.rows(), probe.keyPositions()) != null;
         return probe.rows()
                 .append(
                         node -> LookupBeforeMerge.rewrite(new PlanNode.LookupJoin(
@@ -185,7 +186,8 @@ final class JoinPlanner {
                                 fetched.stream().map(table::describeColumn).toList(),
                                 RowStream.toPositions(residual, concatenate(layout, fetched)),
                                 RowStream.findPositions(leftOutputs, layout),
-                                RowStream.findPositions(rightOutputs, fetched))),
+                                RowStream.findPositions(rightOutputs, fetched),
+                                hasLocalKeys)),
                         concatenate(leftOutputs, rightOutputs));
     }
 

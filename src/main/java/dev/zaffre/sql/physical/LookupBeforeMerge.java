@@ -44,7 +44,8 @@ final class LookupBeforeMerge {
                 join.lookupColumns(),
                 residual,
                 IntStream.range(0, columnCount).boxed().toList(),
-                join.lookupOutputs());
+                join.lookupOutputs(),
+                join.hasLocalKeys());
         List<Type> types = lookup.getOutputTypes();
         List<AggregateCall> calls = new ArrayList<>(merge.calls());
         for (int index = columnCount; index < types.size(); index++) {
@@ -78,7 +79,8 @@ final class LookupBeforeMerge {
                 join.lookupColumns(),
                 join.residual() == null ? null : Expressions.remapColumns(join.residual(), toGroupColumn),
                 join.probeOutputs().stream().map(toGroupColumn::applyAsInt).toList(),
-                join.lookupOutputs());
+                join.lookupOutputs(),
+                join.hasLocalKeys());
     }
 
     /** Returns whether each output column is computed from the input column at the same index, and has its type. */

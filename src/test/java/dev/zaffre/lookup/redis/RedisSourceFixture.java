@@ -158,8 +158,8 @@ abstract class RedisSourceFixture {
                 .toList();
         PlanNode input = new PlanNode.Values(List.of(keyType), List.of());
         List<Integer> outputs = IntStream.range(0, columns.size()).boxed().toList();
-        PlanNode.LookupJoin join =
-                new PlanNode.LookupJoin(input, JoinType.INNER, table.name(), 0, columns, null, List.of(), outputs);
+        PlanNode.LookupJoin join = new PlanNode.LookupJoin(
+                input, JoinType.INNER, table.name(), 0, columns, null, List.of(), outputs, false);
         try (OperatorHarness harness = new OperatorHarness(1024)) {
             OperatorFactory factory = service.createJoinFactory(join, harness.getFragment());
             try {
