@@ -50,5 +50,12 @@ Neither was measured at that size.
 
 Views start after the last batch, because they read a table version. `ALTER TABLE` keeps one batch at a time, which bounds its disk space.
 
-A small append takes about a second through the command, as does `table list`. Class loading shows 0.2 s for opening jars, 0.15 s for picocli, 0.25 s
-for Jackson and 0.2 s for Netty, on a busy host. So the 0.3 s target needs an ahead-of-time cache or a thinner client, and no change of the metadata.
+## Small appends
+
+One worker with 28M sales in the layout, on a busy host. `INSERT` of 1,000 rows took 50 to 130 ms (twelve statements). `table append` of as many took 0.76 to 0.84 s
+(five), and `table list` 0.73 to 0.75 s, so nearly all of it is the start of the command's JVM: 3,900 classes, although a class archive has most.
+
+| option | verdict |
+| --- | --- |
+| An ahead-of-time cache of JDK 25 | 0.62 to 0.69 s, after 5 s of training. picocli's classes are too old for it, and it relinked most lambdas. Not adopted |
+| A client that is not a JVM | A second implementation of the RPC and its authentication. Not built: programs that append often use SQL or `COPY` |
