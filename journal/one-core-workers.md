@@ -26,6 +26,16 @@ a quarter of the core instead of a third. The warm-up runs at the normal priorit
 
 The JVM interprets a method for its first 256 calls, and most methods run once for each query. Compiling them after 32 did not raise C1's time after the warm-up.
 
+Two attempts to make C2 cheaper failed. In the first 45 s at 20 dashboards a second beside 11 analysts, and in the next 45 s, seconds of CPU:
+
+| variant | C2 | execution thread |
+| --- | --- | --- |
+| As above | 8.3, 2.0 | 10.4, 9.4 |
+| No uncommon traps (`PerMethodTrapLimit=0`), against recompilations | 8.0, 1.9 | 14.2, 12.6 |
+| Less inlining (`MaxInlineLevel=6`, `InlineSmallCode=500`, `MaxInlineSize=25`) | 6.3, 1.8 | 16.2, 17.1 |
+
+Only a sixth of C2's 4,800 compilations repeated a method.
+
 ## Reads
 
 Interactive and batch queries shared four I/O threads in the order of arrival. Interactive queries now have 16 of their own. This was not timed, because the files here stay in the page cache.

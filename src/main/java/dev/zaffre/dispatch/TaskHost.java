@@ -166,6 +166,10 @@ public final class TaskHost implements AutoCloseable {
         return scheduler.hasIdleThread();
     }
 
+    public boolean isBusyWithInteractiveWork() {
+        return scheduler.isBusyWithInteractiveWork();
+    }
+
     /** See {@link ExchangeService#acquireRetainedOutputs}. */
     public RetainedOutputs acquireRetainedOutputs(String attemptId, CompletableFuture<?> end) {
         return exchanges.acquireRetainedOutputs(attemptId, end);

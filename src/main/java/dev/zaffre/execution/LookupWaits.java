@@ -47,9 +47,14 @@ public final class LookupWaits {
                 || startNanosByBlocker.values().stream().anyMatch(startNanos -> nowNanos - startNanos >= minWaitNanos);
     }
 
-    /** Returns the sum of the ended waits. */
+    /** Returns the sum of all waits, including those that continue. */
     synchronized long getTotalNanos() {
-        return totalNanos;
+        long nowNanos = clock.getAsLong();
+        long sumNanos = totalNanos;
+        for (long startNanos : startNanosByBlocker.values()) {
+            sumNanos += nowNanos - startNanos;
+        }
+        return sumNanos;
     }
 
     private synchronized void endWait(CompletableFuture<?> blocker) {

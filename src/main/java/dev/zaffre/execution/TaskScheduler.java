@@ -128,6 +128,16 @@ public final class TaskScheduler implements AutoCloseable {
         }
     }
 
+    /** Returns whether every thread is busy, and work other than a batch task runs, or an interactive task waits. */
+    public boolean isBusyWithInteractiveWork() {
+        lock.lock();
+        try {
+            return idleThreads.isEmpty() && (queuedInteractiveCount.get() > 0 || runningBatchCount < threadCount);
+        } finally {
+            lock.unlock();
+        }
+    }
+
     /** Lets the threads end once no task is queued. */
     @Override
     public void close() {
