@@ -125,8 +125,9 @@ def list_nodes(options: argparse.Namespace) -> list[dict]:
 
 
 def fill_caches(options: argparse.Namespace) -> None:
+    url = next(node["http_url"] for node in list_nodes(options) if node["id"].startswith("coordinator"))
     start = time.monotonic()
-    run_zaffre("sql", "--state-dir", options.directory / "state", "--execute", FILL_QUERY, cpus=options.client_cpus)
+    run_zaffre("sql", "--url", url, "--execute", FILL_QUERY, cpus=options.client_cpus)
     print(f"the caches filled in {time.monotonic() - start:.0f} s:", *(f"{k} {v}" for k, v in sum_counters(options).items()))
 
 

@@ -51,6 +51,17 @@ class DistributionPlanTest {
         assertThat(PlanPrinter.print(plan)).contains("bucket_local=[customer_id]");
     }
 
+    @ParameterizedTest
+    @CsvSource({"customer_id, true", "product_id, false"})
+    void theKeysOfALookupAreLocalIfTheyAreTheHashColumn(String hashColumn, boolean isLocal) {
+        catalog.hashColumns = List.of(hashColumn);
+        String oneStore =
+                "SELECT segment, sum(amount) FROM sales JOIN customer_profile USING (customer_id) WHERE store_id = 9 GROUP BY 1";
+
+        assertThat(List.of(TOP_CUSTOMERS, oneStore))
+                .allMatch(sql -> PlanPrinter.print(plan(sql)).contains("local keys") == isLocal);
+    }
+
     @Test
     void aFilteringLookupPrecedesTheMergeOfGroupsWhoseKeyIsRenamed() {
         assertThat(describeShape(plan(

@@ -175,7 +175,8 @@ final class JoinPlanner {
         Probe probe = prepareProbe(
                 columns -> fragmenter.plan(join.left(), columns), List.of(key.convertLeft()), residual, leftOutputs);
         List<ColumnReference> layout = probe.rows().layout();
-        boolean hasLocalKeys = ScanBuckets.find(probe.rows(), probe.keyPositions()) != null;
+        boolean hasLocalKeys = fragmenter.builder.isBucketLocal(
+                probe.rows(), layout.get(probe.keyPositions().getFirst()));
         return probe.rows()
                 .append(
                         node -> LookupBeforeMerge.rewrite(new PlanNode.LookupJoin(

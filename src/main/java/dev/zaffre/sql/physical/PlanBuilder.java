@@ -120,6 +120,21 @@ final class PlanBuilder {
         return exchange(input, output, Placement.PARTITIONED, rowCount).withPartitionKeys(keys);
     }
 
+    /** Returns whether the rows with equal values of {@code key} are on the workers of one hash bucket of a table. */
+    boolean isBucketLocal(RowStream rows, ColumnReference key) {
+        if (!rows.partitionKeys().equals(List.of(key))) {
+            return ScanBuckets.find(rows, RowStream.findPositions(List.of(key), rows.layout())) != null;
+        }
+        PlanNode source = rows.chains().getFirst().node();
+        while (source.input() != null) {
+            source = source.input();
+        }
+        return source instanceof PlanNode.RemoteSource remote
+                && remote.fragmentIds().stream()
+                        .anyMatch(
+                                id -> fragments.get(id).output() instanceof Output.Hash hash && hash.buckets() != null);
+    }
+
     QueryPlan build(RowStream result, List<Column> columns, double rowCount, long rowSize) {
         RowStream root = result.isPlaced(Placement.ROOT) ? result : gather(result, null, rowCount);
         addFragment(root.chains().getFirst(), new Output.Gather(null));
