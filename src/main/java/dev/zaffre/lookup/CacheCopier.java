@@ -40,7 +40,7 @@ final class CacheCopier {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(CacheCopier.class);
     private static final long POLL_INTERVAL_MILLIS = 250;
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
 
     /** Without a miss or a follower for this long, new rows are not worth copying. */
     private static final long MAX_IDLE_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -227,6 +227,7 @@ final class CacheCopier {
                 || (source.isLost && System.nanoTime() - source.responseNanos < RETRY_INTERVAL_NANOS)
                 || !requireNonNull(cache.getFeed()).isAvailable()
                 || !(source.isScanning() || cache.getPackedCache().hasRoom())
+                || cache.getPackedCache().getKeyLog().hasLaggingReader()
                 || !cache.tryRetain()) {
             return;
         }

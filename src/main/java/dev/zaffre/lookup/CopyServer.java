@@ -120,6 +120,10 @@ record CopyServer(CacheRegistry registry, CacheResources resources) {
                 scan = cache.listKeys(scan, consumer);
             }
         }
+        // The collector may be an ancestor of an owner, and the two would wait for each other.
+        if (!request.isOwnedOnly()) {
+            log.recordReader(logIndex);
+        }
         return new Position(log.getId(), logIndex, scan);
     }
 

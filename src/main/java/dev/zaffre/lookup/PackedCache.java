@@ -29,7 +29,7 @@ final class PackedCache implements CacheBudget.Member, AutoCloseable {
     private final MemoryContext memory;
     private final Lock writerLock = new ReentrantLock();
     private final ReadWriteLock structureLock = new ReentrantReadWriteLock();
-    private final KeyLog keyLog = new KeyLog();
+    private final KeyLog keyLog = new KeyLog(System::nanoTime);
     private volatile @Nullable PackedRowTable table;
     private final AtomicInteger pageCount = new AtomicInteger();
     private volatile long lastProbeNanos = System.nanoTime();
