@@ -338,6 +338,42 @@ class Profiles(Workload):
         return self.read_profile(node, self.recorder.random.choice(self.KEYS))
 
 
+class BulkProfiles(Profiles):
+    """Rewrites so many hashes in turn that the workers copy their caches. The score of a hash counts its writes."""
+
+    FIRST_KEY = 1000
+    KEY_COUNT = 150_000
+    BATCH_KEY_COUNT = 500
+
+    def set_up(self) -> None:
+        self.write_count = 0
+        while self.write_count < self.KEY_COUNT:
+            self.run_step()
+        self.run_statements(
+            "CREATE TABLE shoppers WITH (distribute_by = 'hash(id)') AS "
+            f"SELECT n::bigint AS id FROM generate_series(0, {self.KEY_COUNT - 1}) s (n)"
+        )
+
+    def run_step(self) -> None:
+        indexes = range(self.write_count, self.write_count + self.BATCH_KEY_COUNT)
+        self.send_commands(*(f"HSET profile:{self.FIRST_KEY + n % self.KEY_COUNT} score {n // self.KEY_COUNT + 1}" for n in indexes))
+        self.write_count = indexes.stop
+
+    def read_state(self, node: Node) -> Event:
+        """The shift gives each worker other keys in each query."""
+        index = f"(s.id + {self.recorder.random.randrange(self.KEY_COUNT)}) % {self.KEY_COUNT}"
+        confirmed_score = f"({self.write_count + self.KEY_COUNT - 1} - {index}) / {self.KEY_COUNT}"
+        sql = (
+            f"SELECT count(p.score), count(*) FILTER (WHERE p.score < {confirmed_score}) "
+            f"FROM shoppers s LEFT JOIN profile p ON p.id = {self.FIRST_KEY} + {index}"
+        )
+
+        def describe_rows(rows: Rows) -> Event:
+            return {} if rows == [[self.KEY_COUNT, 0]] else {"violation": f"The found and the outdated rows are {rows}"}
+
+        return self.recorder.record_query("check", "bulk_profiles", sql, describe_rows, node)
+
+
 class Grants(Workload):
     """Each privilege is a register, whose value for `reader` is the probe's rows or `denied`."""
 
@@ -444,4 +480,6 @@ class DurableResults(Workload):
             self.fetch_page(result, self.ROW_COUNT)
 
 
-WORKLOADS: list[type[Workload]] = [Transactions, Inserts, Views, DeltaSync, IcebergSync, Profiles, Grants, DurableResults]
+WORKLOADS: list[type[Workload]] = [
+    Transactions, Inserts, Views, DeltaSync, IcebergSync, Profiles, BulkProfiles, Grants, DurableResults,
+]
