@@ -20,9 +20,14 @@ Mean ms of the median attempts / the 80th to 97th percentile / the slowest 3%:
 | The same, with the variants on other workers | 36 / 71 / 110 | | 25 / 50 / 68 | 14 / 32 / 45 |
 | 40 a second beside 57 analysts, which saturates the cores | 98 / 686 / 1,562 | | 82 / 413 / 1,039 | 51 / 238 / 491 |
 
-A lower priority alone starves the compiler on a saturated core: with both compilers at nice 10, a cold cluster's p50 was 160 to 660 ms instead of 60 to 100. An unprivileged process cannot
-raise a priority again. So `CompilerShare` pauses the execution thread for a runnable compiler once that thread has been busy for 50 ms. All lines but the first have those pauses; in the last, C2 got
-a quarter of the core instead of a third. The warm-up runs at the normal priority, and a node with several cores keeps it.
+A lower priority alone starves the compiler on a saturated core: with both compilers at nice 10, a cold cluster's p50 was 160 to 660 ms instead of 60 to 100.
+
+| remedy | verdict |
+| --- | --- |
+| The execution thread pauses for a runnable compiler once it has been busy for 50 ms (`de7a2410`) | All lines above but the first have it, and it needs no privilege. Removed: on 300 machines the lookup and network threads saturated the cores, and by this design they get those pauses instead of the compiler. That was inferred, not measured |
+| The scheduler lowers the priority only while interactive tasks are queued or running, and not if they are queued half of the time | Chosen. Beside the pauses, in the second load above: 21 / 49 / 101 against 26 / 52 / 82. Restoring a priority needs `CAP_SYS_NICE` or an `RLIMIT_NICE` of 20; without them the priority never changes |
+
+The warm-up runs at the normal priority, and a node with several cores keeps it.
 
 The JVM interprets a method for its first 256 calls, and most methods run once for each query. Compiling them after 32 did not raise C1's time after the warm-up.
 

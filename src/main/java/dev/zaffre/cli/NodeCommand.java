@@ -224,7 +224,7 @@ abstract class NodeCommand implements Callable<Integer> {
 
         @Override
         void handleWarmUpEnd() {
-            CompilerThread.lowerPriority();
+            CompilerThread.enablePriorityChanges();
         }
     }
 

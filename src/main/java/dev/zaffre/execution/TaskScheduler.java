@@ -8,6 +8,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,9 @@ public final class TaskScheduler implements AutoCloseable {
     /** Of batch work whose rows leave as they are scanned, against 1 for the user's other applications. */
     private static final double STREAMING_WEIGHT = 0.25;
 
+    /** Interactive tasks that wait for more of the time are a steady load, which must not starve the {@link CompilerThread}. */
+    private static final double MAX_BURST_FRACTION = 0.5;
+
     private record Entry(
             Task task,
             CpuAccount account,
@@ -46,6 +50,7 @@ public final class TaskScheduler implements AutoCloseable {
 
     private final ReentrantLock lock = new ReentrantLock();
     private final int threadCount;
+    private final Supplier<@Nullable CompilerThread> compilerThread;
     private final AllocationMeter allocations = new AllocationMeter();
     private final AtomicInteger queuedInteractiveCount = new AtomicInteger();
     private volatile Runnable burstEndListener = () -> {};
@@ -68,9 +73,6 @@ public final class TaskScheduler implements AutoCloseable {
     private final BatchThreadLimit batchLimit;
 
     @GuardedBy("lock")
-    private final CompilerShare compilerShare = new CompilerShare(CompilerThread::isWaitingForCore);
-
-    @GuardedBy("lock")
     private int runningBatchCount;
 
     private volatile boolean exceedsBatchLimit;
@@ -82,6 +84,11 @@ public final class TaskScheduler implements AutoCloseable {
     private boolean closed;
 
     public TaskScheduler(int threadCount) {
+        this(threadCount, CompilerThread::getInstance);
+    }
+
+    TaskScheduler(int threadCount, Supplier<@Nullable CompilerThread> compilerThread) {
+        this.compilerThread = compilerThread;
         this.threadCount = threadCount;
         batchLimit = new BatchThreadLimit(threadCount, System.nanoTime());
         for (int index = 0; index < threadCount; index++) {
@@ -205,6 +212,9 @@ public final class TaskScheduler implements AutoCloseable {
     @GuardedBy("lock")
     private void addQueuedInteractiveCount(int addedCount) {
         interactiveBacklog.recordState(queuedInteractiveCount.getAndAdd(addedCount) > 0, System.nanoTime());
+        if (addedCount > 0) {
+            setCompilerLowered(interactiveBacklog.getFraction() < MAX_BURST_FRACTION);
+        }
     }
 
     /** Returns the class whose tasks may not start now, if any. */
@@ -259,15 +269,11 @@ public final class TaskScheduler implements AutoCloseable {
         idleThreads.remove(Thread.currentThread());
     }
 
-    /** Interactive tasks pause only if their queue never drains. */
-    @GuardedBy("lock")
-    private boolean shouldPauseForCompiler() {
-        if (queue.isEmpty()) {
-            compilerShare.recordIdleTime();
-            return false;
+    private void setCompilerLowered(boolean shouldLower) {
+        CompilerThread thread = compilerThread.get();
+        if (thread != null) {
+            thread.setLowered(shouldLower);
         }
-        return (queuedInteractiveCount.get() == 0 || interactiveBacklog.isSaturated())
-                && compilerShare.shouldPause(System.nanoTime());
     }
 
     private long getSliceNanos() {
@@ -283,7 +289,6 @@ public final class TaskScheduler implements AutoCloseable {
         try {
             if (previous != null) {
                 previous.leaf().chargeTime(elapsedNanos);
-                compilerShare.recordSlice(elapsedNanos);
                 runningBatchCount -= previous.workClass() == WorkClass.BATCH ? 1 : 0;
                 if (isPreviousRunnable) {
                     addEntry(previous.task(), previous.account(), false);
@@ -294,9 +299,8 @@ public final class TaskScheduler implements AutoCloseable {
                     runPreparation();
                     continue;
                 }
-                if (shouldPauseForCompiler()) {
-                    awaitWork(CompilerShare.MIN_PAUSE_NANOS / 2);
-                    continue;
+                if (queuedInteractiveCount.get() == 0) {
+                    setCompilerLowered(false);
                 }
                 WorkClass heldClass = updateBatchLimit();
                 if (queue.hasElementExcept(heldClass)) {
