@@ -92,3 +92,6 @@ one subcategory.
   [repeat the table's `ALTER TABLE SET`](../docs/layouts.md#changing-a-layout).
 - If a change adds or deletes keys of the dimension, the blocks with an unmatched or deleted key are read by every query. If those
   are over a quarter of a split, it is summarized again from its keys.
+
+The coordinator was suspected too, because a full-size A3 sorts, samples and divides 18,400 files. With that many files of 1,000 rows on two workers, and a filter that
+keeps most products, the first page took 0.10 to 0.19 s in 20 warm runs, of which planning was 3 to 5 ms. Those answers were not checked.
