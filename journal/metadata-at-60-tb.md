@@ -42,6 +42,12 @@ queries. An append to the large table takes as long as one to a table of one fil
 Dashboards D1 to D4, one at a time on three workers with a fifth of the `host` preset's sales: the sum of their medians was 1.07, 0.94
 and 1.01 times that of the earlier build, in three alternating runs after a warm-up. The later build has other changes too.
 
+The full size ran once more on `1529a436`, on eight cores of a quiet machine, with every answer checked. The drain's stalls were those of the four cores.
+
+| live heap, MB | idle cores | restart, s | stall from a table add; appends | a loss; a return | a drain; an addition | `INSERT` of 1,000 rows: median; maximum of ten | `table append` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 619 to 653 | 0.16 | 10.1 | 31; 72 ms | 48; 99 ms | 94; 80 ms | 163; 309 ms | 1.0 s |
+
 ## What was wrong at first
 
 - Workers built their full first report for each attempt to connect, five times a second while the coordinator was down. They now
