@@ -42,8 +42,30 @@ With a kernel that was patched to exhaust the heap, on four worker processes bes
 | Doubles one array | 2 | Blamed, after 1.4 and 1.5 s. The innocent query succeeded |
 | One array beyond the heap | 1 | Not blamed. Both replicas ended, and both queries failed with `DATA_UNAVAILABLE` |
 
-Two workers ended in each run, not one. The likely cause is the backup attempt, which starts on the replica before any report. Without a report the bound is now 11 attempts, where the old guard stopped at three, or at eight with
-restarts. That is the price of never stalling for a rack. The first sampler read the whole process's allocation, which walks all threads: 8% of the CPU with 100 workers in one process.
+Two workers ended in each run, not one. The likely cause is the backup attempt, which starts on the replica before any report. The first sampler read the whole process's allocation, which walks all threads: 8% of the CPU with 100 workers in one process.
+
+### Crashes without a warning
+
+One huge allocation or a native crash leaves no time for that report, so such a query got 11 attempts, where the old guard had stopped at three.
+
+| option | verdict |
+| --- | --- |
+| Fail a query after three losses | It fails long queries when unrelated workers die |
+| Compare the times from each attempt's start to its loss | The other queries restart at the same moments |
+| `-XX:OnOutOfMemoryError` runs a command that reports | It needs the secret, TLS and a second JVM while the first is dying |
+| **The JVM's crash report, read at the restart** | Chosen. Unlike a mapped file, it exists only after a crash, and names the failed thread |
+
+An execution thread is named after its attempt, and a worker turns an exhausted heap into a crash report. The restarted process sends the attempt's id before it joins. Two reports fail the query, because one may name a
+thread that only found the heap full. A query that moves its fault from worker to worker would outrun the restarts, so after losses in three racks, or of three workers without racks, it waits for them until its 16 s end.
+An innocent query pays that wait only if three unrelated losses hit it without any progress between them.
+
+In the simulation, such a query ends two or three workers, with restarts after 1 and 12 s. `ProcessFaultIT` crashes real workers with SIGSEGV. **If nothing restarts the workers, it still ends up to eight.** A crash outside the execution
+threads, as in the build of an image, names no attempt.
+
+### Broken links
+
+The rewrite had dropped the tests of the 16 s limit. Their replacements in the simulation found a fault: of two workers that cannot reach each other, the one with the greater id was avoided. If it held the only live copy of a file, the query
+used both and failed, although the other end had replicas. The placement now avoids that other end.
 
 ## Racks and restarts
 
@@ -82,7 +104,9 @@ A write now abandons its copy to a suspected receiver if another worker can stor
 
 ## What is inherent
 
-- **A slow query with faults on several workers takes more than 30 s to fail.** Only an attempt shows whether a worker has a fault. Failing without it would also fail the queries that the replica can answer. The promise is therefore 30 s of waiting plus bounded attempts.
+- **A slow query with faults on several workers takes more than 30 s to fail.** Only an attempt shows whether a worker has a fault. Failing without it would also fail the queries that the replica can answer. The promise is therefore 30 s of waiting plus bounded attempts; `RetryBudgetTest` has the case.
+- **A writer that is cut off within 250 ms of its commit leaves the change in doubt,** if another coordinator has not acknowledged it and the partition lasts 12 s. To the voters it looks like a writer that died before the commit, after which
+  the other coordinators must keep their leases. `CutOffWriterTest` has the earlier test as an expected failure, and requires the confirmation after shorter partitions.
 - **A queued query with a subquery does not fail in an outage until it starts.** The subquery may exclude the missing files, and running it is what the query queues for. `RecoveryTest` has both cases.
 - **Partly read deferred results can fail each other.** If two need more spill space than a worker has, one must give its space up, and a client already has rows that a new attempt need not repeat. Their size is unknown at admission, and
   [pausing them failed](bugs/spills-failed-admitted-queries.md).

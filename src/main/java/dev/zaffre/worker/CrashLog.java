@@ -44,7 +44,14 @@ final class CrashLog {
     static void reportLastCrash(Path directory, Transport transport, List<NodeAddress> coordinators) {
         takeReport(directory)
                 .ifPresent(report -> coordinators.forEach(address -> {
-                    var _ = transport.connect(address).call(CrashReport.REQUEST, report, CALL_TIMEOUT);
+                    var _ = transport
+                            .connect(address)
+                            .call(CrashReport.REQUEST, report, CALL_TIMEOUT)
+                            .whenComplete((_, failure) -> {
+                                if (failure != null) {
+                                    LOGGER.warn("Cannot report the crash to {}: {}", address, failure.toString());
+                                }
+                            });
                 }));
     }
 

@@ -3,6 +3,7 @@ package dev.zaffre.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import dev.zaffre.cli.cluster.ClusterState;
 import dev.zaffre.cli.cluster.NodeEntry;
@@ -24,6 +25,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Faults that only a real process can have. Without hedging, each loss of a worker ends the query's only attempt. */
@@ -50,7 +52,8 @@ class ProcessFaultIT {
                 "--workers=3",
                 "--replicas=3",
                 "--set=node.cpu_count=1",
-                "--set=query.hedging=off");
+                "--set=query.hedging=off",
+                "--set=storage.compaction_interval=1h");
         state = ClusterState.read(root.resolve("state"));
     }
 
@@ -71,6 +74,7 @@ class ProcessFaultIT {
     }
 
     @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void aQueryInWhoseTasksTwoWorkersHaveCrashedIsNotRetriedAgain() throws Exception {
         List<NodeEntry> workers = state.getNodes(Role.WORKER);
         String endlessSql = "SELECT max(md5(repeat(CAST(x AS VARCHAR), 100000))) FROM t";
@@ -91,21 +95,35 @@ class ProcessFaultIT {
                 .isEqualTo(FILE_COUNT * ROWS_PER_FILE);
     }
 
-    private static long waitForRunningExecutionThread(NodeEntry worker) {
-        List<Long> threadIds = new ArrayList<>();
-        Polling.waitUntil(worker.id() + " runs a task", () -> {
-            try {
-                for (Path thread : MoreFiles.listFiles(Path.of("/proc/" + worker.pid() + "/task"))) {
-                    if (Files.readString(thread.resolve("stat")).contains("(execution-0 att) R")) {
-                        threadIds.add(Long.parseLong(thread.getFileName().toString()));
-                    }
-                }
-            } catch (IOException _) {
-                // A thread has ended since the listing.
-            }
-            return !threadIds.isEmpty();
-        });
-        return threadIds.getFirst();
+    /** Between two tasks, the thread still has the name of an earlier attempt, so this waits until it has computed for a while. */
+    private static long waitForRunningExecutionThread(NodeEntry worker) throws IOException {
+        Path thread = findExecutionThread(worker);
+        long startTicks = readUserTicks(thread);
+        Polling.waitUntil(worker.id() + " runs a task", () -> readUserTicks(thread) > startTicks + 100);
+        return Long.parseLong(thread.getFileName().toString());
+    }
+
+    private static Path findExecutionThread(NodeEntry worker) throws IOException {
+        return MoreFiles.listFiles(Path.of("/proc/" + worker.pid() + "/task")).stream()
+                .filter(thread -> readStatus(thread).contains("(execution-0"))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static long readUserTicks(Path thread) {
+        String status = readStatus(thread);
+        return Long.parseLong(Splitter.on(' ')
+                .splitToList(status.substring(status.indexOf(')')))
+                .get(12));
+    }
+
+    private static String readStatus(Path thread) {
+        try {
+            return Files.readString(thread.resolve("stat"));
+        } catch (IOException _) {
+            // The thread has ended since the listing.
+            return "";
+        }
     }
 
     /** Linux delivers a signal for the id of a running thread to that thread. */

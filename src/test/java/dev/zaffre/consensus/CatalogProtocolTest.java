@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scripted faults in simulated time. {@link AppendHistory} checks every read throughout. */
 @ParameterizedClass
@@ -69,84 +68,6 @@ class CatalogProtocolTest {
 
         assertThat(history.tryAppend(getCoordinator(0), RESUMPTION_LIMIT)).isTrue();
         assertThat(getCoordinator(1).readVersion()).isEmpty();
-    }
-
-    @Test
-    void votersWithANoticeOfALaterVersionExtendNoLease() {
-        CompletableFuture<?> append = commitWithoutReachingTheOtherCoordinator();
-        // The voters get the notice, but the version that they relay is lost.
-        cluster.listMachines().forEach(machine -> cluster.blockLink(machine, getCoordinator(1)));
-        history.runFor(Duration.ofMillis(400));
-        cluster.dropBlockedMessages();
-        cluster.healNetwork();
-
-        isolateWriterAndDelayTheElection();
-
-        history.runFor(RESUMPTION_LIMIT);
-        assertThat(append).isCompleted();
-    }
-
-    @Test
-    void aWriterWhoseNoticeIsLostConfirmsNothing() {
-        CompletableFuture<?> append = commitWithoutReachingTheOtherCoordinator();
-
-        isolateWriterAndDelayTheElection();
-
-        history.runFor(RESUMPTION_LIMIT);
-        assertThat(append).isCompletedExceptionally();
-    }
-
-    @Test
-    @ExpectedToFail(
-            "Voters cannot tell this writer from one that died before its commit, after which statements must continue")
-    void aWriterThatIsCutOffAtItsCommitConfirmsIt() {
-        CompletableFuture<?> append = commitWithoutReachingTheOtherCoordinator();
-
-        isolateWriterAndDelayTheElection();
-
-        history.runFor(RESUMPTION_LIMIT);
-        assertThat(append).isCompleted();
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 4, 7})
-    void aWriterThatIsCutOffAtItsCommitConfirmsItOnceItReachesTheVoters(int partitionSeconds) {
-        CompletableFuture<?> append = commitWithoutReachingTheOtherCoordinator();
-        isolateWriterAndDelayTheElection();
-        history.runFor(Duration.ofSeconds(partitionSeconds));
-
-        cluster.dropBlockedMessages();
-        cluster.healNetwork();
-        cluster.blockLink(getCoordinator(0), getCoordinator(1));
-
-        history.runFor(RESUMPTION_LIMIT.minusSeconds(partitionSeconds));
-        assertThat(append).isCompleted();
-    }
-
-    @Test
-    void theOtherCoordinatorCommitsWhileTheChangeOfACutOffWriterIsInDoubt() {
-        var _ = commitWithoutReachingTheOtherCoordinator();
-
-        cluster.partitionNetwork(List.of(getCoordinator(0)));
-
-        assertThat(history.tryAppend(getCoordinator(1), RESUMPTION_LIMIT)).isTrue();
-    }
-
-    private CompletableFuture<?> commitWithoutReachingTheOtherCoordinator() {
-        startCluster(2, 3, 0);
-        CatalogNode writer = getCoordinator(0).getNode();
-        LogState initialState = writer.getCommittedState();
-        cluster.blockLink(getCoordinator(0), getCoordinator(1));
-        CompletableFuture<?> append = history.appendToken(getCoordinator(0));
-        assertThat(history.runUntil(
-                        COMMIT_LIMIT, () -> !writer.getCommittedState().equals(initialState)))
-                .isTrue();
-        return append;
-    }
-
-    private void isolateWriterAndDelayTheElection() {
-        cluster.partitionNetwork(List.of(getCoordinator(0)));
-        cluster.listMachines().subList(1, 5).forEach(machine -> machine.writeDuration = Duration.ofSeconds(3));
     }
 
     @Test

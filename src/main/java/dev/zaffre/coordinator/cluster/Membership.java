@@ -87,6 +87,7 @@ public final class Membership {
         transport.registerSyncHandler(ControlMessages.JOIN, this::addWorker);
         transport.registerSyncHandler(ControlMessages.HEARTBEAT, this::recordHeartbeat);
         transport.registerSyncHandler(CrashReport.REQUEST, (worker, report) -> {
+            LOGGER.warn("Worker {} has crashed in attempt {}", worker, report.attemptId());
             crashListener.accept(worker.getPeer().nodeId(), report.attemptId());
             return Empty.INSTANCE;
         });
