@@ -2,7 +2,7 @@
 """Measures the dashboards of `steady` on a new cluster, after its restart, and at a multiple of its capacity.
 
 The tables are imported once. A new cluster is one without images, join indexes and saved statements. The capacity is the
-dashboard rate of `saturation`. ZAFFRE names another build's launcher.
+rate of completed dashboards beside `steady`, when --probe-rate of them arrive. ZAFFRE names another build's launcher.
 """
 import argparse
 import contextlib
@@ -41,18 +41,18 @@ def delete_derived_files(options: argparse.Namespace) -> None:
             shutil.rmtree(node / name, ignore_errors=True)
 
 
-def run_bench(options: argparse.Namespace, mix: str, seed: int, arguments: str) -> dict:
-    path = options.directory / f"{mix}-{seed}.json"
+def run_bench(options: argparse.Namespace, seed: int, arguments: str) -> dict:
+    path = options.directory / f"steady-{seed}.json"
     path.unlink(missing_ok=True)
-    command = ["taskset", "-c", options.client_cpus, ZAFFRE, "bench", mix, "--state-dir", str(options.directory / "state")]
-    command += ["--json", str(path), "--seed", str(options.seed + seed), "--timeout", "30s", "--client-scale", str(options.scale)]
+    command = ["taskset", "-c", options.client_cpus, ZAFFRE, "bench", "steady", "--state-dir", str(options.directory / "state")]
+    command += ["--json", str(path), "--seed", str(options.seed + seed), "--timeout", "30s"]
     subprocess.run([*command, "--check-interval", "100000", *arguments.split()], stdout=subprocess.DEVNULL)
     return json.loads(path.read_text())
 
 
 def run_steady(options: argparse.Namespace, seed: int, warm_up_seconds: int, seconds: int) -> dict:
     times = f"--warm-up {warm_up_seconds}s --duration {seconds}s --analyst-ramp-up 30s"
-    return run_bench(options, "steady", seed, f"{times} --dashboard-rate {80 * options.scale}")
+    return run_bench(options, seed, f"{times} --client-scale {options.scale} --dashboard-rate {80 * options.scale}")
 
 
 def get_dashboards(report: dict) -> dict:
@@ -74,19 +74,16 @@ def measure_start(options: argparse.Namespace, name: str, seed: int) -> None:
     print(f"{name}: p99 of each 10 s {windows}, {queries}, {format_report(report)}", flush=True)
 
 
-def measure_overload(options: argparse.Namespace) -> None:
-    """The surge's client starts cold, so the warm client of `steady` shows the latency too."""
-    saturation = run_bench(options, "saturation", 200, "--warm-up 8s --duration 10s")
-    capacity = get_dashboards(saturation)["completions"] / 10
-    seconds = options.surge_seconds
+def run_surge(options: argparse.Namespace, seed: int, rate: float, warm_up_seconds: int, seconds: int) -> float:
+    """Returns the completed dashboards a second. The surge's client starts cold, so the warm one of `steady` shows the latency too."""
     with ThreadPoolExecutor() as executor:
-        steady = executor.submit(run_steady, options, 300, BASELINE_SECONDS, seconds)
+        steady = executor.submit(run_steady, options, seed, BASELINE_SECONDS + warm_up_seconds, seconds)
         time.sleep(BASELINE_SECONDS)
-        rate = options.factor * capacity - 80 * options.scale
-        surge = run_bench(argparse.Namespace(**vars(options) | {"scale": 0}), "steady", 400, f"--warm-up 0s --duration {seconds}s --dashboard-rate {rate}")
+        times = f"--warm-up {warm_up_seconds}s --duration {seconds}s"
+        surge = run_bench(options, seed + 1, f"{times} --client-scale 0 --dashboard-rate {rate - 80 * options.scale}")
     completed_rate = sum(get_dashboards(report)["completions"] for report in (surge, steady.result())) / seconds
-    print(f"capacity {capacity:.0f}/s; at {options.factor} times that, {completed_rate:.0f}/s completed")
-    print(f" surge: {format_report(surge)}\n steady: {format_report(steady.result())}", flush=True)
+    print(f"of {rate:.0f}/s, {completed_rate:.0f}/s completed\n surge: {format_report(surge)}\n steady: {format_report(steady.result())}", flush=True)
+    return completed_rate
 
 
 def main() -> None:
@@ -96,6 +93,7 @@ def main() -> None:
     parser.add_argument("--parts", nargs="*", choices=["new", "restart", "overload"], default=["new", "restart", "overload"])
     parser.add_argument("--scale", type=float, default=1, help="multiplies the clients and the dashboard rate")
     parser.add_argument("--factor", type=float, default=3, help="the overload's multiple of the capacity")
+    parser.add_argument("--probe-rate", type=float, default=2500, help="dashboards a second, somewhat above the capacity")
     parser.add_argument("--start-seconds", type=int, default=20)
     parser.add_argument("--surge-seconds", type=int, default=60)
     parser.add_argument("--port", type=int, default=8470)
@@ -116,7 +114,8 @@ def main() -> None:
         with start_cluster(options):
             measure_start(options, "restart", 100)
             if "overload" in options.parts:
-                measure_overload(options)
+                capacity = run_surge(options, 200, options.probe_rate, 15, 10)
+                run_surge(options, 300, options.factor * capacity, 0, options.surge_seconds)
 
 
 if __name__ == "__main__":

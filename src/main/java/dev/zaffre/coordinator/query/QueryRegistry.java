@@ -17,6 +17,7 @@ import dev.zaffre.coordinator.admission.FairQuota.Reservation;
 import dev.zaffre.coordinator.admission.PlanningBacklog;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.admission.QueryOwners;
+import dev.zaffre.coordinator.admission.RecentRefusals;
 import dev.zaffre.coordinator.query.Query.Submission;
 import dev.zaffre.coordinator.scheduling.SchedulingSettings;
 import dev.zaffre.plan.QueryPlan;
@@ -96,6 +97,7 @@ public final class QueryRegistry implements AutoCloseable {
     /** The deleted queries whose recorded status lacks the statistics of their release. */
     private final Queue<Query> unreleasedQueries = new ConcurrentLinkedQueue<>();
 
+    private final RecentRefusals recentRefusals = new RecentRefusals(System::nanoTime);
     private final DurableResults durableResults = new DurableResults();
     private final CompletableFuture<Void> shutdownCompletion = new CompletableFuture<>();
     private volatile boolean isShuttingDown;
@@ -131,6 +133,12 @@ public final class QueryRegistry implements AutoCloseable {
         long submitNanos = System.nanoTime();
         QueryOwner owner = createOwner(user, connection, statement.text());
         CompletableFuture<Query> future = createSubmissionFuture(user, statement.text());
+        try {
+            recentRefusals.repeatCheck(owner);
+        } catch (ZaffreException e) {
+            refuseSubmission(future, e);
+            return future;
+        }
         schedulePlanning(
                 owner,
                 statement,
@@ -376,7 +384,7 @@ public final class QueryRegistry implements AutoCloseable {
             Reservation export = quotas.reserveExport(owner, plan.estimatedRowCount());
             rollbackActions.add(export::close);
             concurrencyLimits.checkCapacity(owner);
-            execution.checkCapacity();
+            recentRefusals.runCheck(owner, execution::checkCapacity);
             Reservation heap = quotas.reserveHeap(
                     owner, workload.interactive(), ExecutionHandle.estimateHeapBytes(statement, plan));
             rollbackActions.add(heap::close);
@@ -418,6 +426,7 @@ public final class QueryRegistry implements AutoCloseable {
                 expireQuery(query);
             }
         }
+        recentRefusals.removeExpiredChecks();
         unreleasedQueries.removeIf(this::tryRecordRelease);
         if (isShuttingDown && openQueries.isEmpty()) {
             shutdownCompletion.complete(null);
