@@ -30,6 +30,8 @@ PROFILE_COLUMNS = {
 }
 FILL_QUERY = """SELECT count(c.segment), count(c.loyalty_tier), count(c.city)
 FROM sales s JOIN customer_profile c ON s.customer_id = c.customer_id"""
+ERROR_QUERY = """SELECT count(*), left(error_message, 60) AS error FROM system.queries
+WHERE error_message IS NOT NULL GROUP BY 2 ORDER BY 1 DESC LIMIT 3"""
 WORKER_COUNTERS = ("cache_hits", "cache_misses", "sent_keys", "copied_keys", "fallback_keys", "barriers", "changed_keys", "gaps")
 
 
@@ -124,10 +126,18 @@ def list_nodes(options: argparse.Namespace) -> list[dict]:
     return json.loads((options.directory / "state/cluster.json").read_text())["nodes"]
 
 
+def list_urls(options: argparse.Namespace, role: str) -> list[str]:
+    return [node["http_url"] for node in list_nodes(options) if node["id"].startswith(role)]
+
+
+def run_query(options: argparse.Namespace, sql: str) -> str:
+    command = [ZAFFRE, "sql", "--url", list_urls(options, "coordinator")[0], "--format", "csv", "--execute", sql]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
 def fill_caches(options: argparse.Namespace) -> None:
-    url = next(node["http_url"] for node in list_nodes(options) if node["id"].startswith("coordinator"))
     start = time.monotonic()
-    run_zaffre("sql", "--url", url, "--execute", FILL_QUERY, cpus=options.client_cpus)
+    run_query(options, FILL_QUERY)
     print(f"the caches filled in {time.monotonic() - start:.0f} s:", *(f"{k} {v}" for k, v in sum_counters(options).items()))
 
 
@@ -143,12 +153,7 @@ def count_redis_reads(options: argparse.Namespace) -> str:
 
 
 def sum_counters(options):
-    nodes = list_nodes(options)
-    metrics = "".join(
-        urllib.request.urlopen(node["http_url"] + "/metrics").read().decode()
-        for node in nodes
-        if node["id"].startswith("worker")
-    )
+    metrics = "".join(urllib.request.urlopen(url + "/metrics").read().decode() for url in list_urls(options, "worker"))
     return {
         name: int(sum(map(float, re.findall(rf"(?m)^zaffre_lookup_{name}_total (.*)", metrics))))
         for name in WORKER_COUNTERS
@@ -158,7 +163,9 @@ def sum_counters(options):
 def run_bench(options, report_name, seed, *bench_options):
     report_path = options.directory / f"{report_name}.json"
     report_path.unlink(missing_ok=True)
-    arguments = ["--state-dir", options.directory / "state", "--seed", seed, "--json", report_path]
+    arguments = ["--url", list_urls(options, "coordinator")[0], "--data", options.directory / "data"]
+    arguments += ["--node-url", ",".join(list_urls(options, "coordinator") + list_urls(options, "worker"))]
+    arguments += ["--seed", seed, "--json", report_path]
     arguments += ["--warm-up", "0s", "--timeout", "30s", *bench_options]
     run_zaffre("bench", "steady", *arguments, cpus=options.client_cpus, check=False)
     return json.loads(report_path.read_text())
@@ -192,12 +199,16 @@ def run_steady(options, store):
         if store == "redis":
             wait_for_redis(options)
             stack.enter_context(update_redis(options))
-        if options.warm:
-            fill_caches(options)
-        if store == "absent":
-            kill_simulator(options)
-        report = run_bench(options, f"{store}-{options.seed}", options.seed, *options.bench_options.split())
-        print_summary(store, report, sum_counters(options))
+        for index, caches in enumerate(options.caches):
+            if caches == "warm":
+                fill_caches(options)
+            if store == "absent":
+                kill_simulator(options)
+            seed = options.seed + index
+            report = run_bench(options, f"{store}-{caches}-{seed}", seed, *options.bench_options.split())
+            print_summary(f"{store}, {caches}", report, sum_counters(options))
+            if report["errors"]:
+                print(run_query(options, ERROR_QUERY), end="")
         if store == "redis":
             print(" Redis commands:", count_redis_reads(options))
         for rate in options.surge_rates:
@@ -225,7 +236,9 @@ def main():
     parser.add_argument("directory", type=lambda text: Path(text).resolve())
     stores = ["unchanging", "live", "redis"]
     parser.add_argument("--stores", nargs="+", choices=[*stores, "slow", "absent"], default=stores)
-    parser.add_argument("--warm", action="store_true", help="first fill the caches with a join of all sales")
+    parser.add_argument(
+        "--caches", nargs="+", choices=["cold", "warm"], default=["cold"], help="a join of all sales precedes a warm run"
+    )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--generate-options", default="")

@@ -15,9 +15,12 @@ public final class LookupWaits {
     @GuardedBy("this")
     private final IdentityHashMap<CompletableFuture<?>, Long> startNanosByBlocker = new IdentityHashMap<>(0);
 
-    /** The ended wait that counts for longest. */
+    /** The start of the waits that have followed each other without a gap, as those for the batches of a large join do. */
     @GuardedBy("this")
-    private long endedWaitNanos;
+    private long seriesStartNanos;
+
+    @GuardedBy("this")
+    private long lastEndNanos;
 
     @GuardedBy("this")
     private long recoveryEndNanos;
@@ -33,18 +36,23 @@ public final class LookupWaits {
     /** Records that a task waits for {@code blocker}. A repeated call continues the same wait. */
     public void recordWait(CompletableFuture<?> blocker) {
         synchronized (this) {
-            if (startNanosByBlocker.putIfAbsent(blocker, clock.getAsLong()) != null) {
+            long nowNanos = clock.getAsLong();
+            if (!isWaiting(0)) {
+                seriesStartNanos = nowNanos;
+            }
+            if (startNanosByBlocker.putIfAbsent(blocker, nowNanos) != null) {
                 return;
             }
         }
         var _ = blocker.whenComplete((_, _) -> endWait(blocker));
     }
 
-    /** Returns whether a wait of at least {@code minWaitNanos} continues, or has just ended. */
+    /** Returns whether a series of waits of at least {@code minWaitNanos} continues, or has just ended. */
     public synchronized boolean isWaiting(long minWaitNanos) {
         long nowNanos = clock.getAsLong();
-        return (endedWaitNanos >= minWaitNanos && nowNanos - recoveryEndNanos < 0)
-                || startNanosByBlocker.values().stream().anyMatch(startNanos -> nowNanos - startNanos >= minWaitNanos);
+        return startNanosByBlocker.isEmpty()
+                ? nowNanos - recoveryEndNanos < 0 && lastEndNanos - seriesStartNanos >= minWaitNanos
+                : nowNanos - seriesStartNanos >= minWaitNanos;
     }
 
     /** Returns the sum of all waits, including those that continue. */
@@ -62,8 +70,8 @@ public final class LookupWaits {
         Long startNanos = startNanosByBlocker.remove(blocker);
         long waitNanos = startNanos == null ? 0 : nowNanos - startNanos;
         totalNanos += waitNanos;
+        lastEndNanos = nowNanos;
         if (nowNanos + waitNanos / RECOVERY_DIVISOR - recoveryEndNanos > 0) {
-            endedWaitNanos = waitNanos;
             recoveryEndNanos = nowNanos + waitNanos / RECOVERY_DIVISOR;
         }
     }
