@@ -12,7 +12,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Packs a row's integer and dictionary keys into word 0, and what it adds to every count and sum into the following words,
+ * Packs a row's integer, dictionary and short string keys into word 0, and what it adds to every count and sum into the following words,
  * usually one. A group is then updated by a single addition for each word.
  */
 final class PackedFormat {
@@ -21,7 +21,13 @@ final class PackedFormat {
             int columnIndex,
             @Nullable Dictionary dictionary,
             @Nullable BitField values,
-            @Nullable BitField nulls) {
+            @Nullable BitField nulls,
+            @Nullable TextPacking text) {
+        PackedColumn(
+                int columnIndex, @Nullable Dictionary dictionary, @Nullable BitField values, @Nullable BitField nulls) {
+            this(columnIndex, dictionary, values, nulls, null);
+        }
+
         boolean tryPack(Batch batch, long[][] words) {
             Vector column = batch.getColumn(columnIndex);
             Buffer nullFlags = column.nulls();
@@ -30,6 +36,10 @@ final class PackedFormat {
                     return false;
                 }
                 nulls.addFlags(nullFlags, batch.rowCount(), words[nulls.wordIndex()]);
+            }
+            if (text != null) {
+                return text.tryAddStrings(
+                        column, batch.rowCount(), requireNonNull(values).shift(), words[0]);
             }
             return values == null
                     || (Objects.equals(dictionary, column.dictionary())

@@ -1,5 +1,7 @@
 package dev.zaffre.execution.aggregate;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BitPacking;
 import dev.zaffre.columnar.Dictionary;
@@ -30,6 +32,8 @@ final class PackedFormatPlanner {
     private static final int MAX_DIRECT_INTEGER_BIT_COUNT = 15;
 
     private static final int MAX_DIRECT_INTEGER_FORMAT_COUNT = 3;
+    /** The spare bits that strings leave for each other key. */
+    private static final int MIN_SPARE_BIT_COUNT = 2;
     /** A total with negative addends allows this many more bits in their magnitude than it has seen. */
     private static final int NEGATIVE_MARGIN_BIT_COUNT = 2;
 
@@ -45,6 +49,8 @@ final class PackedFormatPlanner {
         long minimum = Long.MAX_VALUE;
         long maximum = Long.MIN_VALUE;
         boolean hasNulls;
+        /** Present once a batch has had flat strings. The column is then packed as text. */
+        TextPacking.@Nullable Shape shape;
 
         ColumnRange(int columnIndex) {
             this.columnIndex = columnIndex;
@@ -55,6 +61,13 @@ final class PackedFormatPlanner {
             Vector column = batch.getColumn(columnIndex);
             hasNulls |= column.nulls() != null;
             Dictionary dictionary = column.dictionary();
+            if (shape == null && dictionary == null && column.getLayout() == Layout.STRING) {
+                shape = new TextPacking.Shape();
+            }
+            if (shape != null) {
+                shape.observeStrings(column, batch.rowCount());
+                return;
+            }
             if (dictionary != null) {
                 minimum = 0;
                 maximum = Math.max(maximum, dictionary.getSize() - 1);
@@ -71,6 +84,9 @@ final class PackedFormatPlanner {
         }
 
         int countRangeBits() {
+            if (shape != null) {
+                return TextPacking.CHARACTER_BIT_COUNT * shape.countVaryingCharacters();
+            }
             return minimum > maximum ? 0 : BitPacking.countBits(maximum - minimum);
         }
 
@@ -164,34 +180,54 @@ final class PackedFormatPlanner {
         int valueBitCount = 0;
         int nullableCount = 0;
         int integerCount = 0;
+        int textCount = 0;
         for (ColumnRange range : keyRanges) {
             Vector key = batch.getColumn(range.columnIndex);
-            if (key.dictionary() == null && key.getLayout() != Layout.LONG) {
+            if (key.getLayout() != Layout.STRING && key.getLayout() != Layout.LONG) {
                 return null;
             }
             range.observeValues(batch);
+            if (range.shape != null && range.shape.countVaryingCharacters() > TextPacking.MAX_CHARACTER_COUNT) {
+                return null;
+            }
+            textCount += range.shape == null ? 0 : 1;
             valueBitCount += range.countRangeBits();
             nullableCount += range.hasNulls ? 1 : 0;
             integerCount += key.dictionary() == null ? 1 : 0;
         }
         int directBitCount = valueBitCount + nullableCount + integerCount;
-        boolean isDirect = integerCount == 0
-                ? directBitCount <= MAX_DIRECT_KEY_BIT_COUNT
-                : directBitCount <= MAX_DIRECT_INTEGER_BIT_COUNT && remainingDirectIntegerCount-- > 0;
+        boolean isDirect = textCount == 0
+                && (integerCount == 0
+                        ? directBitCount <= MAX_DIRECT_KEY_BIT_COUNT
+                        : directBitCount <= MAX_DIRECT_INTEGER_BIT_COUNT && remainingDirectIntegerCount-- > 0);
         int spareBitCount = isDirect ? 0 : WORD_BIT_COUNT - valueBitCount - keyRanges.size();
         if (spareBitCount < 0) {
             return null;
         }
         PackedColumn[] keys = new PackedColumn[keyRanges.size()];
         int shift = 0;
+        // A further character takes many bits, so strings get the spare bits first.
+        int textBitCount = textCount == 0
+                ? 0
+                : Math.max(0, spareBitCount - MIN_SPARE_BIT_COUNT * (keys.length - textCount)) / textCount;
+        for (int index = 0; index < keys.length; index++) {
+            ColumnRange range = keyRanges.get(index);
+            if (range.shape != null) {
+                keys[index] = planTextKey(range.columnIndex, range.shape, textBitCount, shift);
+                int bitCount = requireNonNull(keys[index].values()).bitCount();
+                spareBitCount -= bitCount - range.countRangeBits();
+                shift += bitCount + 1;
+            }
+        }
         // With the widest key in the lowest bits, the unused slots of an array share few cache lines with the used
         // ones.
         List<ColumnRange> widestFirst = new ArrayList<>(keyRanges);
+        widestFirst.removeIf(range -> range.shape != null);
         widestFirst.sort(Comparator.comparingInt(range -> -range.countRangeBits()));
         for (ColumnRange range : widestFirst) {
             Dictionary dictionary = batch.getColumn(range.columnIndex).dictionary();
             int bitCount =
-                    range.countRangeBits() + (isDirect && dictionary == null ? 1 : spareBitCount / keyRanges.size());
+                    range.countRangeBits() + (isDirect && dictionary == null ? 1 : spareBitCount / widestFirst.size());
             long margin = ((1L << bitCount) - (1L << range.countRangeBits())) / 2;
             long base = dictionary != null ? 0 : (range.minimum > range.maximum ? 0 : range.minimum) - margin;
             BitField nullFlag = !isDirect || range.hasNulls ? new BitField(0, shift + bitCount, 1, 0) : null;
@@ -200,6 +236,19 @@ final class PackedFormatPlanner {
             shift += bitCount + (nullFlag == null ? 0 : 1);
         }
         return List.of(keys);
+    }
+
+    private static PackedColumn planTextKey(int columnIndex, TextPacking.Shape shape, int spareBitCount, int shift) {
+        int characterCount = Math.min(
+                TextPacking.MAX_CHARACTER_COUNT,
+                shape.countVaryingCharacters() + spareBitCount / TextPacking.CHARACTER_BIT_COUNT);
+        int bitCount = TextPacking.CHARACTER_BIT_COUNT * characterCount;
+        return new PackedColumn(
+                columnIndex,
+                null,
+                new BitField(0, shift, bitCount, 0),
+                new BitField(0, shift + bitCount, 1, 0),
+                shape.createPacking(characterCount));
     }
 
     /** Fills each word with as many totals as fit, each with a carry bit, and divides the rest among them as headroom. */

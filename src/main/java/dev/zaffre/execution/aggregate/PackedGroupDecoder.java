@@ -54,8 +54,14 @@ final class PackedGroupDecoder {
     private Vector decodeKey(PackedColumn key, ScratchVector target) {
         BitField field = requireNonNull(key.values());
         field.extractValues(words[0], groupCount, values);
-        Buffer output = target.prepareValues(groupCount);
-        storeLongs(values, groupCount, field.base(), output);
+        TextPacking text = key.text();
+        Buffer output;
+        if (text == null) {
+            output = target.prepareValues(groupCount);
+            storeLongs(values, groupCount, field.base(), output);
+        } else {
+            output = text.restoreStrings(values, groupCount, target);
+        }
         BitField nullFlag = key.nulls();
         Buffer nulls = null;
         if (nullFlag != null) {

@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -62,6 +63,43 @@ class PackedTableTest {
                     createFactory(aggregation.createMerge(), false));
             assertThat(AggregateModel.findDifferences(actual, AggregateModel.aggregate(rows, keys, calls)))
                     .isEmpty();
+        }
+    }
+
+    /** Each phase has its own prefix, lengths and alphabet, so that some strings do not fit an earlier format or any. */
+    @Property(tries = 150, seed = "1")
+    void shortStringsArePackedWithoutMergingGroups(@ForAll Random random) {
+        List<Type> types = List.of(Type.VARCHAR, Type.VARCHAR, Type.INTEGER, Type.BIGINT);
+        List<List<Object>> rows = new ArrayList<>();
+        for (int phase = random.nextInt(3); phase >= 0; phase--) {
+            Supplier<String> firstKeys = createTextGenerator(random);
+            Supplier<String> secondKeys = createTextGenerator(random);
+            for (int row = random.nextInt(1_000); row >= 0; row--) {
+                rows.add(Arrays.asList(firstKeys.get(), secondKeys.get(), random.nextLong(5), random.nextLong(100)));
+            }
+        }
+        List<Integer> keys = List.of(List.of(0), List.of(0, 1), List.of(2, 0)).get(random.nextInt(3));
+        List<AggregateCall> calls = List.of(new AggregateCall(Function.SUM, 3, Type.BIGINT));
+        Aggregation aggregation = describeAggregation(types, keys, calls);
+        try (OperatorHarness harness = new OperatorHarness(1 + random.nextInt(300))) {
+            List<List<Object>> actual = harness.run(
+                    createSource(types, rows),
+                    createFactory(aggregation, random.nextBoolean()),
+                    createFactory(aggregation.createMerge(), false));
+            assertThat(AggregateModel.findDifferences(actual, AggregateModel.aggregate(rows, keys, calls)))
+                    .isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SKU-10000013, SKU-99999999, true", "'', 12345678, true", "'', 123456789, false", "a, é, false"})
+    void stringsArePackedIfTheyDifferInEightAsciiCharacters(String first, String second, boolean isPacked) {
+        List<Type> types = List.of(Type.VARCHAR);
+        try (OperatorHarness harness = new OperatorHarness(2)) {
+            Batch batch = harness.createBatch(types, List.of(List.of(first), List.of(second)));
+            PackedFormatPlanner planner =
+                    new PackedFormatPlanner(describeAggregation(types, List.of(0), List.of()), true);
+            assertThat(planner.planFormat(batch) != null).isEqualTo(isPacked);
         }
     }
 
@@ -144,6 +182,18 @@ class PackedTableTest {
                             ? null
                             : BigDecimal.TEN.pow(wideExponent).multiply(BigDecimal.valueOf(wideAddend))));
         }
+    }
+
+    private static Supplier<String> createTextGenerator(Random random) {
+        String prefix = "SKU-é/2026/number-".substring(0, random.nextBoolean() ? 4 : random.nextInt(19));
+        String alphabet = List.of("01", "01", "\1\177", "a\0", "aé").get(random.nextInt(5));
+        int lengthBound = 1 + random.nextInt(10);
+        double nullFraction = List.of(0.0, 0.0, 0.2, 1.0).get(random.nextInt(4));
+        return () -> random.nextDouble() < nullFraction
+                ? null
+                : random.ints(random.nextInt(lengthBound), 0, 2)
+                        .mapToObj(index -> alphabet.substring(index, index + 1))
+                        .collect(Collectors.joining("", prefix, ""));
     }
 
     private static Supplier<Long> createGenerator(Random random, int maxBitCount) {
