@@ -5,6 +5,7 @@ import static dev.zaffre.sql.Plans.describeShape;
 import static dev.zaffre.sql.Plans.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.plan.ColumnBounds;
 import dev.zaffre.plan.ImageSpec;
@@ -12,6 +13,7 @@ import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanPrinter;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.TableSchema;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -304,6 +306,26 @@ class PlanShapeTest {
 
         assertThat(plan.images()).singleElement().isInstanceOf(ImageSpec.TableImage.class);
         assertThat(PlanPrinter.print(plan)).containsSubsequence("Scan sales", "MATCHED_ROWS", "UnmatchedRows");
+    }
+
+    /** The filtered sales have fewer than two rows for each product, but their whole table has five. */
+    @Test
+    void semiJoinDoesNotBroadcastASmallFactTableWhoseKeysRepeat() {
+        RetailCatalog catalog = new RetailCatalog();
+        catalog.workerCount = 3;
+        TableSchema sales = RetailCatalog.createTable(
+                "sales",
+                30_000_000,
+                null,
+                RetailCatalog.createColumn("product_id", Type.BIGINT, 6_000_000),
+                RetailCatalog.createColumn("channel", Type.VARCHAR, 3));
+        catalog.tables = List.of(sales, catalog.tables.get(1));
+        catalog.candidateRowCount = 8_000_000;
+        QueryPlan plan = new QueryPlanner(catalog, Configuration.DEFAULTS)
+                .plan(
+                        "SELECT sku FROM product WHERE product_id IN (SELECT product_id FROM sales WHERE channel = 'web')");
+
+        assertThat(PlanPrinter.print(plan)).containsSubsequence("shared product", "Scan sales", "MATCHED_ROWS");
     }
 
     @Test

@@ -126,8 +126,13 @@ public final class Estimator {
 
     /** Returns whether the whole table of {@code scan} has several rows for each value of {@code keys}. */
     boolean repeatsKeys(Scan scan, Collection<? extends Expression> keys) {
+        return countRowsPerKey(scan, keys) >= 2;
+    }
+
+    /** Returns the mean number of rows that the whole table of {@code scan} has for each value of {@code keys}. */
+    double countRowsPerKey(Scan scan, Collection<? extends Expression> keys) {
         return (double) scan.table().rowCount()
-                >= 2 * keys.stream().mapToDouble(this::estimateDistinctCount).reduce(1, (a, b) -> a * b);
+                / keys.stream().mapToDouble(this::estimateDistinctCount).reduce(1, (a, b) -> a * b);
     }
 
     /** Returns whether few splits of the table of {@code scan} can have the middle value of {@code column}. */
