@@ -47,3 +47,6 @@ SELECT o.id, r.id, (SELECT max(f.id) FROM facts f WHERE f.k = o.k) FROM orders o
 SELECT a.id FROM facts a WHERE a.id < 4 AND NOT EXISTS (SELECT 1 FROM facts b WHERE b.n = a.n AND b.id > a.id AND b.k < a.k);
 SELECT r.id, t.* FROM (SELECT k, n, sum(price) FROM facts GROUP BY k, n) t JOIN regions r ON r.k = t.k WHERE r.id = 2;
 SELECT t.*, r.id FROM (SELECT k, count(*) FROM facts GROUP BY k) t LEFT JOIN regions r ON r.k = t.k AND r.id = 2;
+-- A NUMERIC operand that depends only on the subquery's row is computed once for each such row.
+SELECT count(*), sum(f.id) FROM facts f WHERE f.price > (SELECT 1.5 * avg(o.price) + 0.000001 FROM facts o WHERE o.k = f.k);
+SELECT f.id FROM facts f WHERE (SELECT avg(o.n) - 0.000001 FROM orders o WHERE o.k = f.k) >= f.n AND f.id % 7 = 0;

@@ -68,11 +68,7 @@ record EvaluatorFactory(MemoryContext memory, boolean memoizes) {
 
     private Evaluator createMemo(Call call, @Nullable ResultDictionary resultDictionary) {
         return new DictionaryMemoEvaluator(
-                Expressions.findColumns(call).nextSetBit(0),
-                new EvaluatorFactory(memory, false).createSubsetEvaluator(call),
-                call.type(),
-                resultDictionary,
-                memory);
+                Expressions.findColumns(call).nextSetBit(0), new ResultMemo(call, memory), resultDictionary);
     }
 
     private Evaluator createCall(Call call) {
