@@ -28,7 +28,20 @@ public final class BitPacking {
         if (width == Long.SIZE) {
             packWords(values, count, base, new Buffer(target, 8L * count));
         } else if (width > 0) {
-            packUnaligned(values, count, base, width, target);
+            // Groups of eight values end at a byte boundary.
+            int groupedCount = 2 * width <= MAX_UNALIGNED_WIDTH ? count & -Byte.SIZE : 0;
+            if (width <= Byte.SIZE) {
+                packEights(values, groupedCount, base, width, target);
+            } else {
+                packPairs(values, groupedCount, base, width, target);
+            }
+            int restCount = count - groupedCount;
+            packUnaligned(
+                    values.slice(8L * groupedCount, 8L * restCount),
+                    restCount,
+                    base,
+                    width,
+                    target + getByteCount(width, groupedCount));
         }
         return target + getByteCount(width, count);
     }
@@ -66,6 +79,42 @@ public final class BitPacking {
         for (int index = 0; index < count; index++) {
             target.setLong(index, values.getLong(index) - base);
         }
+    }
+
+    /** Eight values of at most 8 bits are {@code width} whole bytes of one word. */
+    private static void packEights(Buffer values, int count, long base, int width, long target) {
+        long source = values.slice(0, 8L * count).address();
+        long mask = -1L >>> -width;
+        for (int index = 0; index < count; index += 8) {
+            long address = source + 8L * index;
+            long low =
+                    joinPair(address, base, mask, width) | (joinPair(address + 16, base, mask, width) << (2 * width));
+            long high = joinPair(address + 32, base, mask, width)
+                    | (joinPair(address + 48, base, mask, width) << (2 * width));
+            NativeMemory.setLong(target, low | (high << (4 * width)));
+            target += width;
+        }
+    }
+
+    /** Like {@link #packUnaligned}, with half of its dependent steps. */
+    private static void packPairs(Buffer values, int count, long base, int width, long target) {
+        long source = values.slice(0, 8L * count).address();
+        long mask = -1L >>> -width;
+        long word = 0;
+        int bitCount = 0;
+        for (int index = 0; index < count; index += 2) {
+            word |= joinPair(source + 8L * index, base, mask, width) << bitCount;
+            NativeMemory.setLong(target, word);
+            bitCount += 2 * width;
+            target += bitCount >>> 3;
+            word >>>= bitCount & ~7;
+            bitCount &= 7;
+        }
+    }
+
+    private static long joinPair(long address, long base, long mask, int width) {
+        return ((NativeMemory.getLong(address) - base) & mask)
+                | (((NativeMemory.getLong(address + 8) - base) & mask) << width);
     }
 
     private static void packUnaligned(Buffer values, int count, long base, int width, long target) {

@@ -174,7 +174,7 @@ final class ColumnDecoder {
 
     private void decodeCodes(int firstRow, int rowCount, long target) {
         long codes = unpackToScratch(words, firstRow, rowCount);
-        if (!areCodesValid(codes, rowCount, entryCount)) {
+        if (!areCodesValid(scratch, rowCount, entryCount)) {
             throw createCorruptionError("a code is not below the dictionary's entry count " + entryCount);
         }
         if (dictionary == null) {
@@ -232,10 +232,10 @@ final class ColumnDecoder {
         }
     }
 
-    private static boolean areCodesValid(long codes, int rowCount, int entryCount) {
+    private static boolean areCodesValid(Buffer codes, int rowCount, int entryCount) {
         long signs = 0;
         for (int row = 0; row < rowCount; row++) {
-            long code = NativeMemory.getLong(codes + 8L * row);
+            long code = codes.getLong(row);
             signs |= code | (entryCount - 1L - code);
         }
         return signs >= 0;

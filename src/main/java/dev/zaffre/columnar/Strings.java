@@ -146,7 +146,7 @@ public final class Strings {
         int wordCount = (int) (bytes.size() / Long.BYTES);
         long bits = getPartialWord(bytes.address() + 8L * wordCount, (int) (bytes.size() % Long.BYTES));
         for (int index = 0; index < wordCount; index++) {
-            bits |= NativeMemory.getLong(bytes.address() + 8L * index);
+            bits |= bytes.getLong(index);
         }
         return (bits & NON_ASCII_BITS) == 0;
     }

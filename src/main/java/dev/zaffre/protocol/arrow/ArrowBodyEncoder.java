@@ -98,15 +98,8 @@ public final class ArrowBodyEncoder {
     private long encodeValues(Vector column, int rowCount, long address) {
         long values = column.values().address();
         if (column.getLayout() == Layout.STRING) {
-            boolean isContiguous = ArrowValues.writeOffsets(values, rowCount, address);
-            int byteCount = NativeMemory.getInt(address + 4L * rowCount);
             long bytesAddress = addBuffer(address, 4L * (rowCount + 1));
-            if (isContiguous) {
-                NativeMemory.copy(column.getStringAddress(0), bytesAddress, byteCount);
-            } else {
-                Strings.concatenate(values, rowCount, 0, bytesAddress);
-            }
-            return addBuffer(bytesAddress, byteCount);
+            return addBuffer(bytesAddress, ArrowValues.writeStrings(values, rowCount, address, bytesAddress));
         }
         long size = switch (column.type().kind()) {
             case BOOLEAN -> ArrowValues.writeBits(values, rowCount, address);

@@ -4,6 +4,7 @@ import dev.zaffre.columnar.Int128;
 import dev.zaffre.columnar.Interval;
 import dev.zaffre.columnar.Numeric;
 import dev.zaffre.columnar.Packing;
+import dev.zaffre.columnar.Strings;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.ErrorCode;
@@ -139,17 +140,29 @@ final class ArrowValues {
         return 8L * wordCount;
     }
 
-    /** Writes the offsets of at least one string, and returns whether each string directly follows the one before. */
-    static boolean writeOffsets(long strings, int rowCount, long target) {
+    /** Writes the offsets and the bytes of at least one string, and returns the size of the bytes. */
+    static long writeStrings(long strings, int rowCount, long offsets, long bytes) {
         long firstAddress = NativeMemory.getLong(strings);
-        long gaps = 0;
         int offset = 0;
-        for (int row = 0; row < rowCount; row++) {
-            NativeMemory.setInt(target + 4L * row, offset);
-            gaps |= NativeMemory.getLong(strings + 16L * row) ^ (firstAddress + offset);
+        int row = 0;
+        // Strings that directly follow each other are copied at once.
+        for (; row < rowCount && NativeMemory.getLong(strings + 16L * row) == firstAddress + offset; row++) {
+            NativeMemory.setInt(offsets + 4L * row, offset);
             offset += NativeMemory.getInt(strings + 16L * row + 8);
         }
-        NativeMemory.setInt(target + 4L * rowCount, offset);
-        return gaps == 0;
+        NativeMemory.copy(firstAddress, bytes, offset);
+        return appendStrings(strings + 16L * row, rowCount - row, offsets + 4L * row, bytes, offset);
+    }
+
+    private static int appendStrings(long strings, int rowCount, long offsets, long bytes, int firstOffset) {
+        int offset = firstOffset;
+        for (int row = 0; row < rowCount; row++) {
+            int length = NativeMemory.getInt(strings + 16L * row + 8);
+            NativeMemory.setInt(offsets + 4L * row, offset);
+            Strings.copy(NativeMemory.getLong(strings + 16L * row), bytes + offset, length);
+            offset += length;
+        }
+        NativeMemory.setInt(offsets + 4L * rowCount, offset);
+        return offset;
     }
 }
