@@ -34,7 +34,6 @@ import java.util.function.Supplier;
 public final class Worker implements Node {
     private static final double COLUMN_CACHE_SHARE = 0.48;
     private static final double IMAGE_CACHE_SHARE = 0.35;
-    private static final double LOOKUP_CACHE_SHARE = 0.17;
 
     private final Transport transport;
     private final TaskHost host;
@@ -154,7 +153,8 @@ public final class Worker implements Node {
         String limitName = WorkerSettings.CACHE_LIMIT.key();
         long cacheLimit = configuration.get(WorkerSettings.CACHE_LIMIT);
         MemoryPool columnPool = new MemoryPool(limitName, (long) (cacheLimit * COLUMN_CACHE_SHARE));
-        MemoryPool lookupPool = new MemoryPool(limitName, (long) (cacheLimit * LOOKUP_CACHE_SHARE));
+        MemoryPool lookupPool = new MemoryPool(
+                WorkerSettings.LOOKUP_CACHE_LIMIT.key(), configuration.get(WorkerSettings.LOOKUP_CACHE_LIMIT));
         ImageStore images =
                 new ImageStore(transport, options.directory().resolve("images"), configuration, metrics, (long)
                         (cacheLimit * IMAGE_CACHE_SHARE));

@@ -21,6 +21,10 @@ public final class WorkerSettings {
             "worker.cache_limit",
             "Memory for the caches of columns, broadcast images and lookups together. Default: 50% of node.memory.",
             configuration -> configuration.get(NodeSettings.MEMORY) / 2);
+    public static final Setting<Long> LOOKUP_CACHE_LIMIT = Setting.ofSize(
+            "worker.lookup_cache_limit",
+            "Memory for cached lookup rows, in place of their share. Default: 17% of worker.cache_limit.",
+            configuration -> (long) (configuration.get(CACHE_LIMIT) * 0.17));
     public static final Setting<CacheMode> JOIN_INDEX = Setting.ofEnum(
             "worker.join_index",
             "Whether a worker stores, for each fact row, its dimension row and narrow dimension columns.",
@@ -30,7 +34,8 @@ public final class WorkerSettings {
             "on or off: whether the column cache also holds the exact partial aggregates of splits, for queries that recur.",
             CacheMode.ON);
 
-    public static final List<Setting<?>> ALL = List.of(THREADS, MEMORY_LIMIT, CACHE_LIMIT, JOIN_INDEX, AGGREGATE_CACHE);
+    public static final List<Setting<?>> ALL =
+            List.of(THREADS, MEMORY_LIMIT, CACHE_LIMIT, LOOKUP_CACHE_LIMIT, JOIN_INDEX, AGGREGATE_CACHE);
 
     private WorkerSettings() {}
 }
