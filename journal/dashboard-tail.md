@@ -71,8 +71,14 @@ That CPU has no peak left. Shares of the samples, for dashboards alone at 100/s 
 | Preparation and creating operators | 15% | HTTP | 20% |
 | Messages and output | 16% | The root task, RPC | 21% |
 
-Among the slowest bursts, some tasks were off their core for 45 to 85 ms, twice at the same second of different runs. The cause was not found. The suspects are the unmapping of a
-large export's memory, and the trimming of glibc's arenas, which took 10 to 80 ms every 2 s on a worker with a tenth of the clients.
+## Stalls of 45 to 85 ms
+
+Among the slowest bursts, some tasks were off their core for that long, twice at the same second of different runs. A wall-clock profile showed execution threads blocked in `aligned_alloc`, and the JVM's log
+showed long trims of glibc's arenas on all workers at once: 17 to 26 ms for 90 to 190 MB, with a fifth of the clients. A memory pool retains the blocks of an ended export for 30 s and then frees them together. The next trim
+returns their pages to the kernel while it holds the arena's lock.
+
+The pool now releases the pages of an expired block itself, without a lock. In a test program whose pool frees 700 MB of blocks of 32 to 256 KB, the slowest concurrent allocation took 93, 81 and 79 ms before,
+and 6.8, 4.0 and 3.6 ms after, in alternating runs. The gain in `steady` was not measured by itself. The same profile showed a second cause, waits for the write lock of the lookup cache while it is being filled.
 
 ## Other queries
 

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A budget of off-heap memory. Freed blocks are retained for reuse, because a page fault costs more than the work that
@@ -129,7 +130,10 @@ public final class MemoryPool {
 
     private void trimTo(long maxRetainedBytes) {
         while (getRetainedBytes() > Math.max(0, maxRetainedBytes)) {
-            var _ = tryFreeOldestBlock(_ -> true);
+            RetainedBlock block = removeOldestBlock(_ -> true);
+            if (block != null) {
+                SystemAllocator.free(block.address(), block.size());
+            }
         }
     }
 
@@ -161,9 +165,10 @@ public final class MemoryPool {
 
     private void freeExpiredBlocks() {
         long now = System.nanoTime();
-        boolean hasFreedBlock = true;
-        while (hasFreedBlock) {
-            hasFreedBlock = tryFreeOldestBlock(block -> now - block.expiryNanos() >= 0);
+        Predicate<RetainedBlock> isExpired = block -> now - block.expiryNanos() >= 0;
+        for (RetainedBlock block = removeOldestBlock(isExpired); block != null; block = removeOldestBlock(isExpired)) {
+            SystemAllocator.releasePages(block.address(), block.size());
+            SystemAllocator.free(block.address(), block.size());
         }
         synchronized (this) {
             isExpiryScheduled = false;
@@ -171,20 +176,13 @@ public final class MemoryPool {
         }
     }
 
-    /** Frees without the lock, because unmapping a large block would stall every allocation. */
-    private boolean tryFreeOldestBlock(Predicate<RetainedBlock> condition) {
+    /** The caller frees the block without the lock, because unmapping a large one would stall every allocation. */
+    private synchronized @Nullable RetainedBlock removeOldestBlock(Predicate<RetainedBlock> condition) {
         RetainedBlock oldest = null;
-        synchronized (this) {
-            for (ArrayDeque<RetainedBlock> blocks : retainedBlocksBySize.values()) {
-                RetainedBlock block = blocks.getLast();
-                oldest = oldest == null || block.expiryNanos() - oldest.expiryNanos() < 0 ? block : oldest;
-            }
-            if (oldest == null || !condition.test(oldest)) {
-                return false;
-            }
-            removeRetained(oldest.size(), ArrayDeque::removeLast);
+        for (ArrayDeque<RetainedBlock> blocks : retainedBlocksBySize.values()) {
+            RetainedBlock block = blocks.getLast();
+            oldest = oldest == null || block.expiryNanos() - oldest.expiryNanos() < 0 ? block : oldest;
         }
-        SystemAllocator.free(oldest.address(), oldest.size());
-        return true;
+        return oldest != null && condition.test(oldest) ? removeRetained(oldest.size(), ArrayDeque::removeLast) : null;
     }
 }

@@ -8,10 +8,12 @@ import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
+import jdk.internal.misc.Unsafe;
 
 /** The C library's allocator. Large blocks use huge pages, because hash tables and sorts are bound by TLB misses. */
 final class SystemAllocator {
     private static final long HUGE_PAGE_SIZE = 2 << 20;
+    private static final long PAGE_SIZE = Unsafe.getUnsafe().pageSize();
     private static final int CACHE_LINE_SIZE = 64;
     private static final int MADV_DONTNEED = 4;
     private static final int MADV_HUGEPAGE = 14;
@@ -51,12 +53,27 @@ final class SystemAllocator {
         }
     }
 
-    static void free(long address, long size) {
+    /**
+     * Returns the whole pages of a block that is about to be freed to the kernel. The C library would do so later, for all free
+     * blocks at once and under the lock that allocations wait for; journal/dashboard-tail.md.
+     */
+    static void releasePages(long address, long size) {
+        long start = (address + PAGE_SIZE - 1) & -PAGE_SIZE;
+        long end = (address + size) & -PAGE_SIZE;
         try {
-            if (size >= HUGE_PAGE_SIZE) {
-                // free alone may leave the pages resident in the C library's arena.
-                MADVISE.invokeExact(address, size & -HUGE_PAGE_SIZE, MADV_DONTNEED);
+            if (end > start) {
+                MADVISE.invokeExact(start, end - start, MADV_DONTNEED);
             }
+        } catch (Throwable e) {
+            throw new IllegalStateException("madvise failed", e);
+        }
+    }
+
+    static void free(long address, long size) {
+        if (size >= HUGE_PAGE_SIZE) {
+            releasePages(address, size);
+        }
+        try {
             FREE.invokeExact(address);
         } catch (Throwable e) {
             throw new IllegalStateException("free failed", e);
