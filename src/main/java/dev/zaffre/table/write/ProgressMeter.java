@@ -1,7 +1,6 @@
 package dev.zaffre.table.write;
 
 import java.util.IdentityHashMap;
-import java.util.Map;
 
 /**
  * Estimates the completed fraction of a write from the rows of its passes. Work that is found later shares the remaining fraction, so
@@ -17,7 +16,7 @@ final class ProgressMeter {
     private double fraction;
 
     /** By the identity of a running plan: the rows that it has in effect completed. */
-    private final Map<Object, Long> rowCountsByPlan = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, Long> rowCountsByPlan = new IdentityHashMap<>();
 
     private double reportedFraction;
 
