@@ -71,3 +71,38 @@ Without a warm-up, a new cluster's worst p99 was 13.9, 19.0 and 24.1 s, against 
 
 A new cluster still misses the target of 1 s, because its first queries wait for the first images. Building them at import would need
 a guess of the join keys, and would send every worker columns that no query reads; it was not built.
+
+## Waits for images, and the order of the warm-ups
+
+Three faults remained after the saved statements of [the entry on overload](interactive-overload.md#cold-starts).
+
+- **A query that waited for an image held a start permit.** After 256 of them, dashboards whose images existed queued too, and the wait of 5 s was extrapolated to a refusal. While all dashboards waited, the interactive class also looked idle,
+  so every export started. Such a query now holds no permit, keeps the batch limit at its minimum, and is refused only after its own application has really waited 15 s.
+- **The saved statements ran too early.** On one-core workers, the coordinator's 15 s of grace and its few seconds of statements ended before the workers' synthetic warm-up. Four restarts managed 184, 707, 8 and no runs. The statements now wait for
+  nine tenths of the workers, and have six times `node.warm_up` for their 1,000 runs. A restarted `host` cluster is therefore ready after 34 to 39 s instead of 20.
+- **An image reached a worker only when a query there needed it.** On 300 machines, D2 and D4 took 34 and 28 s on average with 0.5 s of CPU: each joins its few rows on one of its workers, which first fetched 341 MB.
+
+| option for the last | verdict |
+| --- | --- |
+| Run the join on a worker that has the section | One more worker and hop in every dashboard, and D4's scan needs the index wherever it runs |
+| Send every new section to all workers | One ad hoc query would cost 1,000 transfers |
+| **Workers poll for the sections with ten uses, and keep those that fit in memory** | Chosen. It also covers new workers, and a section that a worker would unload between its rare queries |
+
+`benchmarks/overload.py` on `host`, 16 cores for the nodes, live profiles, 15 s of the whole `steady` load from the moment that the cluster is ready. All checked answers, 40 to 64 a run, were right. The candidate has other changes too, such as lower
+thresholds of the first compiler, so no gain is that of one change.
+
+| build | new cluster: p99 of the first 10 s | refused | restarted: p99 of the first 10 s | refused |
+| --- | --- | --- | --- | --- |
+| `a0f03ee6`, one run | 14.6 s | 237 | 242 ms | 0 |
+| `d1e38cb9`, three runs | 3.9, 5.4 and 4.3 s | 0 | 88, 251 and 113 ms | 0 |
+
+The host withheld 269 CPU seconds during the second run, whose restart had a p99 of 603 ms over all 15 s. Two one-core workers with 12M products and an eighth of the dashboards:
+
+| build | new cluster: p99 of the first 10 s | restarted |
+| --- | --- | --- |
+| `a0f03ee6` | 22 s | 149 and 216 ms |
+| `ab9cb0e6`, one run, answers not checked | 16 s | 93 ms |
+
+**A new cluster still takes seconds,** which is the time to build and send `product_name`. Nothing names that column before the first query does.
+
+`-XX:CompilerThreadPriority=10` gave those workers a first p99 of 6.0 and 1.7 s. The saved statements had hardly run in both cases, so that says little about the priority.

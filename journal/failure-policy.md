@@ -83,7 +83,8 @@ Six workers restarted one by one with `node.shutdown_timeout=10s`, beside three 
 | Now, first run | 2, 1, 2 | 10.3, then 0.7 to 1.5 |
 | Now, second run | 1, 1, 2 | 6.7, then 0.7 to 1.3 |
 
-The first worker's delay is not explained. It stopped 12 s after the exports began on cold JVMs, so a sort may still have been computing.
+The first worker waits for the sorts that have no row yet. With each of the three exports delivering rows, to a slow and to a fast client, a worker exited 1.3 to 1.5 s after SIGTERM (six runs). Stopped 3 s after their submission on cold JVMs,
+it gave up the scan after 1 s and stayed 3.2 s for the two sorts. That delay stays: it costs no client anything, and leaving earlier would discard the work of every long aggregation at each restart.
 
 ## Faults under load
 

@@ -65,3 +65,19 @@ After its synthetic `node.warm_up`, a restarted coordinator runs samples of the 
 repeated: for at most that time again, and 1,000 runs. That compiles their code, and loads their images, columns and lookup rows.
 It is ready afterwards, or at the first query of a client. The statements run as their users, in a default session, and their rows
 are discarded.
+
+## Expensive applications in an overload
+
+The simulation had given all applications one cost. With costs of 0.2, 0.2, 0.6 and 3, fair queueing drains the expensive one's part of the backlog at a thirtieth of the whole rate. At three times the capacity, in `OverloadTest`:
+
+| option | admitted p99 | verdict |
+| --- | --- | --- |
+| Also refuse by each application's own backlog and rate | 1,814 ms | That rate varies sixfold, because an application within its share of the permits bypasses the queue |
+| That for every application with a standing backlog | 1,504 ms | The same |
+| Queue with the mean cost | Over 1 s for 6% | One application can still hold most of the backlog |
+| **A user's applications with typical demand queue in order of arrival** | 888 ms | Chosen. Users still share by cost, and small applications still overtake |
+
+A refusal also followed the planning, which takes the coordinator's CPU from the admitted queries. For 200 ms, the check that has refused a repeated statement now runs before the planning of its next instances.
+
+**A wrong capacity.** The closed loop of `saturation` completed 551 dashboards a second beside its 180 analysts. At three times that, the same cluster completed 1,443 with an admitted p99 of 898 ms, and its median fell to 40 ms after 30 s.
+The benchmark now takes the capacity from an open loop.
