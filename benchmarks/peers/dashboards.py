@@ -18,8 +18,8 @@ from zaffre_engine import get_state_directory, open_cluster
 DATASET_SEED = 11
 CLOSED_LOOP_SECONDS = 6
 CHECKED_DASHBOARD_COUNT = 20
-# The dashboards a second, and the seconds of the warm-up and of the measurement.
-STEADY_PHASES = ((80, 30, 30), (1000, 15, 15))
+# The seconds of the warm-up and of the measurement, by the dashboards a second.
+STEADY_SECONDS_BY_RATE = {80: (30, 30), 1000: (15, 15)}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -28,13 +28,15 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--dataset", choices=["small", "host"], default="host", help="is generated if it is absent")
     parser.add_argument("--seed", type=int, default=1, help="of the query parameters")
     parser.add_argument("--cpus", nargs=3, default=["0-15", "16-19", "20-31"], help="of the servers, the simulator and the clients")
+    parser.add_argument("--rates", nargs="+", type=int, choices=STEADY_SECONDS_BY_RATE, default=[80, 1000], help="dashboards a second")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of the cluster")
     parser.add_argument("--steady-option", action="append", default=[], help="an option of `bench steady`")
     return parser.parse_args()
 
 
-def run_steady(environment: Environment, rate: int, warm_up_seconds: int, seconds: int, options: list[str]) -> bool:
+def run_steady(environment: Environment, rate: int, options: list[str]) -> bool:
     """Returns whether every query succeeded, and every checked answer was right."""
+    warm_up_seconds, seconds = STEADY_SECONDS_BY_RATE[rate]
     print(f"steady at {rate} dashboards/s", flush=True)
     command = [sys.executable, BENCHMARK_DIRECTORY / "dashboard-latency.py", get_state_directory(environment), warm_up_seconds, seconds,
                f"--dashboard-rate={rate}", f"--check-interval={rate * (warm_up_seconds + seconds) // CHECKED_DASHBOARD_COUNT}", *options]
@@ -52,8 +54,7 @@ def main() -> None:
     with open_cluster(environment, get_state_directory(environment), options) as nodes:
         engine = ZaffreEngine([node for node in nodes if node["role"] in ("coordinator", "worker")], len(parse_cpus(environment.server_cpus)))
         measure_closed_loop(engine, DASHBOARD_NAMES, engine.client_count // 4, 2 * CLOSED_LOOP_SECONDS, "warm-up", [])
-        successes = [run_steady(environment, *phase, [f"--seed={arguments.seed}{index}", *arguments.steady_option])
-                     for index, phase in enumerate(STEADY_PHASES)]
+        successes = [run_steady(environment, rate, [f"--seed={arguments.seed}{rate}", *arguments.steady_option]) for rate in arguments.rates]
         figures = measure_closed_loop(engine, DASHBOARD_NAMES, engine.client_count, CLOSED_LOOP_SECONDS, str(arguments.seed), answers)
     print("Closed loop:", *(f"{name} {value:.1f};" for name, value in figures.items()))
     sys.exit(not (check_answers(environment, {"Closed loop": answers}) and all(successes)))
