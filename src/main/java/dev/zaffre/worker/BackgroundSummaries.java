@@ -156,6 +156,7 @@ final class BackgroundSummaries implements AutoCloseable {
         }
     }
 
+    @SuppressWarnings("ThreadPriorityCheck") // The yield affects only latency.
     private void awaitIdleThread() throws InterruptedException {
         // The threads of the network and of the compiler go first too.
         Thread.yield();

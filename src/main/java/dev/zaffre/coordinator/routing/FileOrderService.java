@@ -46,9 +46,8 @@ public final class FileOrderService {
     public void registerHandler(Transport transport) {
         transport.registerHandler(
                 FileOrders.LIST_FILE_ORDERS,
-                (_, request, _) -> CompletableFuture.supplyAsync(
-                                () -> listOrders(request.fileIds()), BlockingTasks::start)
-                        .thenCompose(orders -> orders)
+                (_, request, _) -> CompletableFuture.completedFuture(request.fileIds())
+                        .thenComposeAsync(this::listOrders, BlockingTasks::start)
                         .thenApply(Response::of));
     }
 
