@@ -63,6 +63,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 
 - [Storage: Parquet, the column cache and replicas](storage.md)
 - [The stored form](segments.md)
+- [The aggregate cache stays](aggregate-cache.md)
 - [Calendars and time zones of Parquet files](parquet-times.md)
 - [Table metadata and replicas at 1,000 workers](table-metadata.md)
 - [Metadata at 60 TB](metadata-at-60-tb.md)
@@ -162,3 +163,4 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Audit figures of the first release](first-release-audit.md)
 - [Fault audit of views, layouts and lookup caches](fault-audit-of-views-and-lookups.md)
 - [Runs of the fault audit with views and live profiles](audit-runs.md)
+- [Layouts under power loss](layouts-under-power-loss.md)
