@@ -309,8 +309,9 @@ class PlanShapeTest {
     }
 
     /** The filtered sales have fewer than two rows for each product, but their whole table has five. */
-    @Test
-    void semiJoinDoesNotBroadcastASmallFactTableWhoseKeysRepeat() {
+    @ParameterizedTest
+    @ValueSource(longs = {5_000_000, 8_000_000})
+    void semiJoinDoesNotBroadcastASmallFactTableWhoseKeysRepeat(long filteredRowCount) {
         RetailCatalog catalog = new RetailCatalog();
         catalog.workerCount = 3;
         TableSchema sales = RetailCatalog.createTable(
@@ -320,7 +321,7 @@ class PlanShapeTest {
                 RetailCatalog.createColumn("product_id", Type.BIGINT, 6_000_000),
                 RetailCatalog.createColumn("channel", Type.VARCHAR, 3));
         catalog.tables = List.of(sales, catalog.tables.get(1));
-        catalog.candidateRowCount = 8_000_000;
+        catalog.candidateRowCount = filteredRowCount;
         QueryPlan plan = new QueryPlanner(catalog, Configuration.DEFAULTS)
                 .plan(
                         "SELECT sku FROM product WHERE product_id IN (SELECT product_id FROM sales WHERE channel = 'web')");

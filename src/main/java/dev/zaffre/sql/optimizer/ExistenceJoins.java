@@ -173,9 +173,8 @@ record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys un
                 estimator.estimateRowCount(right) > minDuplication * estimator.estimateGroupCount(right, keys)
                         || (right instanceof Scan scan
                                 && (!estimator.isShareable(scan.table())
-                                        // A shared image also has the rows that the filter of the scan rejects.
-                                        || (estimator.shouldShareImage(scan, keys)
-                                                && estimator.countRowsPerKey(scan, keys) > minDuplication)));
+                                        // A filter hides duplicates, which a shared image would still have.
+                                        || estimator.countRowsPerKey(scan, keys) > minDuplication));
         boolean isDimension = right instanceof Scan scan
                 && estimator.isShareable(scan.table())
                 && scan.table().rowCount() < Estimator.countLargestTable(join.left());
