@@ -10,9 +10,14 @@ def list_rows(table):
     return list(zip(*(column.to_pylist() for column in table.columns)))
 
 
+def parse_time(text: str) -> datetime:
+    """As in PostgreSQL, Zaffre's date_trunc of a date has a zone, which is UTC. DuckDB's has none."""
+    return datetime.fromisoformat(text).replace(tzinfo=None)
+
+
 def get_parser(arrow_type):
     if types.is_temporal(arrow_type):
-        return datetime.fromisoformat
+        return parse_time
     is_number = types.is_integer(arrow_type) or types.is_decimal(arrow_type) or types.is_floating(arrow_type)
     return Decimal if is_number else str
 
