@@ -56,29 +56,36 @@ public record Type(Kind kind, int precision, int scale) {
     /** The type families. Their order is part of the stored format. */
     public enum Kind {
         /** 0 or 1. */
-        BOOLEAN,
-        TINYINT,
-        SMALLINT,
-        INTEGER,
-        BIGINT,
+        BOOLEAN(Layout.LONG),
+        TINYINT(Layout.LONG),
+        SMALLINT(Layout.LONG),
+        INTEGER(Layout.LONG),
+        BIGINT(Layout.LONG),
         /** A double that is exactly representable as a float. */
-        REAL,
-        DOUBLE,
+        REAL(Layout.DOUBLE),
+        DOUBLE(Layout.DOUBLE),
         /** The unscaled value. */
-        DECIMAL,
+        DECIMAL(Layout.LONG),
         /** UTF-8 bytes. */
-        VARCHAR,
-        VARBINARY,
+        VARCHAR(Layout.STRING),
+        VARBINARY(Layout.STRING),
         /** Days since 1970-01-01. */
-        DATE,
+        DATE(Layout.LONG),
         /** Microseconds since 1970-01-01T00:00, without a time zone. */
-        TIMESTAMP,
+        TIMESTAMP(Layout.LONG),
         /** Microseconds since 1970-01-01T00:00 in UTC. */
-        TIMESTAMPTZ,
+        TIMESTAMPTZ(Layout.LONG),
         /** See {@link Interval}. */
-        INTERVAL,
+        INTERVAL(Layout.INT128),
         /** A decimal number without a fixed scale; see {@link Numeric}. */
-        NUMERIC
+        NUMERIC(Layout.INT128);
+
+        /** That of every type of this kind, except a wide DECIMAL. */
+        private final Layout layout;
+
+        Kind(Layout layout) {
+            this.layout = layout;
+        }
     }
 
     public Type {
@@ -121,14 +128,9 @@ public record Type(Kind kind, int precision, int scale) {
         return new Type(kind, 0, 0);
     }
 
+    /** Kernels call this for each row, and a switch would be too long for the JIT compiler to inline. */
     public Layout getLayout() {
-        return switch (kind) {
-            case BOOLEAN, TINYINT, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> Layout.LONG;
-            case INTERVAL, NUMERIC -> Layout.INT128;
-            case REAL, DOUBLE -> Layout.DOUBLE;
-            case DECIMAL -> precision <= MAX_LONG_PRECISION ? Layout.LONG : Layout.INT128;
-            case VARCHAR, VARBINARY -> Layout.STRING;
-        };
+        return kind == Kind.DECIMAL && precision > MAX_LONG_PRECISION ? Layout.INT128 : kind.layout;
     }
 
     public boolean isInteger() {

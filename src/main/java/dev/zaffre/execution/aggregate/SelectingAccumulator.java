@@ -1,6 +1,7 @@
 package dev.zaffre.execution.aggregate;
 
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.Int128;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.LongBounds;
 import dev.zaffre.columnar.ScratchVector;
@@ -28,6 +29,10 @@ final class SelectingAccumulator extends NullSkippingAccumulator {
         ValueField field = state.field();
         if (field.layout() == Layout.LONG && replacingSign != 0) {
             addLongs(values.values(), count, groups, field, replacingSign < 0 ? -1 : 0);
+            return;
+        }
+        if (field.layout() == Layout.INT128 && replacingSign != 0) {
+            addInt128s(values.values(), count, groups, field, replacingSign < 0 ? -1 : 0);
             return;
         }
         if (field.layout() == Layout.DOUBLE) {
@@ -80,6 +85,24 @@ final class SelectingAccumulator extends NullSkippingAccumulator {
                             && Integer.signum(Double.compare(value, selected)) == replacingSign)) {
                 NativeMemory.setLong(group + offset, values.getLong(row));
                 field.setPresent(group);
+            }
+        }
+    }
+
+    /** As {@link #addLongs}. */
+    private static void addInt128s(Buffer values, int count, long[] groups, ValueField field, long inversion) {
+        long source = values.slice(0, 16L * count).address();
+        for (int row = 0; row < count; row++) {
+            long address = groups[row] + field.offset();
+            long low = NativeMemory.getLong(source + 16L * row);
+            long high = NativeMemory.getLong(source + 16L * row + 8);
+            long selectedLow = NativeMemory.getLong(address) ^ inversion;
+            long selectedHigh = NativeMemory.getLong(address + 8) ^ inversion;
+            if (!field.isPresent(groups[row])
+                    || Int128.compare(low ^ inversion, high ^ inversion, selectedLow, selectedHigh) > 0) {
+                NativeMemory.setLong(address, low);
+                NativeMemory.setLong(address + 8, high);
+                field.setPresent(groups[row]);
             }
         }
     }

@@ -9,6 +9,7 @@ import dev.zaffre.columnar.Vector;
 import dev.zaffre.execution.expression.function.Invocation;
 import dev.zaffre.execution.expression.function.Kernel;
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.NativeMemory;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -65,10 +66,11 @@ record KernelEvaluator(Kernel kernel, List<Evaluator> argumentEvaluators, Scratc
     }
 
     private static void widenInPlace(Buffer values, int rowCount) {
+        long address = values.slice(0, 16L * rowCount).address();
         for (int row = rowCount - 1; row >= 0; row--) {
-            long value = values.getLong(row);
-            values.setLong(2L * row, value);
-            values.setLong(2L * row + 1, value >> 63);
+            long value = NativeMemory.getLong(address + 8L * row);
+            NativeMemory.setLong(address + 16L * row, value);
+            NativeMemory.setLong(address + 16L * row + 8, value >> 63);
         }
     }
 }

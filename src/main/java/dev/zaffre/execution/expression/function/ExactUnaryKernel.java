@@ -59,8 +59,19 @@ final class ExactUnaryKernel implements Kernel {
         if (bound >= Magnitudes.LIMIT) {
             return false;
         }
-        computeLongs(invocation.getArgument(0).values(), divisor, factor, rowCount, invocation.output());
+        if (function == ScalarFunction.CAST && divisor == 1) {
+            scaleLongs(invocation.getArgument(0).values(), factor, rowCount, invocation.output());
+        } else {
+            computeLongs(invocation.getArgument(0).values(), divisor, factor, rowCount, invocation.output());
+        }
         return result.containsAll(invocation, bound);
+    }
+
+    /** Unlike {@link #computeLongs}, this loop vectorizes. */
+    private static void scaleLongs(Buffer values, long factor, int rowCount, Buffer output) {
+        for (int row = 0; row < rowCount; row++) {
+            output.setLong(row, values.getLong(row) * factor);
+        }
     }
 
     private void computeLongs(Buffer values, long divisor, long factor, int rowCount, Buffer output) {

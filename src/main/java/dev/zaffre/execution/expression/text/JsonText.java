@@ -125,7 +125,6 @@ public final class JsonText {
         });
     }
 
-    /** Of several fields with {@code key}, the last one counts. */
     /** Returns the keys of an object, the strings of an array, or a string itself. */
     static Set<String> collectKeys(String json) {
         String typeName = getTypeName(json);
@@ -138,6 +137,7 @@ public final class JsonText {
                 .collect(Collectors.toSet());
     }
 
+    /** Of several fields with {@code key}, the last one counts. */
     static @Nullable String findField(String json, String key) {
         return getTypeName(json).equals("object")
                 ? listMembers(json, "object").reversed().stream()
