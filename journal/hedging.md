@@ -68,6 +68,10 @@ ignored that a backup starts on about 40 of those workers. A relay that did not 
 
 A child that is the only worker of its row with tasks is no longer asked for its stragglers, which saves that wait in narrow queries on large clusters. The simulation does not model it.
 
+A cold start uses up the burst of 100 hedges, and so makes the delay eight times as long. At five dashboards a second, the budget would need many minutes to replace them. It now also gains two hedges a second.
+On three local workers with `layout.sql` and the view for D3, one of which was stopped for 500 ms in every 2.8 s, the slowest query took 396 ms, and 38 checked answers were right. That one run preceded the refill and had
+a p99 of 353 ms, on a host where the undisturbed p99 was 307.
+
 ## Fixed costs
 
 Profiles at 200 dashboards/s on eight workers are flat. On a worker, starting an attempt is 20%: creating operators 7,

@@ -44,3 +44,9 @@ Only a sixth of C2's 4,800 compilations repeated a method.
 ## Reads
 
 Interactive and batch queries shared four I/O threads in the order of arrival. Interactive queries now have 16 of their own. This was not timed, because the files here stay in the page cache.
+
+## The size of a start
+
+On 300 machines, each coordinator sent 0.8 MB/s for 1.25 dashboards a second. A start lists the scan's ranges of splits, and the coordinator prunes the 8,192 sampled splits of a table one by one. D3 reads one split of each
+of the thousands of files of its view, so nearly every sampled split became a gap: about 60 KB by calculation, which every worker received and decoded as a large plan. With more than 256 ranges, a start now names whole files,
+which the workers prune in any case.

@@ -6,6 +6,7 @@ import com.google.common.cache.LoadingCache;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** Decides when an attempt is late, and bounds the share of attempts that are hedged. Thread-safe. */
 final class HedgePolicy {
@@ -29,6 +30,9 @@ final class HedgePolicy {
     /** The hedges that a stall may cause at once. */
     private static final double MAX_TOKEN_COUNT = 100;
 
+    /** With few queries, their share alone would take many minutes to replace the tokens that a cold start or a fault has used. */
+    private static final double TOKENS_PER_SECOND = 2;
+
     /** The delay grows by up to this factor as the tokens run out, so that the last ones go to the latest attempts. */
     private static final double MAX_DELAY_FACTOR = 8;
 
@@ -36,14 +40,20 @@ final class HedgePolicy {
     private static final double COMMIT_REFUND = 0.5;
 
     private final double tokensPerAttempt;
+    private final LongSupplier clock;
     private final LoadingCache<Integer, Shape> shapesByKey =
             CacheBuilder.newBuilder().maximumSize(MAX_SHAPE_COUNT).build(CacheLoader.from(_ -> new Shape()));
 
     @GuardedBy("this")
     private double tokenCount = MAX_TOKEN_COUNT;
 
+    @GuardedBy("this")
+    private long lastRefillNanos;
+
     /** {@code budgetPercent} is the long-term number of hedges that do not commit, for each 100 attempts. */
-    HedgePolicy(int budgetPercent) {
+    HedgePolicy(int budgetPercent, LongSupplier clock) {
+        this.clock = clock;
+        lastRefillNanos = clock.getAsLong();
         tokensPerAttempt = budgetPercent / 100.0;
     }
 
@@ -58,7 +68,10 @@ final class HedgePolicy {
     }
 
     private synchronized void addTokens(double addedCount) {
-        tokenCount = Math.min(MAX_TOKEN_COUNT, tokenCount + addedCount);
+        long nowNanos = clock.getAsLong();
+        double refillCount = TOKENS_PER_SECOND * (double) (nowNanos - lastRefillNanos) / 1e9;
+        lastRefillNanos = nowNanos;
+        tokenCount = Math.min(MAX_TOKEN_COUNT, tokenCount + refillCount + addedCount);
     }
 
     private synchronized double getTokenCount() {
@@ -76,8 +89,8 @@ final class HedgePolicy {
         /** Returns the tail after which to hedge an attempt that took {@code quorumNanos} to reach its quorum. */
         long computeDelayNanos(long quorumNanos, int workerCount) {
             double tailFactor = Math.max(1, LATE_TAIL_FACTOR / computeCostInBackups(workerCount));
-            double delayNanos =
-                    Math.max(MIN_DELAY_NANOS, quorumNanos / 2.0 + tailFactor * (double) computeMedianTail());
+            double delayNanos = Math.max(
+                    (double) MIN_DELAY_NANOS, (double) quorumNanos / 2 + tailFactor * (double) computeMedianTail());
             double usedShare = 1 - getTokenCount() / MAX_TOKEN_COUNT;
             return (long) (delayNanos * Math.pow(MAX_DELAY_FACTOR, usedShare * usedShare));
         }

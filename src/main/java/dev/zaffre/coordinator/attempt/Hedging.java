@@ -1,6 +1,7 @@
 package dev.zaffre.coordinator.attempt;
 
 import dev.zaffre.common.Configuration;
+import dev.zaffre.common.EventClock;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.Workload;
 import dev.zaffre.coordinator.scheduling.HedgingMode;
@@ -16,10 +17,10 @@ public record Hedging(
         StragglerPenalties penalties,
         LongAdder backupCount,
         LongAdder backupCommitCount) {
-    public Hedging(Configuration configuration, Metrics metrics) {
+    public Hedging(Configuration configuration, Metrics metrics, EventClock clock) {
         this(
                 configuration.get(SchedulingSettings.HEDGING),
-                new HedgePolicy(configuration.get(SchedulingSettings.HEDGE_BUDGET)),
+                new HedgePolicy(configuration.get(SchedulingSettings.HEDGE_BUDGET), clock::getNanos),
                 new StragglerPenalties(),
                 metrics.registerCounter("zaffre_backup_attempts_total", "Backup attempts for late or failed workers."),
                 metrics.registerCounter("zaffre_backup_commits_total", "Backup attempts that delivered the result."));

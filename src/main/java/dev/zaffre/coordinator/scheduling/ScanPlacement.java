@@ -35,6 +35,9 @@ public final class ScanPlacement {
     /** Bounds a {@link ScanSpec}. Beyond it, each part has one range, and the workers prune its gaps. */
     private static final int MAX_RANGE_COUNT = 32_768;
 
+    /** Beyond it, the workers prune within files. The gaps of a large table's sampled splits would make a start 60 KB long. */
+    private static final int MAX_EXACT_RANGE_COUNT = 256;
+
     private record Group(PartPlacement placement, int firstSplitId, BitSet splitIndexes) {
         boolean isWhole() {
             return splitIndexes.nextClearBit(0) == placement.getPart().getSplitCount();
@@ -88,16 +91,16 @@ public final class ScanPlacement {
     private final List<Group> groups = new ArrayList<>();
 
     ScanPlacement(
-            SplitSelection selection,
+            SplitSelection candidates,
             Function<PartIndex, PartPlacement> getPlacement,
             WorkerNumbering numbering,
             boolean keepsFilesWhole) {
         this.keepsFilesWhole = keepsFilesWhole;
-        this.selection = selection;
+        selection = candidates.getRangeCount() > MAX_EXACT_RANGE_COUNT ? candidates.widenToFiles() : candidates;
         this.numbering = numbering;
         for (PartSplits part : selection.getParts()) {
             BitSet indexes = part.splitIndexes();
-            if (selection.getRangeCount() > MAX_RANGE_COUNT && !selection.isExplicit()) {
+            if (selection.getRangeCount() > MAX_RANGE_COUNT && selection.getScope() == SplitSelection.Scope.TABLE) {
                 indexes = (BitSet) indexes.clone();
                 indexes.set(indexes.nextSetBit(0), indexes.length());
             }

@@ -87,7 +87,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
                         new StartFlusher(transport::flushBatches, clock::getNanos),
                         HostedRootTask.createFactory(host),
                         membership),
-                new Hedging(configuration, metrics),
+                new Hedging(configuration, metrics, clock),
                 memoryPressure,
                 new AdmissionController(configuration, memoryPressure, clock),
                 new BandwidthBudget(configuration.get(SpoolSettings.BACKGROUND_RATE), clock::getNanos));

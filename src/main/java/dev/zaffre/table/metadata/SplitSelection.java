@@ -24,6 +24,14 @@ public final class SplitSelection extends AbstractList<Split> implements RandomA
             return fileIndexes;
         }
 
+        private PartSplits widenToFiles() {
+            BitSet indexes = new BitSet();
+            for (int fileIndex : listFileIndexes()) {
+                indexes.set(part.getFirstSplitIndex(fileIndex), part.getFirstSplitIndex(fileIndex + 1));
+            }
+            return new PartSplits(part, firstSplitId, indexes);
+        }
+
         /** Returns the selected splits of one file. */
         public List<Split> listSplits(int fileIndex) {
             return IntStream.range(part.getFirstSplitIndex(fileIndex), part.getFirstSplitIndex(fileIndex + 1))
@@ -31,6 +39,14 @@ public final class SplitSelection extends AbstractList<Split> implements RandomA
                     .mapToObj(index -> part.createSplit(firstSplitId, fileIndex, index))
                     .toList();
         }
+    }
+
+    /** The splits beyond the selected ones that a scan may read too, because its filter excludes all their rows. */
+    public enum Scope {
+        TABLE,
+        /** The other splits of the files that have a selected split. */
+        FILES,
+        NONE
     }
 
     private record Range(PartSplits splits, int firstSplitIndex) {}
@@ -42,10 +58,10 @@ public final class SplitSelection extends AbstractList<Split> implements RandomA
 
     private final long estimatedRowCount;
 
-    private final boolean isExplicit;
+    private final Scope scope;
 
-    SplitSelection(List<PartSplits> parts, long estimatedRowCount, boolean isExplicit) {
-        this.isExplicit = isExplicit;
+    SplitSelection(List<PartSplits> parts, long estimatedRowCount, Scope scope) {
+        this.scope = scope;
         this.parts = parts;
         this.estimatedRowCount = estimatedRowCount;
         IntStream.Builder lengths = IntStream.builder().add(0);
@@ -63,9 +79,16 @@ public final class SplitSelection extends AbstractList<Split> implements RandomA
         return parts;
     }
 
-    /** Returns false if the other splits are those that a filter excludes, so that reading them too would add no row. */
-    public boolean isExplicit() {
-        return isExplicit;
+    public Scope getScope() {
+        return scope;
+    }
+
+    /** Returns a selection with all splits of the selected files, if the scope allows it. It has the same rows and fewer ranges. */
+    public SplitSelection widenToFiles() {
+        return scope == Scope.NONE
+                ? this
+                : new SplitSelection(
+                        parts.stream().map(PartSplits::widenToFiles).toList(), estimatedRowCount, scope);
     }
 
     /** Returns false if the statistics of the parts show that {@code column} has no NULL. */

@@ -79,6 +79,6 @@ final class TableScope {
             }
         }
         return new SplitSelection(
-                parts, Math.min(selectedRowCount, candidates.getEstimatedRowCount()), /* isExplicit= */ true);
+                parts, Math.min(selectedRowCount, candidates.getEstimatedRowCount()), SplitSelection.Scope.FILES);
     }
 }

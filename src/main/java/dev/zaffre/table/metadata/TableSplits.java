@@ -72,7 +72,7 @@ public final class TableSplits {
         return new SplitSelection(
                 List.copyOf(splitsByPart.values()),
                 splits.stream().mapToLong(Split::rowCount).sum(),
-                true);
+                SplitSelection.Scope.NONE);
     }
 
     private SplitSelection pruneSplits(BoundsFilter filter, @Nullable BucketFilter buckets) {
@@ -84,6 +84,6 @@ public final class TableSplits {
                 candidates.add(new PartSplits(parts.get(index), firstSplitIds[index], splitIndexes));
             }
         }
-        return new SplitSelection(candidates, estimate.computeRowCount(), false);
+        return new SplitSelection(candidates, estimate.computeRowCount(), SplitSelection.Scope.TABLE);
     }
 }

@@ -30,7 +30,7 @@ class AttemptRaceTest {
         SimulatedCluster cluster = new SimulatedCluster(random, workerCount);
         cluster.stallWorker(random.nextInt(workerCount), random.nextLong(8 * MILLISECOND), NEVER);
 
-        assertThat(cluster.runRace(new HedgePolicy(5))).isInstanceOf(AttemptOutcome.Completed.class);
+        assertThat(cluster.runRace(new HedgePolicy(5, () -> 0))).isInstanceOf(AttemptOutcome.Completed.class);
         assertThat(cluster.getNanos()).isLessThan(1_000 * MILLISECOND);
         cluster.assertEveryRowOnce();
     }
@@ -42,7 +42,7 @@ class AttemptRaceTest {
         SimulatedCluster cluster = new SimulatedCluster(random, workerCount);
         cluster.failWorker(random.nextInt(workerCount), random.nextLong(8 * MILLISECOND), chooseFault(random));
 
-        assertThat(cluster.runRace(new HedgePolicy(5))).isInstanceOf(AttemptOutcome.Completed.class);
+        assertThat(cluster.runRace(new HedgePolicy(5, () -> 0))).isInstanceOf(AttemptOutcome.Completed.class);
         assertThat(cluster.getNanos()).isLessThan(60 * MILLISECOND);
         assertThat(cluster.countBackups()).isLessThanOrEqualTo(1);
         cluster.assertEveryRowOnce();
@@ -66,7 +66,7 @@ class AttemptRaceTest {
                     chooseFault(random));
         }
 
-        AttemptOutcome outcome = cluster.runRace(new HedgePolicy(5));
+        AttemptOutcome outcome = cluster.runRace(new HedgePolicy(5, () -> 0));
 
         assertThat(cluster.countBackups()).isLessThanOrEqualTo(AttemptRace.MAX_BACKUP_COUNT);
         if (failureCount == 0 || !(outcome instanceof AttemptOutcome.Failed)) {
@@ -80,7 +80,7 @@ class AttemptRaceTest {
         SimulatedCluster cluster = new SimulatedCluster(new Random(5), 8);
         cluster.delayLookups(4, 500 * MILLISECOND);
 
-        assertThat(cluster.runRace(new HedgePolicy(5))).isInstanceOf(AttemptOutcome.Completed.class);
+        assertThat(cluster.runRace(new HedgePolicy(5, () -> 0))).isInstanceOf(AttemptOutcome.Completed.class);
         assertThat(cluster.countBackups()).isZero();
     }
 
@@ -89,7 +89,7 @@ class AttemptRaceTest {
         SimulatedCluster cluster = new SimulatedCluster(new Random(5), 8);
         cluster.delayLookups(4, NEVER);
 
-        assertThat(cluster.runRace(new HedgePolicy(5))).isInstanceOf(AttemptOutcome.Completed.class);
+        assertThat(cluster.runRace(new HedgePolicy(5, () -> 0))).isInstanceOf(AttemptOutcome.Completed.class);
         cluster.assertEveryRowOnce();
     }
 
@@ -103,7 +103,7 @@ class AttemptRaceTest {
             cluster.stallWorker(6, 0, NEVER);
             cluster.discardOutputs(2, 17_000 * MILLISECOND);
 
-            AttemptOutcome.Failed outcome = (AttemptOutcome.Failed) cluster.runRace(new HedgePolicy(5));
+            AttemptOutcome.Failed outcome = (AttemptOutcome.Failed) cluster.runRace(new HedgePolicy(5, () -> 0));
 
             assertThat(outcome.failure().getCode()).isEqualTo(ErrorCode.WORKER_LOST);
             assertThat(cluster.retries.listFaultyWorkers()).containsExactly("worker-0");
@@ -114,8 +114,9 @@ class AttemptRaceTest {
     void theFailureOfARunningBackupDoesNotHideThePrimarysFaultyWorker() {
         SimulatedCluster cluster = new SimulatedCluster(new Random(5), 8);
         // A backup replays the outputs of this run.
-        assertThat(cluster.runRace(new HedgePolicy(5))).isInstanceOf(AttemptOutcome.Completed.class);
-        AttemptRace race = new AttemptRace(cluster, cluster.retries, new HedgePolicy(5).recordAttempt(0, 8), () -> 0);
+        assertThat(cluster.runRace(new HedgePolicy(5, () -> 0))).isInstanceOf(AttemptOutcome.Completed.class);
+        AttemptRace race =
+                new AttemptRace(cluster, cluster.retries, new HedgePolicy(5, () -> 0).recordAttempt(0, 8), () -> 0);
         race.forceBackup(0);
         ZaffreException brokenLink = new ZaffreException(ErrorCode.WORKER_LOST, "no response");
 
@@ -129,7 +130,7 @@ class AttemptRaceTest {
     @Example
     void hedgesStayWithinTheBudgetAndNeedALateWorker() {
         Random random = new Random(4);
-        HedgePolicy policy = new HedgePolicy(5);
+        HedgePolicy policy = new HedgePolicy(5, () -> 0);
         int[] backupCounts = new int[2];
         for (int query = 0; query < 1_000; query++) {
             SimulatedCluster cluster = new SimulatedCluster(random, 8);
@@ -145,7 +146,7 @@ class AttemptRaceTest {
     @Example
     void aWideQueryIsHedgedAlthoughMostOfItsAttemptsHaveAStraggler() {
         Random random = new Random(6);
-        HedgePolicy policy = new HedgePolicy(5);
+        HedgePolicy policy = new HedgePolicy(5, () -> 0);
         long[] latencies = new long[300];
         int backupCount = 0;
         for (int query = 0; query < latencies.length; query++) {
@@ -177,9 +178,12 @@ class AttemptRaceTest {
     private static ErrorCode exceedLimit(boolean hasBackup) {
         SimulatedCluster cluster = new SimulatedCluster(new Random(5), 8);
         // A backup replays the outputs of this run.
-        assertThat(cluster.runRace(new HedgePolicy(5))).isInstanceOf(AttemptOutcome.Completed.class);
+        assertThat(cluster.runRace(new HedgePolicy(5, () -> 0))).isInstanceOf(AttemptOutcome.Completed.class);
         AttemptRace race = new AttemptRace(
-                cluster, SimulatedCluster.createRetryBudget(), new HedgePolicy(5).recordAttempt(0, 8), () -> 0);
+                cluster,
+                SimulatedCluster.createRetryBudget(),
+                new HedgePolicy(5, () -> 0).recordAttempt(0, 8),
+                () -> 0);
         if (hasBackup) {
             race.forceBackup(0);
         }

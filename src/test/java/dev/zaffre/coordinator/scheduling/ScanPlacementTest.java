@@ -10,6 +10,7 @@ import dev.zaffre.dispatch.layout.WorkerStates;
 import dev.zaffre.exchange.SplitSet;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.table.metadata.ManifestIndex;
+import dev.zaffre.table.metadata.SplitSelection;
 import dev.zaffre.table.metadata.TestManifests;
 import dev.zaffre.table.placement.PartPlacement;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** File {@code n} is on the workers {@code n} and {@code n + 1}, modulo their count. */
@@ -56,6 +58,21 @@ class ScanPlacementTest {
     }
 
     @ParameterizedTest
+    @EnumSource(names = {"TABLE", "FILES"})
+    void manyGapsWithinFilesAreLeftToTheWorkers(SplitSelection.Scope scope) {
+        ScanSpec spec = createSpecOfFirstSplits(scope);
+
+        assertThat(spec.groups()).allMatch(group -> group.bounds().size() == 2);
+        assertThat(spec.expectedSplits()).isEqualTo(SplitSet.ofRange(0, 2 * FILE_COUNT));
+    }
+
+    @Test
+    void theRemainingSplitsOfAResumedScanAreNeverWidened() {
+        assertThat(createSpecOfFirstSplits(SplitSelection.Scope.NONE).expectedSplits())
+                .isEqualTo(SplitSet.of(IntStream.range(0, FILE_COUNT).map(fileIndex -> 2 * fileIndex)));
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, Integer.MAX_VALUE})
     void onlyAScanThatNeedsAFileWithoutALiveHolderFails(int maxListedSplitCount) {
         WorkerStates states = createStates(7, 8);
@@ -78,8 +95,17 @@ class ScanPlacementTest {
     }
 
     private static ScanPlacement placeScan(ScalarFunction function, long... values) {
+        return placeSplits(TestManifests.selectSplits(TABLE, TestManifests.createScan(function, values)));
+    }
+
+    private static ScanSpec createSpecOfFirstSplits(SplitSelection.Scope scope) {
+        return placeSplits(TestManifests.selectFirstSplits(TABLE, scope))
+                .createSpec(createStates(), 1_000, MAX_LISTED_SPLIT_COUNT);
+    }
+
+    private static ScanPlacement placeSplits(SplitSelection selection) {
         return new ScanPlacement(
-                TestManifests.selectSplits(TABLE, TestManifests.createScan(function, values)),
+                selection,
                 part -> PartPlacement.create(
                         part,
                         IntStream.range(0, part.getFileCount())

@@ -118,7 +118,7 @@ final class ControlSimulation implements AutoCloseable {
                         clock,
                         new Random(seed)::nextLong),
                 new AttemptRunner(coordinator, 1, new StartFlusher(() -> {}, clock::getNanos), rootTasks, membership),
-                new Hedging(configuration, metrics),
+                new Hedging(configuration, metrics, clock),
                 memoryPressure,
                 new AdmissionController(configuration, memoryPressure, clock),
                 new BandwidthBudget(1, clock::getNanos));

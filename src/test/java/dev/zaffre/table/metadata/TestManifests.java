@@ -60,4 +60,14 @@ public final class TestManifests {
     public static SplitSelection selectSplits(ManifestIndex table, PlanNode.Scan scan) {
         return new TableSplits(table).listCandidates(scan);
     }
+
+    /** Returns the first of the two splits of each file, as if a filter had pruned the second. */
+    public static SplitSelection selectFirstSplits(ManifestIndex table, SplitSelection.Scope scope) {
+        TableSplits splits = new TableSplits(table);
+        SplitSelection firstSplits =
+                splits.selectSplits(splits.listCandidates(createScan(ScalarFunction.GREATER_THAN_OR_EQUAL, 0)).stream()
+                        .filter(split -> split.indexInFile() == 0)
+                        .toList());
+        return new SplitSelection(firstSplits.getParts(), firstSplits.getEstimatedRowCount(), scope);
+    }
 }
