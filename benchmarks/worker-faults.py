@@ -91,7 +91,8 @@ def measure_fault(options, nodes, fault, index):
     command = [ZAFFRE, "bench", "steady", "--url", nodes[1].url, "--data", options.data, "--json", report_path, "--seed", options.seed + index]
     command += ["--warm-up", f"{options.warm_up}s", "--duration", "25s", *options.bench_arguments]
     if options.append:
-        command += ["--append-interval", "2s", "--append-rows", 1000, "--coordinator", nodes[1].rpc_address, "--change-dir", options.directory / "changes"]
+        command += ["--append-interval", "2s", "--append-rows", 1000, "--coordinator", nodes[1].rpc_address, "--change-dir", options.directory / f"changes-{index}"]
+        run_zaffre(*command[1:], "--prepare-only")
     with subprocess.Popen(list(map(str, command)), stdout=subprocess.DEVNULL):
         time.sleep(options.warm_up + 8)
         fault_ms = 1000 * time.time()
@@ -103,7 +104,8 @@ def measure_fault(options, nodes, fault, index):
         f"{fault} at {(fault_ms - report['start_ms']) / 1000:.0f} s: worst p50 {max(float(window['p50']) for window in windows):.0f} ms,"
         f" worst {WINDOW_SECONDS} s p99 {max(float(window['p99']) for window in windows):.0f} ms,"
         f" max {max(float(window['max']) for window in windows):.0f} ms, longest append {append_seconds:.1f} s;"
-        f" {len(report['wrong_answers'])} wrong of {report['checked_answer_count']}; errors {report['errors']}",
+        f" {len(report['wrong_answers'])} wrong of {report['checked_answer_count']}; errors {report['errors']};"
+        f" {len(report['events'])} appends, with the errors {[event['error'] for event in report['events'] if event['error']]}",
         flush=True,
     )
     for worker in ended_workers:
