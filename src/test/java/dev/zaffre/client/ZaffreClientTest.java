@@ -15,9 +15,11 @@ import java.net.URI;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
+@Tag("slow")
 class ZaffreClientTest {
     private static final Result THREE_ROWS =
             new Result(List.of(new ResultColumn("n", "BIGINT")), List.of(List.of(1), List.of(2), List.of(3)));

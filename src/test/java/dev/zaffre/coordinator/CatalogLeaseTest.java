@@ -21,9 +21,11 @@ import org.apache.arrow.flight.Location;
 import org.apache.arrow.flight.sql.FlightSqlClient;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class CatalogLeaseTest {
     @Test
     void aCoordinatorWithoutALeaseRefusesEveryStatementAndIsNotReady(@TempDir Path directory) throws Exception {

@@ -21,12 +21,14 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A window, whose rows another attempt does not repeat in the same order. */
 @Timeout(180)
+@Tag("slow")
 class DeferredResultTest {
     private static final int ROW_COUNT = 200_000;
     /** The filters make the estimate so low that a small spool admits the result, which has about 26 MB. */

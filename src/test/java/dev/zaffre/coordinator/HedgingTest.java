@@ -12,11 +12,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Backups over real sockets: in a flat cluster, in a tree, and with two-hop shuffles. */
+@Tag("slow")
 class HedgingTest {
     private static final int WORKER_COUNT = 6;
     private static final List<String> STATEMENTS = List.of(

@@ -29,12 +29,14 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query's statistics when workers respond late to its release, or never. One of the workers relays for another. */
+@Tag("slow")
 class ReleaseReportTest {
     private static final int WORKER_COUNT = 3;
     private static final int ROW_COUNT = 12_000;

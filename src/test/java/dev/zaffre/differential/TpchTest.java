@@ -16,11 +16,13 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares a cluster with DuckDB on the 22 queries of TPC-H. */
+@Tag("slow")
 class TpchTest {
     private static final TpchTables TABLES = new TpchTables(0.05, 3, 20_000);
     /** Gives the small tables the plans of large ones. */

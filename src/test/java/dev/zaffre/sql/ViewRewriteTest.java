@@ -14,12 +14,14 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks which view a plan scans. The differential test of views checks the answers. */
+@Tag("slow")
 class ViewRewriteTest {
     private static final String JOIN = " FROM sales s JOIN product p ON s.product_id = p.product_id ";
     private static final String WEEK = " WHERE s.sale_date BETWEEN DATE '2026-03-01' AND DATE '2026-03-07' ";

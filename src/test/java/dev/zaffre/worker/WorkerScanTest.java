@@ -26,10 +26,12 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Stored join indexes, joined columns and cached aggregates never change an answer. */
+@Tag("slow")
 final class WorkerScanTest {
     private static final String WORKER = "worker-0";
     private static final String FACTS = """

@@ -17,9 +17,11 @@ import java.sql.Statement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class CredentialReloadTest {
     private static final String OLD_TOKEN = "the-old-token-of-ann";
     private static final String NEW_TOKEN = "the-new-token-of-ann";

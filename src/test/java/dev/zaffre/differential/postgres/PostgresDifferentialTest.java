@@ -34,6 +34,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @EnabledIf(
         value = PostgresServer.IS_REQUIRED_OR_INSTALLED,
         disabledReason = "PostgresDifferentialTest requires a PostgreSQL server whose pg_config is on PATH")
+@Tag("slow")
 class PostgresDifferentialTest {
 
     private static final ObjectMapper MAPPER = new ObjectMapper();

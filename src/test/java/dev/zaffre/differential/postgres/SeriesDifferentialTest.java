@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.sql.Timestamp;
 import java.sql.Types;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +21,7 @@ import org.postgresql.util.PGobject;
 
 /** Compares the results that depend on the type of a series, a list or a derived column. */
 @EnabledIf(PostgresServer.IS_REQUIRED_OR_INSTALLED)
+@Tag("slow")
 class SeriesDifferentialTest extends ParameterDifferentialFixture {
     private static final Timestamp NOON = Timestamp.from(NOON_IN_NEW_YORK);
     private static final String INSTANT_TEXT_QUERY =

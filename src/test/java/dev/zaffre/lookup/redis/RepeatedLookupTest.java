@@ -15,6 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs queries whose plans repeat a lookup, while one of the rows keeps changing. */
 @EnabledIf(value = RedisServer.IS_INSTALLED, disabledReason = "redis-server must be on PATH")
+@Tag("slow")
 class RepeatedLookupTest {
     @AutoClose
     private static RedisServer server;

@@ -45,12 +45,14 @@ import org.apache.arrow.flight.impl.FlightServiceGrpc;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandPreparedStatementQuery;
 import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementQuery;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Uses gRPC's own client with a small flow-control window, so that an unread batch stays in the coordinator. */
 @Timeout(120)
+@Tag("slow")
 class FlightLimitsTest {
     private static final int ROW_COUNT = 2_000;
     /** 4 MB. */

@@ -66,6 +66,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Streams with Arrow's own client. The spool is small, so a large query runs until its client has read most of it. */
 @Timeout(120)
+@Tag("slow")
 class FlightSqlTest {
     private static final int SALE_COUNT = 200_000;
     private static final int MAX_OPEN_COUNT = 4;

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Uses the stock Flight SQL JDBC driver, as a reporting tool does. */
 @Timeout(120)
+@Tag("slow")
 class JdbcDriverTest {
     private static TestCluster cluster;
     private static Connection connection;

@@ -35,10 +35,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Uses the coordinator's page in Chromium. */
+@Tag("slow")
 class WebPageTest {
     private static final String ADMINISTRATOR_TOKEN = "token-of-the-administrator";
     private static final String ALICE_TOKEN = "token-of-user-alice";

@@ -39,6 +39,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
@@ -50,6 +51,7 @@ import org.postgresql.PGConnection;
 
 /** Uses the stock JDBC driver and psql, as reporting tools and analysts do. */
 @Timeout(120)
+@Tag("slow")
 class PostgresClientsTest {
     private static final int SALE_COUNT = 20_000;
     private static final String SLOW_QUERY = "SELECT max(md5(n::text)) FROM generate_series(1, 1000000000) s(n)";

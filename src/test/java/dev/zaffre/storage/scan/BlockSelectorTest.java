@@ -23,10 +23,12 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A fact table in the order that a dimension's column had at first. Some of its keys are NULL or have no match. */
+@Tag("slow")
 final class BlockSelectorTest {
     private static final String WORKER = "worker-0";
     private static final String SKIPPED_BLOCKS = "zaffre_skipped_blocks_total";

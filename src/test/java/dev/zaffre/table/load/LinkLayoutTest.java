@@ -16,12 +16,14 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The partition values and the repeats of appends, for each layout of symbolic links in {@code link-layouts.csv}. */
+@Tag("slow")
 class LinkLayoutTest {
     private static final Splitter WORDS = Splitter.on(' ');
     private static StorageCluster cluster;

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Compares random commands with a model that knows which load every row came from. An append that succeeds must neither lose nor
  * duplicate a row. One that is refused must be ambiguous, or have a file that may share a data file with deleted rows.
  */
+@Tag("slow")
 class LoadModelTest {
     private static final int STEP_COUNT = 120;
     private static final int FILE_ROW_COUNT = 3;

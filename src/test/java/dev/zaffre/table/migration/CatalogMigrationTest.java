@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Each release wrote one fixture. It imported the tables imported, replaced and dropped with the id 1, replaced the second by
  * the id 2, dropped the third, drained worker-2, and added a table with the id 2, to which format 4 appended the id 3.
  */
+@Tag("slow")
 class CatalogMigrationTest {
     private static final List<String> NODE_IDS = List.of(WRITER, "worker-0", "worker-1");
 

@@ -18,11 +18,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** worker-1 joins after an upgrade, and keeps its disk while the other nodes return to their backups. */
+@Tag("slow")
 class UndoneUpgradeTest {
     private static final Path FIXTURE =
             Path.of("src/test/resources/stored-format-3").toAbsolutePath();

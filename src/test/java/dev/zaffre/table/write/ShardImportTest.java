@@ -23,10 +23,12 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each worker imports a shard of its own. */
+@Tag("slow")
 class ShardImportTest {
     private static final int WORKER_COUNT = 32;
     private static final int FILES_PER_SHARD = 4;
