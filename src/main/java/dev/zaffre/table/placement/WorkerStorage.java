@@ -1,6 +1,7 @@
 package dev.zaffre.table.placement;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
@@ -34,6 +35,7 @@ import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -169,6 +171,8 @@ public final class WorkerStorage implements AutoCloseable {
         disk.close();
         catalog.service().close();
         executor.shutdownNow();
+        // An interrupted round may still create the directory. One that waits for a stalled disk is left behind.
+        var _ = Uninterruptibles.awaitTerminationUninterruptibly(executor, Duration.ofSeconds(1));
         scanResources.close();
         externalFiles.close();
     }
