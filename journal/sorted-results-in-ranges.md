@@ -63,3 +63,17 @@ twelfth of the result, whichever is more. Users share that rate by their priorit
 twice, plus 16 for each result row; once they have used that up, the next range is the last. An aggregation or a subquery in the
 input would run again for each range, so such a sort has none. A query's progress counts the splits of the whole scan, in
 proportion to the ranges that are done, and a drain does not wait between ranges.
+
+## On 300 machines
+
+With seven days and 1/16 of the rates, an A3 took 168 s of `worker_cpu_ms`, where the slices predict 18, and analysts' first pages had a p99 of 7 s. No profile of those queries exists, so the
+causes below come from the code.
+
+| cause | response |
+| --- | --- |
+| That figure is elapsed time, which includes preemption. A1 and A2 were three to four times their slices too | None |
+| Above 64 workers a range shuffle has two hops, so each wide row is encoded once more, in about 6,000 streams for each range. The slices have one worker | None. Joining the strings after the shuffle would halve the bytes |
+| The coordinators had their full `spool.background_rate` for 1/16 of the queries, so they produced every unread range instead of about 28% | Scale that setting in such a test |
+| A coordinator of a large cluster runs four batch attempts. A new A3 needs two in a row, for its sample and its first range, and queued behind the unneeded ranges of earlier ones | Unneeded ranges now hold at most half of those permits |
+
+Files that span a bound are visited by both ranges, which made 17 billion rows count as 30. A visit reads only two blocks' times, so that was not changed.

@@ -53,6 +53,7 @@ public final class RangeSchedule implements AutoCloseable {
 
     /** Moves on from a range that is complete and is not the last. */
     public void beginNextRange() {
+        close();
         ResultProgress progress = target.getProgress();
         if (chargedByteCount != null) {
             budget.chargeBytes(progress.byteCount() - chargedByteCount);
@@ -77,12 +78,11 @@ public final class RangeSchedule implements AutoCloseable {
         if (!request.isAdmitted()) {
             return false;
         }
-        request = null;
         chargedByteCount = progress.byteCount() + range.estimatedByteCount();
         return true;
     }
 
-    /** Withdraws the request for the budget. */
+    /** Withdraws the request for the budget, or ends the range that it has admitted. */
     @Override
     public void close() {
         if (request != null) {

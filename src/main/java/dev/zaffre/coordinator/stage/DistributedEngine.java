@@ -23,6 +23,7 @@ import dev.zaffre.coordinator.query.QueryEngine;
 import dev.zaffre.coordinator.retry.WorkerHealth;
 import dev.zaffre.coordinator.routing.FileOrderService;
 import dev.zaffre.coordinator.scheduling.AttemptPlanner;
+import dev.zaffre.coordinator.scheduling.SchedulingSettings;
 import dev.zaffre.coordinator.scheduling.ViewRegistry;
 import dev.zaffre.coordinator.stage.DistributedQuery.PinnedPlan;
 import dev.zaffre.dispatch.TaskHost;
@@ -90,7 +91,11 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
                 new Hedging(configuration, metrics, clock),
                 memoryPressure,
                 new AdmissionController(configuration, memoryPressure, clock),
-                new BandwidthBudget(configuration.get(SpoolSettings.BACKGROUND_RATE), clock::getNanos));
+                // Unneeded ranges leave half of the permits to the first pages of other results.
+                new BandwidthBudget(
+                        configuration.get(SpoolSettings.BACKGROUND_RATE),
+                        Math.ceilDiv(configuration.get(SchedulingSettings.RUNNING_LARGE_QUERIES), 2),
+                        clock::getNanos));
         storage.setVersionPreparer(this::prepareImages);
         new FileOrderService(storage, images).registerHandler(transport);
         storage.setLookupTables(lookups::hasTable);

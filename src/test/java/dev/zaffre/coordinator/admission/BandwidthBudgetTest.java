@@ -46,6 +46,21 @@ final class BandwidthBudgetTest {
         assertThat(requests.getLast().isAdmitted()).isTrue();
     }
 
+    @Test
+    void aTransferWaitsUntilARunningOneEndsOrTimesOut() {
+        BandwidthBudget limited = new BandwidthBudget(BYTES_PER_SECOND, 2, clock::get);
+        List<Request> requests = Stream.generate(() -> limited.requestTransfer(Owners.createOwner("user", 0), 1))
+                .limit(6)
+                .toList();
+        assertThat(requests).filteredOn(Request::isAdmitted).hasSize(2);
+
+        requests.getFirst().close();
+        assertThat(requests.subList(1, 6)).filteredOn(Request::isAdmitted).hasSize(2);
+
+        advanceClock(11);
+        assertThat(requests.subList(1, 6)).filteredOn(Request::isAdmitted).hasSize(4);
+    }
+
     private List<Request> requestTransfers(String user, int count) {
         return Stream.generate(() -> budget.requestTransfer(Owners.createOwner(user, 0), BYTES_PER_SECOND))
                 .limit(count)
