@@ -72,6 +72,22 @@ A cold start uses up the burst of 100 hedges, and so makes the delay eight times
 On three local workers with `layout.sql` and the view for D3, one of which was stopped for 500 ms in every 2.8 s, the slowest query took 396 ms, and 38 checked answers were right. That one run preceded the refill and had
 a p99 of 353 ms, on a host where the undisturbed p99 was 307.
 
+### On 300 machines
+
+The Flight Recorder ran on four coordinators and 20 of the workers for one minute of warm dashboards at 20 a second, on `6657222f`. D3's times, from the creation of its root task:
+
+| event | p50 / p90 / p99, ms |
+| --- | --- |
+| The start arrives on a worker, beyond that worker's fastest | 6 / 17 / 47 |
+| A relay has the rows of its nine workers | 88 / 195 / 347 |
+| The root has all rows | 228 / 395 / 538 |
+
+A worker's median scan took 34 ms: 5 running, 9 preparing or waiting for its core, and 20 blocked, nearly all for lookups. In the slowest 3% it was blocked for 73 of 110 ms. Five of the 20 workers were the last in 55% of the queries.
+A worker that waited for lookups was never replaced within a second, so the stragglers were neither hedged nor avoided. Each deadline also asked all 300 workers whether they waited.
+
+Waiting workers now count as late if they are at most a sixteenth of the attempt's, because a slow store would delay more. Only children that have not acknowledged are asked. The width of an attempt shortens its whole delay,
+and not only the part that follows from the tail. **These three changes were not measured by themselves.**
+
 ## Fixed costs
 
 Profiles at 200 dashboards/s on eight workers are flat. On a worker, starting an attempt is 20%: creating operators 7,

@@ -124,10 +124,14 @@ public final class DispatchTree {
                 .toList());
     }
 
-    /** Returns the workers below that have waited for the lookup store for {@code minWait}, and say so within {@code timeout}. */
+    /**
+     * Returns the workers below that have waited for the lookup store for {@code minWait}, and say so within {@code timeout}. While
+     * some children have not acknowledged the start, only those delay the attempt, and are asked.
+     */
     public CompletableFuture<Set<Integer>> findLookupWaits(Duration timeout, Duration minWait) {
         LookupWaitSearch search = new LookupWaitSearch(start.attemptId(), timeout.toNanos(), minWait.toNanos());
         return uniteWorkers(children.stream()
+                .filter(child -> allAcknowledged.isDone() || !acknowledgedChildren.contains(child))
                 .map(child -> child.connection()
                         .call(ControlMessages.FIND_LOOKUP_WAITS, search, timeout)
                         .handle((found, failure) -> failure == null ? found.indexes() : Set.<Integer>of()))

@@ -33,6 +33,9 @@ final class AttemptRace {
     /** If more than one in this many workers is late, the query is slow and not the workers. */
     private static final int WORKERS_PER_STRAGGLER = 8;
 
+    /** If at most one in this many workers waits for lookups, the cause is more likely their machines than the store. */
+    private static final int WORKERS_PER_WAITING_STRAGGLER = 16;
+
     private static final long MIN_PARTITION_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int PARTITION_WAIT_FACTOR = 4;
 
@@ -182,21 +185,27 @@ final class AttemptRace {
         }
     }
 
-    /** A worker that waits for the lookup store is not late: a backup would repeat its lookups, and wait as long. */
+    /** Workers that wait for a slow lookup store are not late: a backup would repeat its lookups, and wait as long. */
     private void handleStragglers(Set<Integer> stragglers, Set<Integer> waitingWorkers) {
         if (state != State.FINDING_STRAGGLERS) {
             return;
         }
         HedgePolicy.Shape policy = requireNonNull(hedging);
-        Set<Integer> delayedWorkers = mayBePartitionedFromStore(waitingWorkers) ? Set.of() : waitingWorkers;
+        Set<Integer> delayedWorkers =
+                areRare(waitingWorkers) || mayBePartitionedFromStore(waitingWorkers) ? Set.of() : waitingWorkers;
         Set<Integer> lateWorkers = Sets.difference(stragglers, delayedWorkers);
-        hasWaitedForStore |= !waitingWorkers.isEmpty();
+        hasWaitedForStore |= !areRare(waitingWorkers);
         boolean isLate =
                 delayedWorkers.isEmpty() || !replacedByAttempt.getLast().containsAll(lateWorkers);
         if (isLate && policy.hasBudget() && tryHedge(lateWorkers)) {
             policy.chargeHedge();
         }
         awaitNextDeadline();
+    }
+
+    private boolean areRare(Set<Integer> waitingWorkers) {
+        return WORKERS_PER_WAITING_STRAGGLER * waitingWorkers.size()
+                <= cluster.getWorkers(PRIMARY).cardinality();
     }
 
     /** A minority that waits many times as long as the others have needed probably cannot reach a store that its replicas can. */

@@ -88,9 +88,10 @@ final class HedgePolicy {
 
         /** Returns the tail after which to hedge an attempt that took {@code quorumNanos} to reach its quorum. */
         long computeDelayNanos(long quorumNanos, int workerCount) {
-            double tailFactor = Math.max(1, LATE_TAIL_FACTOR / computeCostInBackups(workerCount));
+            double lateNanos = (double) quorumNanos / 2 + LATE_TAIL_FACTOR * (double) computeMedianTail();
             double delayNanos = Math.max(
-                    (double) MIN_DELAY_NANOS, (double) quorumNanos / 2 + tailFactor * (double) computeMedianTail());
+                    (double) MIN_DELAY_NANOS,
+                    lateNanos / Math.min(LATE_TAIL_FACTOR, computeCostInBackups(workerCount)));
             double usedShare = 1 - getTokenCount() / MAX_TOKEN_COUNT;
             return (long) (delayNanos * Math.pow(MAX_DELAY_FACTOR, usedShare * usedShare));
         }

@@ -85,6 +85,16 @@ class AttemptRaceTest {
     }
 
     @Example
+    void theOnlyOneOfManyWorkersThatWaitsForLookupsIsReplacedEarly() {
+        SimulatedCluster cluster = SimulatedCluster.createWithGather(new Random(5), 100);
+        cluster.delayLookups(4, 500 * MILLISECOND);
+
+        assertThat(cluster.runRace(new HedgePolicy(5, () -> 0))).isInstanceOf(AttemptOutcome.Completed.class);
+        assertThat(cluster.getNanos()).isLessThan(200 * MILLISECOND);
+        cluster.assertEveryRowOnce();
+    }
+
+    @Example
     void theOnlyWorkerThatGetsNoAnswerFromTheStoreIsReplaced() {
         SimulatedCluster cluster = new SimulatedCluster(new Random(5), 8);
         cluster.delayLookups(4, NEVER);
