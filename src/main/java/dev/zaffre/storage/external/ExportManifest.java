@@ -17,7 +17,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -76,8 +75,9 @@ public record ExportManifest(String writer, long rowCount, List<Entry> files) {
     private static @Nullable ExportManifest readManifest(String directory, ByteSource content) {
         try {
             String text = content.asCharSource(UTF_8).read();
-            Matcher start = OWN_MANIFEST.matcher(text);
-            return start.lookingAt() || start.hitEnd() ? Json.TEXT.readValue(text, ExportManifest.class) : null;
+            boolean isOwn = OWN_MANIFEST.matcher(text).lookingAt()
+                    || Json.formatText(of(List.of())).startsWith(text);
+            return isOwn ? Json.TEXT.readValue(text, ExportManifest.class) : null;
         } catch (JacksonException _) {
             throw createError(directory, "is incomplete: " + NAME + " is truncated or malformed");
         } catch (IOException e) {
