@@ -16,6 +16,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Expression evaluation](expression-evaluation.md)
 - [Kernels for NUMERIC](numeric-kernels.md)
 - [Hash aggregation](aggregation.md)
+- [Aggregations with millions of groups](partitioned-aggregation.md)
 - [Sort, top-N and merge](sort.md)
 - [A large ORDER BY: merge or range partitions](large-order-by.md)
 - [Window functions and ordered aggregates](windows.md)

@@ -56,7 +56,7 @@ stored format 3 is a rewrite of one file in the same rounds, newest first.
 Types merge only where no value changes. Integers and DOUBLE meet whenever pandas has seen a missing value, so they merge if the
 verified bounds are within 2^53. DECIMAL with DOUBLE, and DATE with TIMESTAMP, are conflicts.
 
-## The classes of a table change at cluster version 10
+## The classes of a table change at `a0f03ee6`
 
 The catalog is a map of named entries, replicated by Raft (`consensus`). A change logs `Begin` before it stores a file, and then
 one `Commit` of all its entries, which every voter validates against the writes since the version that it read. Coordinators

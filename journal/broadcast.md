@@ -5,7 +5,7 @@ to 90. Times vary by 2x between runs; byte counts are exact. `BroadcastBenchmark
 gives the figures for `host`. "Synthetic" figures come from a throwaway loop over `KeyProbe` with 12M sparse keys, uniform
 or Zipf(1), best of 15 runs.
 
-## Results against the targets of issue 4
+## Results against the targets
 
 | benchmark | target | measured |
 | --- | --- | --- |

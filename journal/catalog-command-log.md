@@ -44,7 +44,7 @@ With 5,000 tables, the release's `cluster start` had not returned after 280 s. T
 - A change of the voters sent every entry to every worker, which took 14% of a coordinator's CPU with 300 workers and 5,000 tables.
   Workers that do not vote now receive the group without entries. That run was not repeated.
 
-## The commands and leases at cluster version 10
+## The commands and leases at `a0f03ee6`
 
 The catalog is a map of entries, one for each table, [materialized view](../docs/views.md), worker and imported source. The log
 holds commands, which every voter validates:

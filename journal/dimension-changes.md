@@ -70,7 +70,7 @@ a disk error as its result row, because a failed task would be retried on the sa
 Files are also mapped through the C library. Closing a shared `Arena` is a handshake with every thread. With 120 workers in one process
 and no virtual threads, `ManyWorkersTest` took 71 s, and 22 s with `munmap`.
 
-## The rules at cluster version 10
+## The rules at `a0f03ee6`
 
 | step | what happens |
 | --- | --- |

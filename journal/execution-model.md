@@ -37,7 +37,7 @@ release) is different: as a chain of futures its clean-up paths multiply, and as
 `finally`. It runs on a virtual thread that touches no rows and waits only through `QueryScope`, so the number of operating
 system threads is still fixed.
 
-## The design at cluster version 10
+## The design at `a0f03ee6`
 
 A task is a single-threaded `Pipeline` of operators. Batches of up to 4,096 rows are off-heap and borrowed: each operator reuses
 its output memory, and whoever keeps rows copies them. An operator that waits returns a future, so the thread count does not
@@ -87,7 +87,7 @@ consecutive plans. `RangeSchedule` starts each when its client is about to need 
 A small limit first runs as `LimitTrials` on the files that sort first. [Limits and large sorts](../docs/layouts.md#small-limits)
 has the rules.
 
-## From SQL to tasks at cluster version 10
+## From SQL to tasks at `a0f03ee6`
 
 `sql/parser` is the only code that reads SQL text: a recursive-descent parser with PostgreSQL's precedence, which produces the
 records of `sql/ast`. `sql/system` supplies `pg_catalog`, `information_schema` and the session parameters to the binder. Each

@@ -112,7 +112,7 @@ A write now abandons its copy to a suspected receiver if another worker can stor
 - **Partly read deferred results can fail each other.** If two need more spill space than a worker has, one must give its space up, and a client already has rows that a new attempt need not repeat. Their size is unknown at admission, and
   [pausing them failed](bugs/spills-failed-admitted-queries.md).
 
-## The rules at cluster version 10
+## The rules at `a0f03ee6`
 
 A worker opens one connection to each coordinator and sends heartbeats on it. That connection is the lease on the coordinator's
 queries. Heartbeats are 200 ms apart, and up to 1 s in large clusters; suspicion is later by the difference.

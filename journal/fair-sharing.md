@@ -62,7 +62,7 @@ own set. A packed list in the plan, shared by the tasks, is untried.
 A query's control flow blocks a platform thread, so a backlog of thousands had as many. A query now takes a start permit before
 its thread. It cannot simply take its run permit first, because its subqueries need run permits too.
 
-## The shares at cluster version 10
+## The shares at `a0f03ee6`
 
 | resource | limit | how it is shared |
 | --- | --- | --- |

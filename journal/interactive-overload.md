@@ -41,7 +41,7 @@ The wrong guess was that the backlog forms before the workers. On two cores, the
 The capacity was not measured by itself, so the surge is only about 1.6 times what the cluster completed. Before these changes, a new cluster had 7.2 s and refused 173.
 The refusals that follow the first one in a cold start may be due to the new rule, which then cuts the backlog at once. That was not separated.
 
-## The thresholds at cluster version 10
+## The thresholds at `a0f03ee6`
 
 *Interactive* queries have their own queue, go first on workers, and have a reserved share of each resource. All others are
 *batch* queries. A query is interactive if it expects at most 100,000 result rows and scans at most three times as many rows as

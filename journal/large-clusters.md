@@ -140,7 +140,7 @@ Not tried, in the order of their expected gain:
 4. Check the lookup version beside the scan. D3, which waits for it and for the store, has a p50 100 ms above D1's at 1,000.
 5. Scan each small query on half of the workers. It would halve the fixed costs, but needs twice the column cache.
 
-## The design at cluster version 10
+## The design at `a0f03ee6`
 
 A coordinator numbers its workers in a `ClusterView`. A worker fetches each view once, so a query's messages hold no addresses. A
 scan names each remaining part of its table by the id of a `PartPlacement`, whose files a worker fetches once for all table

@@ -53,7 +53,7 @@ files of 5,000 rows, so D4 had `LIMIT 1`. Three hundred workers exceeded the tes
 
 D4's second worker runs the final sort and the lookups, probably because the layout moves those away from a worker whose scans have lately been slow.
 
-## The rules at cluster version 10
+## The rules at `a0f03ee6`
 
 A `LIMIT` and `OFFSET` of up to 100,000 rows and 2 MB first runs as a *trial* on a part of its table. If the trial fills the
 limit, that is the result. Otherwise its rows are dropped, and a larger trial follows, and at last the whole scan.

@@ -103,7 +103,7 @@ misses more keys than the limit waits with the analysts; ordering the queue by e
 One run of 60 s from empty caches on the live simulator: 554 dashboards were refused in the first 50 s, and the last 10 s had a p50 of 27 ms and a p99 of 192 ms.
 The store served 44M keys, and only 4% of the rows missed, so this does not show a cache that mostly misses.
 
-## The rules at cluster version 10
+## The rules at `a0f03ee6`
 
 Two workers pull the store's stream of changed keys, and relay it through a tree (`lookup.change`). A pull is also a barrier: a
 cached row serves a query only behind one that was sent after the query began. Each worker keeps a position at a second parent, so

@@ -97,7 +97,7 @@ behind the merge, which then took 10 ms of a bucket's 88 instead of about 1. On 
 `benchmarks/layout.sql` now has the hash view for D2. It puts that view on 16 workers and their replicas, and on a small cluster D2 reads from every
 worker, where the range layout reads from one.
 
-## The rules at cluster version 10
+## The rules at `a0f03ee6`
 
 | case | what happens |
 | --- | --- |

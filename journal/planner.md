@@ -65,7 +65,7 @@ The first query takes 1.6 to 2.5 s, for class loading. Without the tree cache, q
 - Shared evaluation of a `WITH` query that is used twice. Its references are made repeatable instead; see
   [query-shapes.md](query-shapes.md), which also has the results of TPC-H.
 
-## Rewrites and their thresholds at cluster version 10
+## Rewrites and their thresholds at `a0f03ee6`
 
 - The largest table probes. Selective joins come first and lookups last.
 - A build side that is a table uses the table's shared image, with its filter applied to the image's rows. Any other build side

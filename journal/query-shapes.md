@@ -146,7 +146,7 @@ Each change was timed once before and once after, on a query that the other chan
 The bounds of a calendar dimension left 12 of 1,095 splits. That gained nothing with a warm cache (31 to 33), and
 1,300 to 532 in the first run of a new cluster.
 
-Then the versions before and after the round ran alternately, three times each. "After" includes other work on the operators
+Then the versions before and after these changes ran alternately, three times each. "After" includes other work on the operators
 and the column cache. The geometric mean of the speedups over DuckDB rose from 2.0 to 3.8 for `shapes.sql`, and from 2.0 to 3.1
 for `reports.sql`. These queries remain below 2, with the median and the worst of the three:
 

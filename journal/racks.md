@@ -26,7 +26,7 @@ numbers, and its messages follow the locale, so the rule uses the exception's cl
 closed channel, says nothing about the content. A failed `read` still withdraws the copy, because a bad sector would otherwise
 never be repaired. The copy stays on disk, and is held again if it verifies.
 
-## Placement and repair at cluster version 10
+## Placement and repair at `a0f03ee6`
 
 The connected workers form a ring in which the racks alternate. A file's first copy is on the worker that imported it, or on the
 next one in turn. Its other copies rotate over that worker's four nearest neighbors in other racks. So a worker shares files with

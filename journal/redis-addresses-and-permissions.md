@@ -15,7 +15,7 @@ any length of time. Refusing both would make the loss of any replica an outage o
 
 **Tests.** `RedisClusterAddressTest`, `RedisPipelineTest.aUserWhoMayNotMeasureRepliesIsRefused`.
 
-## The protocol at cluster version 10
+## The protocol at `a0f03ee6`
 
 Workers never write. A read-only script reads up to 256 rows with one `HMGET` each, for the columns that a query reads, and stops
 at a byte limit. It confirms a key without any of those fields with `HLEN`, or with `HKEYS` while any field has a time to live.

@@ -38,7 +38,7 @@ With all three, on idle cores and the same seeds, nothing was refused and the an
 
 ## Long queries under saturation
 
-Problem (issue 6): in `saturation` on 16 cores, analysts completed 139 queries in 120 s against Trino's 44, with a first-page
+Problem: in `saturation` on 16 cores, analysts completed 139 queries in 120 s against Trino's 44, with a first-page
 p99 of 90 s.
 
 Cause: temporary counters in `TaskScheduler` showed level 0 using up to 88% of a worker's execution threads, and level 3 about
@@ -110,7 +110,7 @@ Completions in 120 s at `3ba446a`, and what bounds them:
 | Fast export | 79 | 1 | CPU: each client read 2.2M rows/s, against 15M alone |
 | Slow export | 0 | 1 | The clients. At 10,000 rows/s only an export below about 1.6M rows, one in eight, can end within the run. Any engine averages at most 2, and none can exceed 16 |
 
-## The weights at cluster version 10
+## The weights at `a0f03ee6`
 
 `TaskScheduler` runs slices of 10 ms, or of 1 ms while an interactive query waits, on one thread for each core. It divides the CPU
 by weight down a tree (`FairQueue`), among the branches that have work:

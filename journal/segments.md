@@ -80,7 +80,7 @@ One worker with 4 GB, files in the page cache. The first two rows are from an ov
 - **Not built:** membership filters (S4 already costs 0.9 ns a row), shared scans, and deriving chunks in the background for splits
   that a worker holds but does not usually scan. A hedge's first use of such a split pays the probes.
 
-## The details at cluster version 10
+## The details at `a0f03ee6`
 
 | values | encoding |
 | --- | --- |

@@ -68,7 +68,7 @@ With warm caches, a lone D3 takes one round trip (4.1 s), and at 20 a second p50
 about 8 s later, queries share no rows. One worker sent 1.85M keys where its first warm-up needed 0.44M, and 256 requests in flight carry only 64,000 keys a second at that
 latency. The requests of those queries could be merged while they are queued.
 
-## The thresholds at cluster version 10
+## The thresholds at `a0f03ee6`
 
 A worker starts with `lookup.max_in_flight_requests` and `lookup.max_in_flight_bytes`, and lowers both for batch queries while the
 store throttles, or while even its fastest responses take twice their usual time plus 10 ms. Interactive queries have a reserved

@@ -56,7 +56,7 @@ E2 over 5.0M of 30M sales, on three clusters that ran alternately on the same fo
 
 Over 14.9M rows, `64e145e1` took 2,963 ms and 8.9 s of CPU, and the last build 1,791 ms and 5.6 s.
 
-## The sizes of ranges at cluster version 10
+## The sizes of ranges at `a0f03ee6`
 
 The first range has about 250,000 rows. Each later one has four times as many, up to one second of `spool.background_rate` or a
 twelfth of the result, whichever is more. Users share that rate by their priorities. The ranges may scan at most half of the rows

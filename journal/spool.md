@@ -26,7 +26,7 @@ Both send the same bytes, and transcoding overlaps with the socket, so the fetch
 Arrow segments save a tenth to a third of a fetch's CPU, but spend as much in the append, which is serial and keeps the
 workers waiting, and they take three times the space. General compression on top of frames was not tried.
 
-## Against the targets of issue 3
+## Against the targets
 
 | measure | target | measured |
 | --- | --- | --- |

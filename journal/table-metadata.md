@@ -68,7 +68,7 @@ By the sizes of its objects, a coordinator keeps about 2 KB for each file and 60
 scan still makes the coordinator prune all splits. The effect of
 `storage.repair_rate` on dashboards is unmeasured.
 
-## The structure and its costs at cluster version 10
+## The structure and its costs at `a0f03ee6`
 
 | blob | content |
 | --- | --- |

@@ -49,7 +49,7 @@ were 23.0, 18.4, 17.1 and 13.4 ms before, and 20.7, 15.4, 17.6 and 15.3 ms after
 - As plain batch work, a 101-row `table replace` waited for as long as blocked queries held 80% of a worker's memory. Small units now fall back to a reserve.
 - Progress was first a one-way message, which closes the connection of a client without a handler. It is a request now.
 
-## Units, batches and compaction at cluster version 10
+## Units, batches and compaction at `a0f03ee6`
 
 A write is cut into *units*. A unit is one plan, whose writers store files under random ids and return their descriptors. The
 coordinator has them replicated, keeps those of the one attempt that succeeds, and commits all units together. No unit is hedged.
@@ -97,7 +97,7 @@ dimensions have the recorded versions, and every other fact file is uncovered. S
 wrong. `ViewUpdater` extends each catalog update with the next versions of the affected views, so they commit together.
 `ViewMaintenance` covers small appends, merges units and rebuilds lost ones.
 
-## Speed at cluster version 10
+## Speed at `a0f03ee6`
 
 A coordinator and two workers shared four cores of a busy 32-core machine, with two replicas and `node.memory=6GB`. The source was
 32M retail sales of 16 days in Parquet, and `product` had 1M rows. The layout is that of

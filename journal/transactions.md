@@ -38,7 +38,7 @@ drains would each need a second path, and a drain would wait for sessions.
 ## Batches
 
 With psycopg 3, `pandas.to_sql` sends one INSERT for each row. Each stored and replicated a file: 1,000 rows took 48 to 59 s on three busy cores.
-The session now merges pipelined executions of one INSERT into one statement, and holds their responses until it has run. The figures are in [the entry on the table writer](table-writer.md#speed-at-cluster-version-10).
+The session now merges pipelined executions of one INSERT into one statement, and holds their responses until it has run. The figures are in [the entry on the table writer](table-writer.md#speed-at-a0f03ee6).
 Buffering constant rows in the transaction would also serve clients that wait for each row, but still plans every statement, and needs a second
 implementation of the constraints on the coordinator.
 

@@ -88,7 +88,7 @@ layout directly would save perhaps a fifth there, and nothing measurable where a
 - Leaving out every unit without a live copy would send all queries to the fact table after an outage of all workers, or a coordinator's
   restart. A unit now stays if all of its fact files are unavailable too, and workers have 10 s to join a new coordinator.
 
-## Units and the cost of changes at cluster version 10
+## Units and the cost of changes at `a0f03ee6`
 
 A unit is one partition. Small neighboring partitions share one, up to the rows of 16 fact files, or of two for each worker if
 that is more; and up to four times that while each bucket of the view has less than a sixteenth of `file_rows`. So a query reads

@@ -56,7 +56,7 @@ thread, nothing runs again. Loading the known classes early would leave every ot
 256 carriers only made the deadlock unlikely. Nodes now run blocking work on a cached pool of platform threads, and
 `ArchitectureTest` forbids virtual threads in them.
 
-## The thresholds at cluster version 10
+## The thresholds at `a0f03ee6`
 
 `worker.memory_limit` bounds all queries together. The same policy applies to a resource group's `memory_limit`. A query's *fair
 share* is 65% of the limit, divided equally among users, then classes, applications and queries.
