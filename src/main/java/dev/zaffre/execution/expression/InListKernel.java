@@ -21,6 +21,7 @@ final class InListKernel implements Kernel {
     private static final int MAX_LINEAR_SIZE = 4;
 
     private static final int SLOTS_PER_VALUE = 4;
+    private static final int MIN_ROWS_PER_RARE_CANDIDATE = 32;
 
     /** The bit filter has 32 bits for each slot, so under 2% of other values pass it and need a search. */
     private static final int MIN_SLOT_COUNT = 256;
@@ -36,6 +37,7 @@ final class InListKernel implements Kernel {
     private long[] memberHashes = new long[0];
     private long[] hashes = new long[0];
     private int[] candidateRows = new int[0];
+    private boolean areCandidatesRare;
 
     InListKernel(Type type, List<Object> values, MemoryContext memory) {
         this.type = type;
@@ -69,16 +71,38 @@ final class InListKernel implements Kernel {
     }
 
     private void findMembers(Vector memberValues, Vector operand, int rowCount, Buffer output) {
-        int[] words = filter;
-        int candidateCount = 0;
-        for (int row = 0; row < rowCount; row++) {
-            candidateRows[candidateCount] = row;
-            candidateCount += (words[(int) hashes[row] & (words.length - 1)] >>> (hashes[row] >>> Integer.SIZE)) & 1;
-        }
+        int candidateCount = areCandidatesRare ? selectRareCandidates(rowCount) : selectCandidates(rowCount);
+        areCandidatesRare = candidateCount < rowCount / MIN_ROWS_PER_RARE_CANDIDATE;
         for (int index = 0; index < candidateCount; index++) {
             int row = candidateRows[index];
             output.setLong(row, Integer.signum(slots[findSlot(memberValues, hashes[row], operand, row)]));
         }
+    }
+
+    private int selectCandidates(int rowCount) {
+        int candidateCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            candidateRows[candidateCount] = row;
+            candidateCount += getFilterBit(filter, hashes[row]);
+        }
+        return candidateCount;
+    }
+
+    /** A branch that is rarely taken costs less than a store for each row. */
+    private int selectRareCandidates(int rowCount) {
+        int[] words = filter;
+        long[] rowHashes = hashes;
+        int candidateCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            if (getFilterBit(words, rowHashes[row]) != 0) {
+                candidateRows[candidateCount++] = row;
+            }
+        }
+        return candidateCount;
+    }
+
+    private static int getFilterBit(int[] words, long hash) {
+        return (words[(int) hash & (words.length - 1)] >>> (hash >>> Integer.SIZE)) & 1;
     }
 
     private Vector buildTable() {

@@ -10,12 +10,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Type.Kind;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -32,6 +36,26 @@ class CastTest {
         assertThat(ExpressionTester.evaluateConstant(
                         ScalarFunction.CAST, Type.TIMESTAMPTZ, ExpressionTester.createText(text)))
                 .isEqualTo(instant);
+    }
+
+    /** A leading space makes the text take the general parser. */
+    @Property(seed = "2", tries = 3000)
+    void plainNumbersAreParsedLikeAnyOtherText(@ForAll Random random) {
+        String text = random.ints(random.nextInt(1, random.nextBoolean() ? 5 : 18), 0, 14)
+                .mapToObj(index -> "00012357999.-9".substring(index, index + 1))
+                .collect(Collectors.joining());
+        for (Type type : List.of(Type.SMALLINT, Type.BIGINT, Type.DOUBLE, Type.decimal(6, 2), Type.decimal(38, 30))) {
+            assertThat(tryParse(text, type)).as("%s as %s", text, type).isEqualTo(tryParse(" " + text, type));
+        }
+    }
+
+    /** Returns the value, or the code of the error. */
+    private static Object tryParse(String text, Type type) {
+        try {
+            return evaluateConstant(ScalarFunction.CAST, type, createText(text));
+        } catch (ZaffreException e) {
+            return e.getCode();
+        }
     }
 
     @ParameterizedTest

@@ -3,6 +3,7 @@ package dev.zaffre.execution.expression.function;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.zaffre.columnar.Int128;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Type.Kind;
 import dev.zaffre.columnar.ZoneOffsets;
@@ -10,6 +11,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.UserText;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.NativeMemory;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
@@ -26,21 +28,26 @@ final class ParseKernel implements Kernel {
 
     private static final Pattern BYTE_ESCAPE = Pattern.compile("\\\\(\\\\|[0-3][0-7][0-7])?");
     private static final int MAX_QUOTED_LENGTH = 100;
+    /** A double holds this many digits exactly. */
+    private static final int MAX_PLAIN_LENGTH = 15;
 
     private final Type type;
     private final ZoneOffsets zone;
     private final ExactResult exactResult;
+    private final boolean hasPlainSyntax;
+    private final Int128 unscaled = new Int128();
 
     ParseKernel(Type type, ZoneOffsets zone) {
         this.zone = zone;
         this.type = type;
         this.exactResult = new ExactResult(type);
+        hasPlainSyntax = type.isExactNumeric() || type.kind() == Kind.DOUBLE;
     }
 
     @Override
     public void apply(Invocation invocation) {
         for (int row = 0; row < invocation.rowCount(); row++) {
-            if (invocation.isNull(row)) {
+            if (invocation.isNull(row) || (hasPlainSyntax && tryParsePlainNumber(invocation, row))) {
                 continue;
             }
             // This charset keeps the bytes of invalid UTF-8.
@@ -58,6 +65,38 @@ final class ParseKernel implements Kernel {
                         e);
             }
         }
+    }
+
+    /** Stores the value of short digits with an optional minus sign and point. Returns false for any text that {@link #parse} must read. */
+    private boolean tryParsePlainNumber(Invocation invocation, int row) {
+        long address = invocation.getArgument(0).getStringAddress(row);
+        int length = invocation.getArgument(0).getStringLength(row);
+        int start = length > 0 && NativeMemory.getByte(address) == '-' ? 1 : 0;
+        if (length == start || length - start > MAX_PLAIN_LENGTH) {
+            return false;
+        }
+        long digits = 0;
+        int scale = 0;
+        for (int index = start; index < length; index++) {
+            int character = NativeMemory.getByte(address + index);
+            if (character >= '0' && character <= '9') {
+                digits = 10 * digits + character - '0';
+            } else if (character == '.' && scale == 0 && index < length - 1) {
+                scale = length - 1 - index;
+            } else {
+                return false;
+            }
+        }
+        if (type.kind() == Kind.DOUBLE) {
+            // One division of two exact operands is correctly rounded.
+            double magnitude = (double) digits / (double) Int128.getPowerOfTen(scale);
+            invocation.output().setDouble(row, start == 0 ? magnitude : -magnitude);
+            return true;
+        }
+        unscaled.set(start == 0 ? digits : -digits);
+        return scale <= type.scale()
+                && unscaled.tryScaleUp(type.scale() - scale)
+                && exactResult.tryStore(invocation.output(), row, unscaled);
     }
 
     private void parse(String text, Invocation invocation, int row) {
