@@ -129,8 +129,9 @@ final class CacheRegistry implements AutoCloseable {
     /** Two caches of one table would each be copied, and would halve each other's memory. */
     @GuardedBy("this")
     private void removeReplacedCaches() {
-        List<RowCache> replacedCaches = caches.values().stream()
-                .filter(cache -> caches.values().stream().anyMatch(other -> replacesCache(other, cache)))
+        List<RowCache> allCaches = List.copyOf(caches.values());
+        List<RowCache> replacedCaches = allCaches.stream()
+                .filter(cache -> allCaches.stream().anyMatch(other -> replacesCache(other, cache)))
                 .toList();
         replacedCaches.forEach(RowCache::markReplaced);
         removeCaches(replacedCaches::contains);
