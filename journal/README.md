@@ -80,6 +80,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Appends, deletions and compaction](appends.md)
 - [Sorting ranges one at a time, and overlapping batches](load-pipeline.md)
 - [The load history](load-history.md)
+- [Loads from S3, Iceberg and Delta Lake, and exports](external-sources.md)
 - [Transactions as operations that are applied again](transactions.md)
 - [UPDATE and DELETE without row ids](updates-without-row-ids.md)
 

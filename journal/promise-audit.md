@@ -1,19 +1,19 @@
 # The promise audit
 
-Issue 5 asks for proof that a failed machine costs time and never an answer. The audit's author wrote none of the engine
+The audit was to show that a failed machine costs time and never an answer. The audit's author wrote none of the engine
 and fixed none of it: each violation went to the engine's author with its logs, and the same seed and options ran again
 after the fix.
 
 ## What is promised
 
-| source | promise | covered by |
-| --- | --- | --- |
-| Design 1 to 5 | Exact rows; exact pages; `SPOOLED` is final; release within 5 s; refusal instead of dropping | The checker |
-| Interface | A worker's loss costs no query; a repeated fetch returns the same rows; failure within 30 s; no deadlock on spool space | The checker |
-| Interface | Release within 15 s of losing the coordinator | Gauges, only at the end of a run |
-| Rules, issue 5 | An old, empty or damaged disk catches up first; a woken worker adds no rows; partly delivered exports resume | Fault kinds, small spools |
-| Issue 5 | Table changes beside queries and faults; tables survive power loss | `table replace` in a loop (seeds 4 and 6); power loss of all workers and of the writer |
-| Issue 5 | No false failures under `saturation`; `add-worker` and `drain`; power loss just after a table change | Not covered here |
+| promise | covered by |
+| --- | --- |
+| Exact rows; exact pages; `SPOOLED` is final; release within 5 s; refusal instead of dropping | The checker |
+| A worker's loss costs no query; a repeated fetch returns the same rows; failure within 30 s; no deadlock on spool space | The checker |
+| Release within 15 s of losing the coordinator | Gauges, only at the end of a run |
+| An old, empty or damaged disk catches up first; a woken worker adds no rows; partly delivered exports resume | Fault kinds, small spools |
+| Table changes beside queries and faults; tables survive power loss | `table replace` in a loop (seeds 4 and 6); power loss of all workers and of the writer |
+| No false failures under `saturation`; `add-worker` and `drain`; power loss just after a table change | Not covered here |
 
 The replacement tables had the same rows under other file names, so a query that read a stale version would not have been
 noticed; one that mixed or lost files would.
@@ -65,7 +65,7 @@ completed 68,209 queries with no failure or refusal, and none of 862 checked ans
 One check outside the audit, on four machines: a replacement, a drop and an addition were confirmed, all machines lost power
 about a second later, and the writer's directory was erased. All three changes survived, and a query matched DuckDB.
 
-## After trees, Flight SQL and shutdown (issue 9)
+## After trees, Flight SQL and shutdown
 
 A third auditor, who also wrote and fixed none of the engine, added Flight SQL and CSV clients, SIGTERM and spared nodes to
 `bench faults`. All runs used `small`, 2 coordinators, a 128MB spool, `node.memory=3GB` and `--timeout 60s`, and all but
@@ -192,18 +192,18 @@ and `table add --on-workers`. A worker that cannot start on a full disk prints `
 
 A fifth auditor, a model like the others, wrote and fixed none of the engine.
 
-| source | promise | covered by |
-| --- | --- | --- |
-| Design, `docs/catalog.md` | Every statement sees each confirmed change or gets a retryable error; no confirmed change is lost, also with old or empty disks | `CURRENT_READS` |
-| Interface, `docs/tables.md` | Append, `--replace-where` and delete are atomic. A repeat changes nothing and says so, also after compaction, until its rows are removed | `ATOMIC_CHANGES` |
-| Design | Join indexes and patched images never change an answer; a damaged derived file costs only time | The dimension's joins; `damage_derived_files` |
-| `docs/catalog.md` | Any coordinator accepts changes, which resume within 15 s of losing the leader or a coordinator | `CHANGE_PROGRESS` |
-| `docs/catalog.md` | An error says so if the change may take effect | A search of the histories, not the checker |
-| Design | A hedge commits exactly one alternative | `query.hedging=always` |
-| Design | A full disk stops no dashboard | The `fill_*_disk` faults; refusals were read from the histories |
-| Interface | Unions, outer joins and limits resume | A script with 17 statements against DuckDB, which is not in the repository |
-| Rules | Confirmed data survives power loss | Not covered |
-| `docs/catalog.md` | `cluster recover`; migration from format 3 | Only by the project's tests |
+| promise | covered by |
+| --- | --- |
+| Every statement sees each confirmed change or gets a retryable error; no confirmed change is lost, also with old or empty disks | `CURRENT_READS` |
+| Append, `--replace-where` and delete are atomic. A repeat changes nothing and says so, also after compaction, until its rows are removed | `ATOMIC_CHANGES` |
+| Join indexes and patched images never change an answer; a damaged derived file costs only time | The dimension's joins; `damage_derived_files` |
+| Any coordinator accepts changes, which resume within 15 s of losing the leader or a coordinator | `CHANGE_PROGRESS` |
+| An error says so if the change may take effect | A search of the histories, not the checker |
+| A hedge commits exactly one alternative | `query.hedging=always` |
+| A full disk stops no dashboard | The `fill_*_disk` faults; refusals were read from the histories |
+| Unions, outer joins and limits resume | A script with 17 statements against DuckDB, which is not in the repository |
+| Confirmed data survives power loss | Not covered |
+| `cluster recover`; migration from format 3 | Only by the project's tests |
 
 ### Checking table versions
 
@@ -258,4 +258,4 @@ The script first entered its namespaces in its shebang line. Started through an 
 
 On `209702c`, two independent histories over HTTP, Flight SQL and PostgreSQL had no violation in 4,942 queries, 101 changes and 49 faults. Of 27 scenarios for the time limits, 26 passed.
 In the other, all connections of the workers were reset every 0.3 s, and two queries took 31 and 40 s. The same test found [a hidden lookup failure](bugs/backup-hid-a-lookup-failure.md).
-It did not cover the operator's tools, imports, security, power loss or the brief's scale.
+It did not cover the operator's tools, imports, security, power loss or the scale of 300 workers.
