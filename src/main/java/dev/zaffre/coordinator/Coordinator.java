@@ -43,6 +43,7 @@ public final class Coordinator implements Node {
     private final Membership membership;
     private final CoordinatorStorage storage;
     private final LookupCatalog lookups;
+    private final LookupPrefetch lookupPrefetch;
     private final PeerCoordinators peers;
     private final Spool spool;
     private final QueryRegistry registry;
@@ -81,6 +82,7 @@ public final class Coordinator implements Node {
         membership = new Membership(transport, configuration, metrics, storage::isDrained, storage::hasDiskFailed);
         storage.setFailureDetector(membership::listUnresponsiveWorkerIds);
         lookups = new LookupCatalog(transport, configuration);
+        lookupPrefetch = new LookupPrefetch(transport, configuration, membership);
         history = new HistoryStore(options.nodeId(), options.directory().resolve("history"), metrics);
         storage.setChangeListener(history::recordChange);
         SystemTables systemTables =
@@ -101,7 +103,7 @@ public final class Coordinator implements Node {
                 configuration);
         registry = new QueryRegistry(
                 warmUp.stopOnFirstQuery(statementWarmUp.sampleStatements(
-                        peers.refuseWithoutWorkers(LookupPrefetch.prefetchBarriers(statements, membership)))),
+                        peers.refuseWithoutWorkers(lookupPrefetch.prefetchBarriers(statements)))),
                 spool,
                 configuration,
                 metrics);
@@ -155,6 +157,7 @@ public final class Coordinator implements Node {
         flightApi.close();
         postgresApi.close();
         lookups.close();
+        lookupPrefetch.close();
         transport.close();
         host.close();
         spool.close();

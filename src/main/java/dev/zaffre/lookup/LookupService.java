@@ -59,6 +59,7 @@ public final class LookupService implements AutoCloseable {
     private final CopyServer copyServer;
     private final KeyDemand.History demandHistory = new KeyDemand.History();
     private final int maxOwnerCount;
+    private final List<NodeAddress> relays;
     private final Map<String, Duration> maxStalenessByTable;
     private final long taskWindowBytes;
 
@@ -125,6 +126,7 @@ public final class LookupService implements AutoCloseable {
         server = new OwnerServer(registry, owners, client, configuration, metrics, this::hasInteractiveLoad);
         copyServer = new CopyServer(registry, resources);
         maxOwnerCount = configuration.get(LookupSettings.OWNER_COUNT);
+        relays = configuration.get(LookupSettings.RELAYS);
         maxStalenessByTable = configuration.get(LookupSettings.MAX_STALENESS);
         taskWindowBytes = configuration.get(LookupSettings.TASK_WINDOW);
         metrics.registerGauge(
@@ -142,9 +144,15 @@ public final class LookupService implements AutoCloseable {
                 () -> shardQueues.stream().mapToLong(ShardQueue::getBulkLimit).sum());
     }
 
+    /** Returns a service for a coordinator among {@link LookupSettings#RELAYS}, which follows the store and runs no join. */
+    public static LookupService createRelay(Transport transport, Configuration configuration) {
+        return new LookupService(
+                transport, configuration, new Metrics(), new MemoryPool(LookupSettings.RELAYS.key(), 0));
+    }
+
     /** Returns the roles of the workers with {@code workerIds}, of which this one has {@code ownIndex}. */
     public PeerTopology createTopology(List<String> workerIds, List<NodeAddress> addresses, int ownIndex) {
-        return new PeerTopology(workerIds, addresses, ownIndex, maxOwnerCount);
+        return new PeerTopology(workerIds, addresses, ownIndex, maxOwnerCount, relays);
     }
 
     public void setTopology(PeerTopology topology) {

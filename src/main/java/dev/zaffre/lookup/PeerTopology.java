@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  */
 public final class PeerTopology {
     public static final PeerTopology ALONE =
-            new PeerTopology(List.of(""), List.of(new NodeAddress("localhost", 1)), 0, 1);
+            new PeerTopology(List.of(""), List.of(new NodeAddress("localhost", 1)), 0, 1, List.of());
 
     static final int SLOT_COUNT = 4096;
 
@@ -32,7 +32,7 @@ public final class PeerTopology {
     /** A parent sends its whole cache to each child, so its link limits this. */
     private static final int COPY_FAN_OUT = 3;
 
-    private final List<Optional<NodeAddress>> parents = new ArrayList<>();
+    private final List<Optional<NodeAddress>> parents;
     private final List<NodeAddress> owners;
     private final List<NodeAddress> copyAncestors = new ArrayList<>();
     private final int workerCount;
@@ -44,21 +44,27 @@ public final class PeerTopology {
 
     private final int[] successorIndexes = new int[SLOT_COUNT];
 
-    PeerTopology(List<String> workerIds, List<NodeAddress> addresses, int workerIndex, int maxOwnerCount) {
+    /** {@code relays}, if there are any, are the parents of all workers. */
+    PeerTopology(
+            List<String> workerIds,
+            List<NodeAddress> addresses,
+            int workerIndex,
+            int maxOwnerCount,
+            List<NodeAddress> relays) {
         long[] hashes = workerIds.stream().mapToLong(PeerTopology::computeRank).toArray();
         List<Integer> ranking = IntStream.range(0, hashes.length)
                 .boxed()
                 .sorted(Comparator.comparingLong(index -> hashes[index]))
                 .toList();
         int rank = ranking.indexOf(workerIndex);
-        int relayEnd = hashes.length <= MAX_FLAT_WORKER_COUNT ? hashes.length : getFirstOwnerRank(hashes.length);
-        List<Integer> candidates = rank < relayEnd
-                ? ranking.subList(0, Math.min(rank, ROOT_COUNT))
-                : rankByAffinity(ranking.subList(ROOT_COUNT, relayEnd), hashes, hashes[workerIndex]);
-        candidates.stream().limit(ROOT_COUNT).forEach(index -> parents.add(Optional.of(addresses.get(index))));
-        if (rank < ROOT_COUNT) {
-            parents.add(Optional.empty());
-        }
+        parents = relays.isEmpty()
+                ? chooseParents(ranking, hashes, workerIndex, addresses)
+                : relays.stream()
+                        .sorted(Comparator.comparingLong(
+                                relay -> Hashing.combine(Hashing.hashText(relay.toString()), hashes[workerIndex])))
+                        .limit(ROOT_COUNT)
+                        .map(Optional::of)
+                        .toList();
         int firstOwnerRank = getFirstOwnerRank(hashes.length);
         int ownerCount = Math.min(
                 Math.min(maxOwnerCount, hashes.length), Math.max(MIN_OWNER_COUNT, hashes.length / WORKERS_PER_OWNER));
@@ -136,6 +142,21 @@ public final class PeerTopology {
 
     int getSuccessorIndex(long keyHash) {
         return successorIndexes[getSlot(keyHash)];
+    }
+
+    private static List<Optional<NodeAddress>> chooseParents(
+            List<Integer> ranking, long[] hashes, int workerIndex, List<NodeAddress> addresses) {
+        int rank = ranking.indexOf(workerIndex);
+        int relayEnd = hashes.length <= MAX_FLAT_WORKER_COUNT ? hashes.length : getFirstOwnerRank(hashes.length);
+        List<Integer> candidates = rank < relayEnd
+                ? ranking.subList(0, Math.min(rank, ROOT_COUNT))
+                : rankByAffinity(ranking.subList(ROOT_COUNT, relayEnd), hashes, hashes[workerIndex]);
+        List<Optional<NodeAddress>> parents = new ArrayList<>();
+        candidates.stream().limit(ROOT_COUNT).forEach(index -> parents.add(Optional.of(addresses.get(index))));
+        if (rank < ROOT_COUNT) {
+            parents.add(Optional.empty());
+        }
+        return parents;
     }
 
     /** In a large cluster, the workers that relay barriers precede the owners. */

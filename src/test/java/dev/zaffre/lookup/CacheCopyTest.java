@@ -271,7 +271,7 @@ class CacheCopyTest {
                 .mapToObj(index -> new NodeAddress("localhost", index + 1))
                 .toList();
         List<PeerTopology> topologies = IntStream.range(0, 300)
-                .mapToObj(index -> new PeerTopology(workerIds, addresses, index, 64))
+                .mapToObj(index -> new PeerTopology(workerIds, addresses, index, 64, List.of()))
                 .toList();
 
         assertThat(topologies)

@@ -40,6 +40,10 @@ final class LookupWorkers implements AutoCloseable {
         return members.get(workerIndex).fixture();
     }
 
+    NodeAddress getAddress(int workerIndex) {
+        return members.get(workerIndex).transport().getAddress();
+    }
+
     /** Sends a coordinator's message to worker 0, from the last worker. */
     void prefetchBarrier(Type keyType, Submission submission) {
         members.getLast()

@@ -140,6 +140,24 @@ class OwnerTest {
     }
 
     @Test
+    void onlyTheConfiguredRelayFollowsTheStore() {
+        try (LookupWorkers relay = new LookupWorkers(store, 1, Map.of());
+                LookupWorkers workers = new LookupWorkers(
+                        store, 3, Map.of("lookup.relays", relay.getAddress(0).toString()))) {
+            workers.getWorker(0).runJoin(KEYS);
+            store.isPresent = key -> !key.equals(7L);
+            store.changeLog.appendKey(7L);
+
+            assertThat(workers.getWorker(0).runJoin(KEYS))
+                    .filteredOn(row -> row.get(1) == null)
+                    .containsExactly(Arrays.asList(7L, null));
+            assertThat(store.subscriberIds).hasSize(store.getShardCount());
+            assertThat(relay.getWorker(0).readCounter("zaffre_lookup_changed_keys_total"))
+                    .isPositive();
+        }
+    }
+
+    @Test
     void aLateRootIsAwaitedWhileTheOtherWouldEmptyTheCache() {
         try (LookupWorkers workers = new LookupWorkers(store, 3, Map.of("lookup.owner_count", "0"))) {
             workers.disconnectWorker(1);
@@ -276,7 +294,7 @@ class OwnerTest {
         List<NodeAddress> addresses = IntStream.range(0, 300)
                 .mapToObj(index -> new NodeAddress("localhost", index + 1))
                 .toList();
-        PeerTopology before = new PeerTopology(workerIds, addresses, 0, 8);
+        PeerTopology before = new PeerTopology(workerIds, addresses, 0, 8, List.of());
         NodeAddress lostAddress = before.listOwners().get(3);
         List<String> remainingIds = new ArrayList<>(workerIds);
         remainingIds.remove(addresses.indexOf(lostAddress));
@@ -286,7 +304,8 @@ class OwnerTest {
                         .filter(address -> !address.equals(lostAddress))
                         .toList(),
                 0,
-                8);
+                8,
+                List.of());
 
         assertThat(LongStream.range(0, 10_000)
                         .map(PartitionedKeys::hashKey)

@@ -1,0 +1,1 @@
+# Lookups on 300 machines
