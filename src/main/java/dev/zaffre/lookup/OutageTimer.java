@@ -57,6 +57,11 @@ final class OutageTimer {
         return isRunning() ? System.nanoTime() - startNanos : 0;
     }
 
+    /** Returns whether so many attempts have failed since the last response that retries are paced. */
+    synchronized boolean isFailing() {
+        return failureCount >= MAX_UNPACED_FAILURE_COUNT && isRunning();
+    }
+
     synchronized String getLastError() {
         return lastError;
     }

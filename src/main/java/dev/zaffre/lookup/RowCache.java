@@ -234,10 +234,14 @@ final class RowCache {
         return group;
     }
 
-    /** Returns whether the groups of all queries leave room for a task to probe ahead of the batch that it waits for. */
+    /**
+     * Returns whether the groups of all queries leave room for a task to probe ahead of the batch that it waits for. While the store is
+     * down, that would take cores and memory from the queries without lookups.
+     */
     boolean canBufferMoreKeys(KeyPriority priority) {
         return (priority != KeyPriority.BULK || awaitedGroupCount.get() < MAX_AWAITED_GROUP_COUNT)
-                && client.bufferMemory().canGrow(0);
+                && client.bufferMemory().canGrow(0)
+                && !client.isStoreDown();
     }
 
     /** Returns the id of the live group with {@code lowBits}, or 0. */

@@ -22,6 +22,12 @@ record StoreClient(
         MemoryContext bufferMemory,
         LookupMetrics metrics) {
 
+    /** Returns whether a shard is down, which fails nearly every batch. A cluster's failed primary may have few of the keys. */
+    boolean isStoreDown() {
+        return !source.isClustered()
+                && retryPolicy.outageTimers().asMap().values().stream().anyMatch(OutageTimer::isFailing);
+    }
+
     static StoreClient create(
             LookupSource source,
             ScheduledExecutorService scheduler,

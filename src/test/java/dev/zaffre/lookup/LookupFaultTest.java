@@ -253,6 +253,23 @@ class LookupFaultTest {
     }
 
     @Test
+    void aTaskClaimsNoFurtherKeysWhileTheStoreIsDown() {
+        store.requestAction = request ->
+                request.result.completeExceptionally(new ZaffreException(ErrorCode.WORKER_LOST, "connection refused"));
+        try (LookupFixture fixture = new LookupFixture(store, Map.of("lookup.timeout", "10m"));
+                Query query = fixture.startQuery(1000)) {
+            List<Long> keys = createKeys(0, 1000);
+            query.addKeys(keys);
+
+            Polling.waitUntil("the task takes no input", () -> !query.operator.needsInput());
+
+            store.requestAction = Request::answer;
+            assertThat(query.readRows()).isEqualTo(createExpectedRows("v1", keys));
+            assertThat(query.operator.needsInput()).isTrue();
+        }
+    }
+
+    @Test
     void permanentErrorIsNotRetried() {
         store.requestAction = request ->
                 request.result.completeExceptionally(new ZaffreException(ErrorCode.INVALID_REQUEST, "no such column"));

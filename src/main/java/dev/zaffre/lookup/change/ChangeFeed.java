@@ -65,6 +65,7 @@ public final class ChangeFeed {
     private final Map<Column, Long> requestNanosByColumn = new ConcurrentHashMap<>();
     private @Nullable Upstream active;
     private long tickCount;
+    private boolean hasBarrier;
     private volatile boolean isAvailable = true;
     private volatile String serverSetId = "";
 
@@ -320,6 +321,7 @@ public final class ChangeFeed {
         }
         upstreamsByAddress.values().forEach(parent -> parent.trimBacklog(barrierNanos));
         listener.confirmBarrier(barrierNanos);
+        hasBarrier = true;
         isAvailable = true;
         start.complete(true);
         rounds.completeRounds(barrierNanos);
@@ -328,10 +330,7 @@ public final class ChangeFeed {
     private void applySet(ChangeSet set) {
         log.appendSet(set);
         if (set.isGap()) {
-            LOGGER.info(
-                    "Emptying the cache of lookup table {}: no parent has all changes since the last barrier",
-                    id.tableName());
-            applyGap();
+            applyGap("no parent has all changes since the last barrier");
             return;
         }
         try (MemoryContext memory = services.memory().createChild()) {
@@ -341,13 +340,16 @@ public final class ChangeFeed {
                     keys.getColumn(0), keys.rowCount(), () -> listener.applyChanges(keys, set.columns(), rows));
             services.counters().changedKeys().add(keys.rowCount());
         } catch (RuntimeException | OutOfMemoryError e) {
-            LOGGER.warn("Emptying the cache of lookup table {}: {}", id.tableName(), e.toString());
-            applyGap();
+            applyGap(e.toString());
         }
     }
 
-    private void applyGap() {
-        services.counters().gaps().increment();
+    /** A store that answers only after the first round has failed also causes a gap, but no cache has served a query by then. */
+    private void applyGap(String reason) {
+        if (hasBarrier) {
+            LOGGER.warn("Emptying the caches of lookup table {}: {}", id.tableName(), reason);
+            services.counters().gaps().increment();
+        }
         listener.applyGap();
     }
 }
