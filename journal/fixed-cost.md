@@ -93,6 +93,21 @@ With the declared layout, three workers and 300 queries/s, a coordinator takes 2
 Planning divides into binding 10, views 9, the optimizer 7, fragments 5, parsing 2 and measuring the plan 2. No method has more than 3% of it. 31% is in streams and 18% in
 interface dispatch, which suggests misses of the instruction cache and the TLB. A bare scatter and gather takes about 0.1 ms.
 
+## A later measurement among 100 workers
+
+The method is the one above, with the aggregate cache off, on a host whose load average was 75 to 90 on 32 cores. Each cell is one run of 20 s at 20 queries a second, with 51 checked answers. CPU and messages are for one query and worker, and include the idle cluster's.
+
+| build | CPU, ms | messages sent | lone D1 / D2 / D3 / D4, p50, ms |
+| --- | --- | --- | --- |
+| `a0f03ee6` | 0.80 | 4.1 | Not measured |
+| `0e70f6de` with the final budget of [hedges](hedging.md#backups-that-do-not-help) | 0.98 | 4.2 | 40 / 33 / 33 / 28 |
+
+The runs were minutes apart, and runs of one build differ by a third, so a regression is neither shown nor excluded. An idle worker took 5.5 ms a second, or 0.28 ms of each query. The profile is as flat as before: sockets and dispatch 29%,
+preparation 20% (operators' factories 5, the layout 4, decoding 3, choosing splits 3), tasks 14%, collections 9%, the compiler 8% and lookup barriers 5%.
+
+**Plan reuse was again not built.** Parsing, binding, optimizing and fragmenting are 26% of a coordinator's samples on `host`, and the coordinator has about a quarter of a query's CPU, so perfect reuse would save 7%. A quarter of that planning is repeated pruning for row counts.
+On workers, decoding and the layout are 7% here and under 2% on `host`. Neither reaches a target, and on [300 machines](hedging.md#on-300-machines) a wide query's time was waiting.
+
 ## Not built
 
 | idea | reason |

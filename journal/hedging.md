@@ -68,7 +68,7 @@ ignored that a backup starts on about 40 of those workers. A relay that did not 
 
 A child that is the only worker of its row with tasks is no longer asked for its stragglers, which saves that wait in narrow queries on large clusters. The simulation does not model it.
 
-A cold start uses up the burst of 100 hedges, and so makes the delay eight times as long. At five dashboards a second, the budget would need many minutes to replace them. It now also gains two hedges a second.
+A cold start uses up the burst of 100 hedges, and so makes the delay eight times as long. At five dashboards a second, the budget would need many minutes to replace them. It now also gains a hedge each second.
 On three local workers with `layout.sql` and the view for D3, one of which was stopped for 500 ms in every 2.8 s, the slowest query took 396 ms, and 38 checked answers were right. That one run preceded the refill and had
 a p99 of 353 ms, on a host where the undisturbed p99 was 307.
 
@@ -88,6 +88,11 @@ A worker that waited for lookups was never replaced within a second, so the stra
 Waiting workers now count as late if they are at most a sixteenth of the attempt's, because a slow store would delay more. Only children that have not acknowledged are asked. The width of an attempt shortens its whole delay,
 and not only the part that follows from the tail. **These three changes were not measured by themselves.**
 
+### Backups that do not help
+
+Where all workers are short of CPU, no backup helps. With 100 local workers on four cores, the wider budget (`a3d3cfdf`) and two hedges a second started 328 backups for 1,800 queries, of which 15 committed. So width no longer earns
+hedges; instead, a backup that commits gets more of its token back. 20 queries a second then had 45 backups in 460 queries, against 8 on `a0f03ee6`. In 300 simulated queries it gives 69 / 88 / 158 ms with 207 backups, so the gain remains.
+
 ## Fixed costs
 
 Profiles at 200 dashboards/s on eight workers are flat. On a worker, starting an attempt is 20%: creating operators 7,
@@ -97,7 +102,7 @@ thread wake-ups 30%. None of that was reduced.
 Every node kept each finished attempt's stream table for 30 s. Dropping it after the last end marker took the survivor space from
 3 or 4 MB to 1 or 2; the pauses varied too much to show a gain.
 
-## The rules at cluster version 10
+## The rules at `a0f03ee6`
 
 An attempt is one try to run a plan on one layout. Workers retain a copy of what the tasks of an interactive attempt send: up to
 32 MB or 1/64 of `worker.memory_limit`, until the release or for 15 s. When a worker is late or fails, the coordinator starts a

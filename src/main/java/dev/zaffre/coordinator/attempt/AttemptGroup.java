@@ -99,11 +99,7 @@ public final class AttemptGroup implements AttemptRace.Cluster {
         isHedged = spec.retainsOutputs() && scope.allowsBackups();
         int shapeKey = Objects.hash(
                 spec.workload().application(), spec.layout().fragments().size());
-        HedgePolicy.Shape shape = isHedged
-                ? services.hedging()
-                        .policy()
-                        .recordAttempt(shapeKey, placement.workers().size())
-                : null;
+        HedgePolicy.Shape shape = isHedged ? services.hedging().policy().recordAttempt(shapeKey) : null;
         race = new AttemptRace(this, scope.getRetries(), shape, clock::getNanos);
     }
 

@@ -247,7 +247,7 @@ final class AttemptRace {
 
     private void handleCommit(int attemptIndex) {
         if (hedging != null && attemptIndex != PRIMARY) {
-            hedging.recordBackupCommit();
+            hedging.recordBackupCommit(cluster.getWorkers(PRIMARY).cardinality());
         } else if (hedging != null && !hasWaitedForStore) {
             hedging.recordTail(state == State.AWAITING_QUORUM ? 0 : clock.getAsLong() - quorumNanos);
         }

@@ -19,7 +19,7 @@ final class HedgePolicy {
     private static final int LATE_TAIL_FACTOR = 3;
 
     /**
-     * About the most workers that a backup for one straggler starts on. A wider attempt earns more hedges, and is late sooner,
+     * About the most workers that a backup for one straggler starts on. A wider attempt is late sooner,
      * because its median tail is already that of a straggler; journal/hedging.md.
      */
     private static final double BACKUP_WORKER_COUNT = 32;
@@ -31,13 +31,13 @@ final class HedgePolicy {
     private static final double MAX_TOKEN_COUNT = 100;
 
     /** With few queries, their share alone would take many minutes to replace the tokens that a cold start or a fault has used. */
-    private static final double TOKENS_PER_SECOND = 2;
+    private static final double TOKENS_PER_SECOND = 1;
 
     /** The delay grows by up to this factor as the tokens run out, so that the last ones go to the latest attempts. */
     private static final double MAX_DELAY_FACTOR = 8;
 
-    /** The part of its token that a backup returns if it commits, because it then ends the work of the primary attempt. */
-    private static final double COMMIT_REFUND = 0.5;
+    /** The part of its token that a backup of a narrow attempt keeps if it commits, because it then ends the primary's work. */
+    private static final double COMMIT_COST = 0.5;
 
     private final double tokensPerAttempt;
     private final LongSupplier clock;
@@ -58,8 +58,8 @@ final class HedgePolicy {
     }
 
     /** Counts an attempt toward the budget. {@code shapeKey} is equal for plans that differ only in their literals. */
-    Shape recordAttempt(int shapeKey, int workerCount) {
-        addTokens(tokensPerAttempt * computeCostInBackups(workerCount));
+    Shape recordAttempt(int shapeKey) {
+        addTokens(tokensPerAttempt);
         return shapesByKey.getUnchecked(shapeKey);
     }
 
@@ -108,8 +108,8 @@ final class HedgePolicy {
             addTokens(-1);
         }
 
-        void recordBackupCommit() {
-            addTokens(COMMIT_REFUND);
+        void recordBackupCommit(int workerCount) {
+            addTokens(1 - COMMIT_COST / computeCostInBackups(workerCount));
         }
 
         private synchronized long computeMedianTail() {

@@ -57,7 +57,7 @@ public final class SchedulingSettings {
 
     public static final Setting<Integer> HEDGE_BUDGET = Setting.ofInteger(
             "query.hedge_budget",
-            "The percentage of interactive queries that a coordinator may hedge, beyond two a second and a burst of 100. A hedge that delivers the result counts half, and a query counts once for every 32 of its workers.",
+            "The percentage of interactive queries that a coordinator may hedge, beyond one a second and a burst of 100. A hedge that delivers the result counts half, or less for a query on more than 32 workers.",
             1,
             100,
             _ -> 5);

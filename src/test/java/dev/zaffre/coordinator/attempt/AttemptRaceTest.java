@@ -126,7 +126,7 @@ class AttemptRaceTest {
         // A backup replays the outputs of this run.
         assertThat(cluster.runRace(new HedgePolicy(5, () -> 0))).isInstanceOf(AttemptOutcome.Completed.class);
         AttemptRace race =
-                new AttemptRace(cluster, cluster.retries, new HedgePolicy(5, () -> 0).recordAttempt(0, 8), () -> 0);
+                new AttemptRace(cluster, cluster.retries, new HedgePolicy(5, () -> 0).recordAttempt(0), () -> 0);
         race.forceBackup(0);
         ZaffreException brokenLink = new ZaffreException(ErrorCode.WORKER_LOST, "no response");
 
@@ -190,10 +190,7 @@ class AttemptRaceTest {
         // A backup replays the outputs of this run.
         assertThat(cluster.runRace(new HedgePolicy(5, () -> 0))).isInstanceOf(AttemptOutcome.Completed.class);
         AttemptRace race = new AttemptRace(
-                cluster,
-                SimulatedCluster.createRetryBudget(),
-                new HedgePolicy(5, () -> 0).recordAttempt(0, 8),
-                () -> 0);
+                cluster, SimulatedCluster.createRetryBudget(), new HedgePolicy(5, () -> 0).recordAttempt(0), () -> 0);
         if (hasBackup) {
             race.forceBackup(0);
         }

@@ -12,7 +12,7 @@ class HedgePolicyTest {
         HedgePolicy policy = new HedgePolicy(5, () -> 0);
         int backupCount = 0;
         for (int attempt = 0; attempt < 1_000; attempt++) {
-            HedgePolicy.Shape shape = policy.recordAttempt(0, 8);
+            HedgePolicy.Shape shape = policy.recordAttempt(0);
             if (shape.hasBudget()) {
                 shape.chargeHedge();
                 backupCount++;
@@ -23,18 +23,18 @@ class HedgePolicyTest {
     }
 
     @Test
-    void anExhaustedBudgetRecoversWithinAMinuteWithoutQueries() {
+    void anExhaustedBudgetRecoversWithinTwoMinutesWithoutQueries() {
         AtomicLong nowNanos = new AtomicLong();
         HedgePolicy policy = new HedgePolicy(5, nowNanos::get);
-        HedgePolicy.Shape shape = policy.recordAttempt(0, 8);
+        HedgePolicy.Shape shape = policy.recordAttempt(0);
         long initialDelayNanos = shape.computeDelayNanos(0, 8);
         while (shape.hasBudget()) {
             shape.chargeHedge();
         }
         assertThat(shape.computeDelayNanos(0, 8)).isGreaterThan(7 * initialDelayNanos);
 
-        nowNanos.addAndGet(TimeUnit.MINUTES.toNanos(1));
+        nowNanos.addAndGet(TimeUnit.MINUTES.toNanos(2));
 
-        assertThat(policy.recordAttempt(0, 8).computeDelayNanos(0, 8)).isEqualTo(initialDelayNanos);
+        assertThat(policy.recordAttempt(0).computeDelayNanos(0, 8)).isEqualTo(initialDelayNanos);
     }
 }

@@ -139,7 +139,7 @@ final class SimulatedCluster implements AttemptRace.Cluster {
 
     /** Returns the outcome; null if the race would wait forever. */
     AttemptOutcome runRace(HedgePolicy policy) {
-        race = new AttemptRace(this, retries, policy.recordAttempt(0, workerCount), this::getNanos);
+        race = new AttemptRace(this, retries, policy.recordAttempt(0), this::getNanos);
         startAttempt(layout, Set.of());
         while (race.getOutcome() == null) {
             long timeoutNanos = nowNanos + Math.min(NEVER, race.getTimeoutNanos());
