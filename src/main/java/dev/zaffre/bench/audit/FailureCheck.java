@@ -6,6 +6,7 @@ import dev.zaffre.bench.history.Fault.Kind;
 import dev.zaffre.bench.history.Fault.Target;
 import dev.zaffre.bench.history.History;
 import dev.zaffre.bench.history.Interval;
+import dev.zaffre.bench.history.Protocol;
 import dev.zaffre.bench.history.QueryTrace;
 import dev.zaffre.bench.history.Request;
 import dev.zaffre.bench.history.Request.Failure;
@@ -75,12 +76,18 @@ record FailureCheck(History history) {
                 !wasSpooled(trace, request) && !isEarly && request.time().endMs() <= recoveredMs;
         boolean isOutage = hitsCoordinator || fault.target() == Target.OUTAGE;
         return switch (((Failure) request.response()).code()) {
-            case Failure.CONNECTION_FAILED -> hitsCoordinator && request.time().startMs() <= recoveredMs;
+            case Failure.CONNECTION_FAILED ->
+                hitsCoordinator && (request.time().startMs() <= recoveredMs || breaksStream(fault, trace));
             case "QUERY_NOT_FOUND" -> hitsCoordinator && fault.kind().endsProcess();
             case "DATA_UNAVAILABLE", "WORKER_LOST" -> canStopExecution && isOutage;
             case "LOOKUP_FAILED" -> canStopExecution && (isOutage || fault.target() == Target.SIMULATOR);
             default -> false;
         };
+    }
+
+    /** A Flight client reads the batches that it has buffered before it sees that its coordinator has crashed. */
+    private static boolean breaksStream(Fault fault, QueryTrace trace) {
+        return trace.protocol() == Protocol.FLIGHT && fault.kind().endsProcess() && fault.kind() != Kind.TERMINATE;
     }
 
     /** Earlier faults of the same outage count only for as long as the query of {@code trace} was open in them. */

@@ -152,6 +152,17 @@ class HistoryCheckerTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"FLIGHT, KILL, ", "FLIGHT, PAUSE, RECOVERY", "FLIGHT, TERMINATE, RECOVERY", "HTTP, KILL, RECOVERY"})
+    void onlyAStreamFailsLongAfterTheCrashOfItsCoordinator(
+            Protocol queryProtocol, Kind kind, @Nullable Guarantee expected) {
+        protocol = queryProtocol;
+        faults.add(new Fault(kind, Target.COORDINATOR, List.of(COORDINATOR), new Interval(500, 8000), null));
+        addQuery(createFetch(50_000, 50_001, new Failure(Failure.CONNECTION_FAILED, "")));
+
+        assertViolation(expected);
+    }
+
+    @ParameterizedTest
     @CsvSource({"HTTP, ", "FLIGHT, ADMISSION"})
     void aRejectedPageFailsOnlyAStream(Protocol queryProtocol, @Nullable Guarantee expected) {
         protocol = queryProtocol;
