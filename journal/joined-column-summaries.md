@@ -95,3 +95,7 @@ one subcategory.
 
 The coordinator was suspected too, because a full-size A3 sorts, samples and divides 18,400 files. With that many files of 1,000 rows on two workers, and a filter that
 keeps most products, the first page took 0.10 to 0.19 s in 20 warm runs, of which planning was 3 to 5 ms. Those answers were not checked.
+
+**The cost.** `benchmarks/slices.py --slices store --max-days 1` ran on `a0f03ee6` and `5c72835d` at the same time and on the same cores, once, with checked answers. A warm A3 over
+one day took 3.2 s before (3.1 to 3.9 in five rounds) and 4.3 s after (3.7 to 5.5), multiplied to the full size. D3, D4 and A2 were equal within their ranges. The likely cause is that the
+remaining blocks are now probed. A join index would save that, for 3 bytes of disk for each row and a pass over every key, and most of a large table is never warm.

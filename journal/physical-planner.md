@@ -142,3 +142,20 @@ A filter on a dimension's long strings runs in one of three places:
 | The fact rows are in hash buckets of the join key | Each worker tests the dimension rows that its own buckets match, once |
 | A selective filter, and each worker has at most twice as many fact rows as the dimension has rows | One scan of the dimension, whose matching keys are broadcast |
 | Otherwise | Each worker tests the rows that it matches, once, and the whole dimension when those reach a quarter |
+
+## The slices on `5c72835d`
+
+One run of five rounds, on four cores of a host whose load average was 50 to 100, with each query's answer checked. CPU seconds at full size:
+
+| D1 | D2 | D3 | D4 | A1 | A1 with `LIKE` | A2 | A3 | core ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.0019 | 0.117 | 3.1 | 0.009 | 49 | 39 | 47 | 35 | 0.099 |
+
+The earlier ratio was 0.057. Most of the difference is the host: beside `a0f03ee6` on the same cores, A2, D3 and D4 were equal, and only [A3](joined-column-summaries.md#before-the-first-query) was slower.
+
+## Why plain tables miss a ratio of 2
+
+A profile of one worker's share of six days (48M rows) found nothing to remove. A2 took 42 ns for each row, of which 48% probed the lookup cache of 20M profiles, mostly waiting for
+memory. Even that probe alone is 1,450 s for A2's 72 billion rows, or 4,100 of the 9,600 cores that the ratio allows, and A1 and the dashboards need about 5,000.
+
+A1 with `LIKE` took 0.4 to 2.3 s against 0.3 without it. Most of that is matching 12M names once on each worker. The slices multiply it by the days, so their 4,890 s is an upper bound.
