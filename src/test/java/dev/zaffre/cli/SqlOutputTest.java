@@ -61,8 +61,6 @@ class SqlOutputTest {
             assertThat(runSql("-e", "\\export " + directory.resolve(name) + "\ninvalid"))
                     .isOne();
         }
-        assertThat(runSql("-e", "rows; invalid", "--output=" + directory.resolve("new.json")))
-                .isOne();
 
         assertThat(directory.toFile().list()).containsExactly("result.json");
     }

@@ -18,13 +18,20 @@ public record Destination(OutputStream stream, OutputFormat format, boolean isFi
                 StandardStream.OUTPUT.isTerminal() ? new EscapingStream(stream) : stream, format, /* isFile= */ false);
     }
 
-    /** The file stays absent, or keeps its content, until {@link #commitOutput}. */
+    /** An existing file keeps its content until {@link #commitOutput}, and a new one is absent until its first result is complete. */
     public static Destination openFile(Path file, OutputFormat format) throws IOException {
         return new Destination(OutputFile.openStream(file), format, /* isFile= */ true);
     }
 
     public void commitOutput() throws IOException {
         if (stream instanceof OutputFile file) {
+            file.replaceFile();
+        }
+    }
+
+    /** Creates a new file, because it has no earlier content that a later failure should keep. */
+    void finishResult() throws IOException {
+        if (stream instanceof OutputFile file && file.isNew()) {
             file.replaceFile();
         }
     }

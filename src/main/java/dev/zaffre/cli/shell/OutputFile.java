@@ -19,11 +19,13 @@ final class OutputFile extends FilterOutputStream {
     private final Path file;
     private final Path temporaryFile;
     private final Set<PosixFilePermission> permissions;
+    private final boolean isNew;
     private boolean isReplaced;
 
     private OutputFile(Path file, Path temporaryFile) throws IOException {
         super(Files.newOutputStream(temporaryFile));
-        permissions = Files.getPosixFilePermissions(Files.exists(file) ? file : temporaryFile);
+        isNew = !Files.exists(file);
+        permissions = Files.getPosixFilePermissions(isNew ? temporaryFile : file);
         this.file = file;
         this.temporaryFile = temporaryFile;
     }
@@ -56,6 +58,10 @@ final class OutputFile extends FilterOutputStream {
             file = file.resolveSibling(Files.readSymbolicLink(file));
         }
         return file;
+    }
+
+    boolean isNew() {
+        return isNew;
     }
 
     /** Later writes are appended to the replaced file. */

@@ -112,6 +112,7 @@ public final class StatementRunner {
             writeOutput(printer::finishResult);
             writeOutput(() -> destination.stream()
                     .write(printer.formatFooter(reader.getReadRowCount()).getBytes(UTF_8)));
+            writeOutput(destination::finishResult);
             return reader.getReadRowCount();
         } finally {
             runningReader = null;

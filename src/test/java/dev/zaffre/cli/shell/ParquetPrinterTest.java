@@ -38,7 +38,6 @@ class ParquetPrinterTest {
                     SELECT n, nullif(n % 2 = 0, true) AS flag, (-n / 4.0)::DECIMAL(9, 2) AS price, n::NUMERIC / 3 AS ratio, 'ü' || n AS name,
                         DATE '2026-01-01' + n AS day, TIMESTAMP '2026-01-01 01:02:03.5' AS at, n * INTERVAL '1 hour' AS span, 0.5::REAL AS half
                     FROM generate_series(1, 100) AS n ORDER BY n""", destination);
-            destination.commitOutput();
 
             assertThatThrownBy(() -> runner.runStatement("SELECT 1", destination))
                     .hasMessageContaining("a file of its own");
