@@ -4,6 +4,7 @@ import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.EventClock;
 import dev.zaffre.common.Metrics;
+import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.SystemClock;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.retry.WorkerHealth;
@@ -104,6 +105,16 @@ public final class Membership {
                 .filter(worker -> !worker.isResponsive())
                 .map(WorkerSession::getId)
                 .collect(Collectors.toSet());
+    }
+
+    /** Records that {@code workerId} cannot reach the worker at {@code peerAddress}, if both have joined. */
+    public void recordBrokenLink(String workerId, NodeAddress peerAddress) {
+        WorkerSession worker = sessionsById.get(workerId);
+        if (worker != null) {
+            sessionsById.values().stream()
+                    .filter(peer -> peer.getAddress().equals(peerAddress))
+                    .forEach(worker::recordBrokenLink);
+        }
     }
 
     /** Returns whether any worker is connected and not suspected. */

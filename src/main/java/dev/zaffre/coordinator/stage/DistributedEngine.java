@@ -69,6 +69,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
         MemoryPressure memoryPressure = new MemoryPressure(clock::getNanos);
         WorkerHealth health = new WorkerHealth(clock);
         membership.trackHealth(health, workerId -> findRack(storage, workerId));
+        storage.getReplicaLocations().setBrokenLinkListener(membership::recordBrokenLink);
         services = new ExecutionServices(
                 clock,
                 storage.getReplicaLocations(),

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -65,6 +66,7 @@ public final class ReplicaLocations implements TablePins.Listener {
             new LostFiles(replicas::getPlacement, workers::containsKey, Ticker.systemTicker());
 
     private volatile Supplier<Set<String>> unresponsiveWorkerIds = Set::of;
+    private volatile BiConsumer<String, NodeAddress> brokenLinkListener = (_, _) -> {};
 
     /** Follows the tables of {@code pins}, which has none yet. */
     public ReplicaLocations(TablePins pins) {
@@ -172,6 +174,15 @@ public final class ReplicaLocations implements TablePins.Listener {
     /** Returns what the worker has last reported. It takes no lock. */
     public boolean hasDiskFailed(String workerId) {
         return failedDiskWorkerIds.contains(workerId);
+    }
+
+    /** Tells the failure detector that {@code workerId} cannot reach {@code peer}, so that other writes and queries avoid one of them. */
+    public void reportBrokenLink(String workerId, NodeAddress peer) {
+        brokenLinkListener.accept(workerId, peer);
+    }
+
+    public void setBrokenLinkListener(BiConsumer<String, NodeAddress> listener) {
+        brokenLinkListener = listener;
     }
 
     public void setFailureDetector(Supplier<Set<String>> detector) {

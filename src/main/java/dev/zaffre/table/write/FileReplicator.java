@@ -17,11 +17,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Copies new files from their writers to their other workers. Its methods block. Thread-safe. */
 record FileReplicator(ReplicaLocations locations, WorkerCalls workerCalls) {
+    /** The failure detector probes each until it works, and two show which end is cut off. */
+    private static final int MAX_REPORTED_LINK_COUNT = 3;
+
     /**
      * Returns {@code files}, whose only worker is their writer, once each is durable on its list of {@code placements}. Other
      * workers replace those that are absent, full or cut off from a writer.
@@ -84,6 +88,10 @@ record FileReplicator(ReplicaLocations locations, WorkerCalls workerCalls) {
             return receivers;
         }
         List<Worker> connected = listConnectedWorkers(writer, receivers);
+        receivers.stream()
+                .filter(Predicate.not(Set.copyOf(connected)::contains))
+                .limit(MAX_REPORTED_LINK_COUNT)
+                .forEach(worker -> locations.reportBrokenLink(worker.id(), writer));
         if (connected.size() < replicaCount) {
             throw new ZaffreException(
                     ErrorCode.WORKER_LOST,

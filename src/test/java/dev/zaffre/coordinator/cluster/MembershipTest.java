@@ -34,8 +34,9 @@ class MembershipTest {
             assertThat(sendJoin(original, coordinator)).succeedsWithin(TIMEOUT);
             List<WorkerSession> workers = membership.listWorkers();
 
-            workers.getFirst().recordBrokenLink(workers.getLast());
+            membership.recordBrokenLink("worker-0", original.getAddress());
 
+            assertThat(membership.listUnresponsiveWorkerIds()).containsExactly("worker-1");
             assertThat(sendJoin(duplicate, coordinator))
                     .failsWithin(TIMEOUT)
                     .withThrowableThat()
