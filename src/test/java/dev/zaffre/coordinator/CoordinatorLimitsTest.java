@@ -14,6 +14,7 @@ import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.QueryRows;
 import dev.zaffre.testing.TestCluster;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
@@ -134,7 +135,7 @@ class CoordinatorLimitsTest {
             for (int index = 0; index < 10; index++) {
                 Query query = client.submit(QueryRequest.of(sql));
                 queries.register(query::close);
-                assertThat(query.fetchStatus().state()).hasToString("RUNNING");
+                waitUntil("the query runs", () -> isRunning(query));
             }
             waitUntil("a subquery is being computed", () -> countThreadsIn("RegexReplaceKernel") > 0);
 
@@ -173,6 +174,14 @@ class CoordinatorLimitsTest {
 
     private static String repeatText(String format, int count, String separator) {
         return IntStream.range(0, count).mapToObj(format::formatted).collect(Collectors.joining(separator));
+    }
+
+    private static boolean isRunning(Query query) {
+        try {
+            return query.fetchStatus().state().toString().equals("RUNNING");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static long countThreadsWaitingIn(String packagePrefix) {
