@@ -96,6 +96,9 @@ thresholds of the first compiler, so no gain is that of one change.
 | `a0f03ee6`, one run | 14.6 s | 237 | 242 ms | 0 |
 | `d1e38cb9`, three runs | 3.9, 5.4 and 4.3 s | 0 | 88, 251 and 113 ms | 0 |
 
+**The builds' new clusters differ.** That of `a0f03ee6` started on tables that had just been imported, and the others on the same tables after their images and join indexes were deleted. A later start of `e8193135` on just imported tables, with 12 s of
+load, again **refused 225 dashboards, and the admitted ones had a p99 of 11.8 s.** Its cause was not found, so the table does not show that a new cluster is cured.
+
 The host withheld 269 CPU seconds during the second run, whose restart had a p99 of 603 ms over all 15 s. Two one-core workers with 12M products and an eighth of the dashboards:
 
 | build | new cluster: p99 of the first 10 s | restarted |

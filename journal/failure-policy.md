@@ -93,13 +93,30 @@ Three of nine workers, one rack, killed at 0, 1 and 12 s beside 24 aggregations:
 `benchmarks/worker-faults.py` with `--workers 6 --layout --append`, the `small` dataset, 30 dashboards a second and a tenth of the other clients. All processes shared four cores of a busy host with
 other tests. One run each, without an earlier build beside it; about 200 checked answers a run, none wrong, and no error:
 
-| fault | dashboards' worst 10 s p99 | slowest dashboard | slowest append |
+| fault | dashboards' worst 10 s p99 | slowest dashboard |
+| --- | --- | --- |
+| None, twice | 129 and 149 ms | 173 ms |
+| One worker pauses for 12 s | 127 ms | 566 ms |
+| One worker dies | 242 ms | 309 ms |
+| A rack of two dies over 12 s | 105 ms | 126 ms |
+| One worker gets SIGTERM | 144 ms | 159 ms |
+
+The script did not write the files of its appends, so they failed unnoticed; that table once listed their times. The same load on **plain tables** and five cores of a busy host, first without appends and then with 13 in each period. About
+165 answers of each period were checked, none was wrong, and no query failed:
+
+| fault | worst 10 s p99, ms | slowest dashboard, ms | slowest append, s |
 | --- | --- | --- | --- |
-| None, twice | 129 and 149 ms | 173 ms | 1.2 s |
-| One worker pauses for 12 s | 127 ms | 566 ms | 0.5 s |
-| One worker dies | 242 ms | 309 ms | 1.7 s |
-| A rack of two dies over 12 s | 105 ms | 126 ms | 0.7 s |
-| One worker gets SIGTERM | 144 ms | 159 ms | 0.5 s |
+| None | 54; 210 | 65; 313 | 0.5 |
+| One worker dies | 40; 259 | 53; 300 | 1.1 |
+| One worker pauses for 12 s | 66; 199 | 70; 218 | 1.6 |
+| A rack of two dies at once | 113; 132 | 156; 142 | 0.8 |
+| A rack of two dies over 12 s | 149; 170 | 221; 201 | 1.7 |
+| One worker gets SIGTERM, and exits after 1.5 and 0.9 s | 87; 94 | 90; 106 | 1.7 |
+
+The racks took 2.1 and 2.8 times the undisturbed p99 in the first series, above the target of 2; in the second, the host's noise exceeded every fault. Each series began with a period that is left out: its eight JVMs had no warm-up, and refused 223 and
+1,328 queries. With the whole `steady` load on `host` and a quiet machine of 32 cores, a pause raised the p99 from 40 to 59 ms (`e8193135`, one run, 82 right answers). The rack's period did not fit in that run.
+
+A write's own probes now report a broken link to the failure detector. Before, each statement of a transaction found the same cut-off worker again, and four took 15 s.
 
 A write now abandons its copy to a suspected receiver if another worker can store it. That run does not show that an append was copying when the pause began, and no test covers the case yet.
 

@@ -81,3 +81,7 @@ A refusal also followed the planning, which takes the coordinator's CPU from the
 
 **A wrong capacity.** The closed loop of `saturation` completed 551 dashboards a second beside its 180 analysts. At three times that, the same cluster completed 1,443 with an admitted p99 of 898 ms, and its median fell to 40 ms after 30 s.
 The benchmark now takes the capacity from an open loop.
+
+**The result on `host`** (`e8193135`, 16 cores for the nodes, one run, 125 right answers). The probe ran while the nodes were still compiling, and found only 1,043 a second. Of the 3,130 a second that followed for a minute, 1,929 were completed and none failed;
+the admitted ones had a median of 355 ms and a p99 of 1,421 ms. The coordinator used 4.8 cores. **So the target of 1 s is missed, at about 1.6 times the capacity, and three times is still not measured.** Whether the tail is the onset or the
+sum of the planner's and the workers' backlogs was not separated.
