@@ -82,7 +82,7 @@ public final class Coordinator implements Node {
         membership = new Membership(transport, configuration, metrics, storage::isDrained, storage::hasDiskFailed);
         storage.setFailureDetector(membership::listUnresponsiveWorkerIds);
         lookups = new LookupCatalog(transport, configuration);
-        lookupPrefetch = new LookupPrefetch(transport, configuration, membership);
+        lookupPrefetch = new LookupPrefetch(options, transport, membership);
         history = new HistoryStore(options.nodeId(), options.directory().resolve("history"), metrics);
         storage.setChangeListener(history::recordChange);
         SystemTables systemTables =

@@ -1,8 +1,8 @@
 package dev.zaffre.coordinator;
 
 import com.google.common.base.Suppliers;
-import dev.zaffre.common.Configuration;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.NodeOptions;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.coordinator.cluster.WorkerSession;
@@ -10,7 +10,6 @@ import dev.zaffre.coordinator.query.PreparedQuery;
 import dev.zaffre.coordinator.query.QueryEngine;
 import dev.zaffre.lookup.BarrierPrefetcher;
 import dev.zaffre.lookup.LookupService;
-import dev.zaffre.lookup.LookupSettings;
 import dev.zaffre.lookup.PeerTopology;
 import dev.zaffre.lookup.change.Submission;
 import dev.zaffre.transport.Connection;
@@ -18,22 +17,23 @@ import dev.zaffre.transport.Transport;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 
-/** Puts a {@link BarrierPrefetcher} before the planner, and relays barriers if coordinators do that. */
+/** Puts a {@link BarrierPrefetcher} before the planner, and relays the barriers of a large cluster. */
 final class LookupPrefetch implements AutoCloseable {
     private static final Duration ROOT_REFRESH_INTERVAL = Duration.ofSeconds(1);
 
     private final BarrierPrefetcher prefetcher;
-    private final @Nullable LookupService relay;
+    private final LookupService relay;
 
-    LookupPrefetch(Transport transport, Configuration configuration, Membership membership) {
-        List<NodeAddress> relays = configuration.get(LookupSettings.RELAYS);
-        relay = relays.isEmpty() ? null : LookupService.createRelay(transport, configuration);
+    LookupPrefetch(NodeOptions options, Transport transport, Membership membership) {
+        relay = LookupService.createRelay(transport, options.configuration());
         prefetcher = new BarrierPrefetcher(Suppliers.memoizeWithExpiration(
-                () -> relays.isEmpty()
-                        ? listConnections(membership)
-                        : relays.stream().map(transport::connect).toList(),
+                () -> PeerTopology.usesCoordinators(membership.listWorkers().size())
+                        ? listCoordinators(options, transport).stream()
+                                .map(transport::connect)
+                                .toList()
+                        : findRoot(membership).stream().toList(),
                 ROOT_REFRESH_INTERVAL));
     }
 
@@ -52,18 +52,17 @@ final class LookupPrefetch implements AutoCloseable {
 
     @Override
     public void close() {
-        if (relay != null) {
-            relay.close();
-        }
+        relay.close();
     }
 
-    private static List<Connection> listConnections(Membership membership) {
+    private static List<NodeAddress> listCoordinators(NodeOptions options, Transport transport) {
+        return options.coordinators().isEmpty() ? List.of(transport.getAddress()) : options.coordinators();
+    }
+
+    private static Optional<Connection> findRoot(Membership membership) {
         return membership.listWorkers().stream()
                 .filter(WorkerSession::isResponsive)
-                .sorted(Comparator.comparingLong(worker -> PeerTopology.computeRank(worker.getId())))
-                .limit(PeerTopology.getPrefetchingWorkerCount(
-                        membership.listWorkers().size()))
-                .map(WorkerSession::getConnection)
-                .toList();
+                .min(Comparator.comparingLong(worker -> PeerTopology.computeRank(worker.getId())))
+                .map(WorkerSession::getConnection);
     }
 }

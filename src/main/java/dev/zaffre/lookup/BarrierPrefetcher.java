@@ -16,7 +16,7 @@ import java.util.function.Supplier;
  * planning, admission and dispatch. A message that is lost or needless costs time only. Thread-safe.
  */
 public final class BarrierPrefetcher {
-    /** Coordinator to the workers that others follow. */
+    /** Coordinator to the nodes that the workers follow. */
     static final MessageType<Prefetch> PREFETCH_BARRIER = new MessageType<>("lookup.prefetch_barrier", Prefetch.class);
 
     record Prefetch(FeedId id, Submission submission) {}
@@ -28,7 +28,7 @@ public final class BarrierPrefetcher {
     private final Cache<Integer, List<FeedId>> feedsByApplication =
             CacheBuilder.newBuilder().maximumSize(MAX_APPLICATION_COUNT).build();
 
-    /** {@code connections} lead to the workers of {@link PeerTopology#getPrefetchingWorkerCount}. */
+    /** {@code connections} lead to the nodes that the workers follow. */
     public BarrierPrefetcher(Supplier<List<Connection>> connections) {
         this.connections = connections;
     }

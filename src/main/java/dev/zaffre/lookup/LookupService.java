@@ -44,6 +44,7 @@ public final class LookupService implements AutoCloseable {
     private final ScheduledThreadPoolExecutor feedExecutor = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("zaffre-lookup-changes").daemon().factory());
 
+    private volatile List<NodeAddress> coordinators = List.of();
     private volatile BooleanSupplier interactiveLoad = () -> false;
     private final ScheduledThreadPoolExecutor copyExecutor = new BackgroundExecutor(
             1, Thread.ofPlatform().name("zaffre-lookup-copy").daemon().factory(), this::hasInteractiveLoad);
@@ -59,7 +60,6 @@ public final class LookupService implements AutoCloseable {
     private final CopyServer copyServer;
     private final KeyDemand.History demandHistory = new KeyDemand.History();
     private final int maxOwnerCount;
-    private final List<NodeAddress> relays;
     private final Map<String, Duration> maxStalenessByTable;
     private final long taskWindowBytes;
 
@@ -126,7 +126,6 @@ public final class LookupService implements AutoCloseable {
         server = new OwnerServer(registry, owners, client, configuration, metrics, this::hasInteractiveLoad);
         copyServer = new CopyServer(registry, resources);
         maxOwnerCount = configuration.get(LookupSettings.OWNER_COUNT);
-        relays = configuration.get(LookupSettings.RELAYS);
         maxStalenessByTable = configuration.get(LookupSettings.MAX_STALENESS);
         taskWindowBytes = configuration.get(LookupSettings.TASK_WINDOW);
         metrics.registerGauge(
@@ -144,15 +143,20 @@ public final class LookupService implements AutoCloseable {
                 () -> shardQueues.stream().mapToLong(ShardQueue::getBulkLimit).sum());
     }
 
-    /** Returns a service for a coordinator among {@link LookupSettings#RELAYS}, which follows the store and runs no join. */
+    /** Returns a service for a coordinator, which relays the changes of the store and runs no join. */
     public static LookupService createRelay(Transport transport, Configuration configuration) {
         return new LookupService(
-                transport, configuration, new Metrics(), new MemoryPool(LookupSettings.RELAYS.key(), 0));
+                transport, configuration, new Metrics(), new MemoryPool(LookupSettings.BUFFER_LIMIT.key(), 0));
     }
 
     /** Returns the roles of the workers with {@code workerIds}, of which this one has {@code ownIndex}. */
     public PeerTopology createTopology(List<String> workerIds, List<NodeAddress> addresses, int ownIndex) {
-        return new PeerTopology(workerIds, addresses, ownIndex, maxOwnerCount, relays);
+        return new PeerTopology(workerIds, addresses, ownIndex, maxOwnerCount, coordinators);
+    }
+
+    /** Sets the coordinators of the topologies that are created later. */
+    public void setCoordinators(List<NodeAddress> addresses) {
+        coordinators = addresses;
     }
 
     public void setTopology(PeerTopology topology) {

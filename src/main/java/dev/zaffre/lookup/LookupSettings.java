@@ -37,17 +37,6 @@ public final class LookupSettings {
             64,
             _ -> 64);
 
-    /**
-     * A barrier then passes no third worker, which matters if workers have one busy core. It is off because coordinators then need access
-     * to the store, and each reads every changed row; journal/lookups-on-300-machines.md.
-     */
-    public static final Setting<List<NodeAddress>> RELAYS = new Setting<>(
-            "lookup.relays",
-            "RPC addresses of coordinators, comma-separated, that follow the store's changes and answer the workers' barriers."
-                    + " Give all nodes the same list. Default: workers do.",
-            text -> splitList(text).map(NodeAddress::parse).toList(),
-            _ -> List.of());
-
     public static final Setting<Duration> TIMEOUT = Setting.ofDuration(
             "lookup.timeout",
             "Time without an answer from the store, retries included, after which a worker gives up. Replicas then try"
@@ -87,7 +76,6 @@ public final class LookupSettings {
             REDIS_FILE,
             MAX_STALENESS,
             OWNER_COUNT,
-            RELAYS,
             TIMEOUT,
             HEDGE_DELAY,
             MAX_IN_FLIGHT_REQUESTS,

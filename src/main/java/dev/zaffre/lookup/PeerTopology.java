@@ -32,7 +32,7 @@ public final class PeerTopology {
     /** A parent sends its whole cache to each child, so its link limits this. */
     private static final int COPY_FAN_OUT = 3;
 
-    private final List<Optional<NodeAddress>> parents;
+    private final List<Optional<NodeAddress>> parents = new ArrayList<>();
     private final List<NodeAddress> owners;
     private final List<NodeAddress> copyAncestors = new ArrayList<>();
     private final int workerCount;
@@ -44,27 +44,25 @@ public final class PeerTopology {
 
     private final int[] successorIndexes = new int[SLOT_COUNT];
 
-    /** {@code relays}, if there are any, are the parents of all workers. */
     PeerTopology(
             List<String> workerIds,
             List<NodeAddress> addresses,
             int workerIndex,
             int maxOwnerCount,
-            List<NodeAddress> relays) {
+            List<NodeAddress> coordinators) {
         long[] hashes = workerIds.stream().mapToLong(PeerTopology::computeRank).toArray();
         List<Integer> ranking = IntStream.range(0, hashes.length)
                 .boxed()
                 .sorted(Comparator.comparingLong(index -> hashes[index]))
                 .toList();
         int rank = ranking.indexOf(workerIndex);
-        parents = relays.isEmpty()
-                ? chooseParents(ranking, hashes, workerIndex, addresses)
-                : relays.stream()
-                        .sorted(Comparator.comparingLong(
-                                relay -> Hashing.combine(Hashing.hashText(relay.toString()), hashes[workerIndex])))
-                        .limit(ROOT_COUNT)
-                        .map(Optional::of)
-                        .toList();
+        if (usesCoordinators(hashes.length)) {
+            coordinators.stream()
+                    .min(Comparator.comparingLong(
+                            address -> Hashing.combine(Hashing.hashText(address.toString()), hashes[workerIndex])))
+                    .ifPresent(address -> parents.add(Optional.of(address)));
+        }
+        parents.addAll(chooseParents(ranking, hashes, workerIndex, addresses));
         int firstOwnerRank = getFirstOwnerRank(hashes.length);
         int ownerCount = Math.min(
                 Math.min(maxOwnerCount, hashes.length), Math.max(MIN_OWNER_COUNT, hashes.length / WORKERS_PER_OWNER));
@@ -86,9 +84,12 @@ public final class PeerTopology {
         }
     }
 
-    /** Returns how many of the first workers by {@link #computeRank} start the barrier of a query when it is submitted. */
-    public static int getPrefetchingWorkerCount(int workerCount) {
-        return Math.max(1, getFirstOwnerRank(workerCount));
+    /**
+     * Returns whether workers prefer a coordinator for their barriers. Otherwise those would pass two busy workers, which remain the
+     * fallback for a coordinator that is lost, cannot reach the store or has an earlier release.
+     */
+    public static boolean usesCoordinators(int workerCount) {
+        return workerCount > MAX_FLAT_WORKER_COUNT;
     }
 
     /** The worker with the lowest result follows the store, and the others follow it. */

@@ -57,6 +57,7 @@ public final class Worker implements Node {
         host = new TaskHost(options, transport, queryPool, threadCount, metrics);
         host.setBurstEndListener(transport::flushBatches);
         services = createDataServices(options, transport, queryPool, metrics);
+        services.lookups().setCoordinators(options.coordinators());
         services.lookups().setInteractiveLoad(host::isBusyWithInteractiveWork);
 
         // The coordinator's detector goes first, because it knows whether moving a query is safe.

@@ -22,10 +22,16 @@ final class LookupWorkers implements AutoCloseable {
     private final FakeStore store;
     private final Map<String, String> settings;
     private final List<String> workerIds;
+    private final List<NodeAddress> coordinators;
     private final List<Member> members = new CopyOnWriteArrayList<>();
 
     /** Worker 0 and 1 follow the store, and the first {@code lookup.owner_count} own the keys. */
     LookupWorkers(FakeStore store, int workerCount, Map<String, String> settings) {
+        this(store, workerCount, settings, List.of());
+    }
+
+    LookupWorkers(FakeStore store, int workerCount, Map<String, String> settings, List<NodeAddress> coordinators) {
+        this.coordinators = coordinators;
         this.store = store;
         this.settings = settings;
         workerIds = IntStream.range(0, workerCount)
@@ -81,6 +87,7 @@ final class LookupWorkers implements AutoCloseable {
         Transport transport =
                 new Transport(TestNodes.createOptions(workerId, Map.of("transport.threads", "1")), new Metrics());
         LookupFixture fixture = new LookupFixture(store, settings, transport);
+        fixture.service.setCoordinators(coordinators);
         transport.start();
         return new Member(transport, fixture);
     }

@@ -140,20 +140,30 @@ class OwnerTest {
     }
 
     @Test
-    void onlyTheConfiguredRelayFollowsTheStore() {
-        try (LookupWorkers relay = new LookupWorkers(store, 1, Map.of());
-                LookupWorkers workers = new LookupWorkers(
-                        store, 3, Map.of("lookup.relays", relay.getAddress(0).toString()))) {
-            workers.getWorker(0).runJoin(KEYS);
+    void aLargeClusterAsksACoordinatorForBarriersAndSurvivesItsLoss() {
+        try (LookupWorkers coordinator = new LookupWorkers(store, 1, Map.of());
+                LookupWorkers workers = new LookupWorkers(store, 33, Map.of(), List.of(coordinator.getAddress(0)))) {
+            LookupFixture worker = workers.getWorker(32);
+            worker.runJoin(KEYS);
             store.isPresent = key -> !key.equals(7L);
             store.changeLog.appendKey(7L);
-
-            assertThat(workers.getWorker(0).runJoin(KEYS))
+            assertThat(worker.runJoin(KEYS))
                     .filteredOn(row -> row.get(1) == null)
-                    .containsExactly(Arrays.asList(7L, null));
-            assertThat(store.subscriberIds).hasSize(store.getShardCount());
-            assertThat(relay.getWorker(0).readCounter("zaffre_lookup_changed_keys_total"))
+                    .hasSize(1);
+            assertThat(coordinator.getWorker(0).readCounter("zaffre_lookup_changed_keys_total"))
                     .isPositive();
+            // Each of the three levels of workers needs a position at its own parents.
+            IntStream.range(0, 3).forEach(_ -> awaitPolls());
+            store.requests.clear();
+
+            coordinator.disconnectWorker(0);
+            store.isPresent = key -> !key.equals(7L) && !key.equals(8L);
+            store.changeLog.appendKey(8L);
+
+            assertThat(worker.runJoin(KEYS))
+                    .filteredOn(row -> row.get(1) == null)
+                    .hasSize(2);
+            assertThat(store.listRequestedKeys()).isSubsetOf(8L);
         }
     }
 
