@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -118,7 +119,7 @@ public final class LookupService implements AutoCloseable {
                 new FeedServices(
                         source,
                         connections,
-                        () -> owners.getTopology().listParents(),
+                        this::listParents,
                         feedExecutor,
                         new MemoryPool(LookupSettings.BUFFER_LIMIT.key(), bufferPool.getLimit()).createContext(),
                         configuration.get(LookupSettings.TIMEOUT),
@@ -237,6 +238,14 @@ public final class LookupService implements AutoCloseable {
                 RelayLog.GET_CHANGES,
                 (_, request, _) ->
                         registry.openFeed(request.id()).relayChanges(request).thenApply(Response::of));
+    }
+
+    /** A worker learns its peers from its first task. Until then, it must not cost the store another copy of each changed row. */
+    private List<Optional<NodeAddress>> listParents() {
+        PeerTopology topology = owners.getTopology();
+        return topology.equals(PeerTopology.ALONE) && !coordinators.isEmpty()
+                ? List.of(Optional.of(coordinators.getFirst()), Optional.empty())
+                : topology.listParents();
     }
 
     private boolean hasInteractiveLoad() {
