@@ -1,5 +1,7 @@
 # Copying lookup caches between workers
 
+[Lookups on 300 workers](lookups-on-300-machines.md) has since replaced the tree, the barriers and the owner count of this entry.
+
 ## Problem
 
 On 30 one-core machines with 240M sales a day and 20M live profiles, D3's median was 2.3 s. After eight minutes, each worker had missed 8M keys and still missed 2 to 4% of its rows,

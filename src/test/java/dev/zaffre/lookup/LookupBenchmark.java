@@ -55,7 +55,7 @@ public final class LookupBenchmark {
     private static final int BURST_HIT_COUNT = 5_000;
 
     /** The share of a worker with 4 GB. */
-    private static final long CACHE_BYTES = Long.getLong("cacheMegabytes", 245) << 20;
+    private static final long CACHE_BYTES = Long.getLong("cacheMegabytes", 348) << 20;
 
     /** If set, the join keeps only the rows whose first column, the segment, has this value. */
     private static final String SEGMENT = System.getProperty("segment");
@@ -193,7 +193,11 @@ public final class LookupBenchmark {
 
     private LookupService createService() {
         metrics = new Metrics();
-        return new LookupService(transport, configuration, metrics, new MemoryPool("worker.cache_limit", CACHE_BYTES));
+        return new LookupService(
+                LookupSources.createSource(transport, configuration),
+                configuration,
+                metrics,
+                new MemoryPool("worker.cache_limit", CACHE_BYTES));
     }
 
     private void fillKeys(Buffer keys, IntUnaryOperator getRank) {
