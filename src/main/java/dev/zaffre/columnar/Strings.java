@@ -131,6 +131,10 @@ public final class Strings {
     /** Returns the offset of the first byte that belongs to no valid UTF-8 sequence, or -1. */
     static int findInvalidUtf8(long address, int length) {
         int offset = 0;
+        // Unlike in the next loop, no load depends on the one before.
+        while (offset < length && (NativeMemory.getLong(address + offset) & NON_ASCII_BITS) == 0) {
+            offset += Long.BYTES;
+        }
         while (offset < length) {
             int asciiCount = Long.numberOfTrailingZeros(NativeMemory.getLong(address + offset) & NON_ASCII_BITS) / 8;
             int byteCount = asciiCount > 0 ? asciiCount : getSequenceLength(address + offset, length - offset);

@@ -13,7 +13,7 @@ abstract class NullSkippingAccumulator implements Accumulator {
     private static final int HEAP_BYTES = 400;
 
     final int argumentIndex;
-    private final ScratchVector selectedValues;
+    final ScratchVector selectedValues;
 
     NullSkippingAccumulator(int argumentIndex, Type argumentType, MemoryContext memory) {
         memory.reserveHeap(HEAP_BYTES);

@@ -59,11 +59,9 @@ final class SelectingAccumulator extends NullSkippingAccumulator {
             return;
         }
         LongBounds bounds = LongBounds.compute(argument.values(), batch.rowCount());
-        addLong(
-                replacingSign < 0 ? bounds.minimum() : bounds.maximum(),
-                groups[0],
-                state.field(),
-                replacingSign < 0 ? -1 : 0);
+        Buffer extreme = selectedValues.prepareValues(1);
+        extreme.setLong(0, replacingSign < 0 ? bounds.minimum() : bounds.maximum());
+        addValues(new Vector(argument.type(), extreme, null, null), 1, groups, stringPages);
     }
 
     @Override
@@ -107,18 +105,18 @@ final class SelectingAccumulator extends NullSkippingAccumulator {
         }
     }
 
+    /** Keeps the value that is largest after XOR with {@code inversion}. Calling a method for each row took 1.7 times as long. */
     private static void addLongs(Buffer values, int count, long[] groups, ValueField field, long inversion) {
+        int offset = field.offset();
+        int presenceOffset = field.presenceOffset();
         for (int row = 0; row < count; row++) {
-            addLong(values.getLong(row), groups[row], field, inversion);
-        }
-    }
-
-    /** Keeps the value that is largest after XOR with {@code inversion}. */
-    private static void addLong(long value, long group, ValueField field, long inversion) {
-        if (!field.isPresent(group)
-                || (value ^ inversion) > (NativeMemory.getLong(group + field.offset()) ^ inversion)) {
-            NativeMemory.setLong(group + field.offset(), value);
-            field.setPresent(group);
+            long group = groups[row];
+            long value = values.getLong(row);
+            if (NativeMemory.getByte(group + presenceOffset) == 0
+                    || (value ^ inversion) > (NativeMemory.getLong(group + offset) ^ inversion)) {
+                NativeMemory.setLong(group + offset, value);
+                NativeMemory.setByte(group + presenceOffset, (byte) 1);
+            }
         }
     }
 }
