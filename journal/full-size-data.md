@@ -81,3 +81,13 @@ real rows, and `bench` checks the answers on it. The oracle reads no file: it ev
 of a query's dates. For each date that takes about 15 CPU seconds for D3 and D4, 45 to 120 for D1, D2, A3 and an export, 200 for
 A2 and 440 for A1 (one run each, on a busy 32-core machine). So save the report of a large run, and give `bench check-report` a
 large machine.
+
+## The miniature with and without the layout
+
+`benchmarks/miniature.sh DIRECTORY plain|layout 41 --dashboard-rate 10 --client-scale 0.125` on `5c72835d`, one run each. All nodes and the clients shared four cores of a busy host,
+so the rates are an eighth, and the latencies compare only with each other. The plain cluster was still working off its start when the measurement began.
+
+| design | dashboard p50 / p99, ms | analysts' first page p50 / p99, ms | workers' cores | refusals in the warm-up | answers checked; wrong |
+| --- | --- | --- | --- | --- | --- |
+| Plain | 166 / 1,530 | 527 / 33,693 | 2.6 | 181 | 58; 0 |
+| `layout.sql`, which took 92 s and added 109 MB of views to 3.1 GB | 65 / 163 | 67 / 242 | 1.5 | 0 | 65; 0 |
