@@ -30,3 +30,23 @@ passes over a string column, from its packed lengths to Arrow's offsets; decodin
 
 One connection carries 2.2 GB/s at 25M rows/s, and its event loop spends three quarters of its time in `writev`. A Flight client's own event loop took more CPU than the server's, for
 reading and for reassembling frames of 16 KB, so it is the likely limit of a stream.
+
+## With checked results, and fewer passes
+
+`bench export --rows 50000000 --runs 3` on `a0f03ee6`: 16 otherwise idle EPYC cores for the servers, and 12 others for the client. Each kind began with one untimed export, whose values equaled the
+oracle's. The timed ones check only row counts.
+
+| client | M rows/s | target | CPU s of the workers; of the coordinator |
+| --- | --- | --- | --- |
+| One page at a time, as the cluster's first queries, so with cold caches | 18.9 | 30 | 21.3; 7.4 |
+| Four parallel fetches | 39.3 | 60 | 8.9; 6.2 |
+| One Flight SQL stream, with Arrow's Java client | 16.2 | 25 | 10.1; 6.2 |
+
+On three Xeon cores, the process of the Flight client took 290 to 340 CPU ns a row with its JIT compiler, and the coordinator 130 to 155. Batches of 2,048, 8,192 and 65,536 rows were within 5% of the default.
+
+The profile of E1 there, as shares of all nodes' samples: frames on the workers 18%, the coordinator's decoding 11%, the row hashes 10%, lookups 11%, the scan with its join 14%, `writev` to the client 8%,
+and Arrow's buffers 6%. No kernel has over 6%.
+
+Three kernels were then changed: integers are packed in pairs, or in eights up to 8 bits (5.4% of the samples before); Arrow's string offsets and bytes are written in one pass (about 4%); and the checks of
+codes and of ASCII text can vectorize (1.3%). **Their gain was not isolated, and the rates above were not measured again.** It is at most those 11%, so the targets remain missed. Decoding straight
+into Arrow's buffers would save an estimated 6% more. Dictionary-encoded Arrow columns would remove a fifth of the bytes, but change every client's schema.

@@ -87,3 +87,31 @@ Milliseconds, as median (range). "Warm" is the median of the second to sixth ins
 | `Q20` | 433 (420–438) | 215 (211–220) | 50 (44–55) | 58 (54–60) | 202 |
 | `Q21` | 1,060 (1,060–1,087) | 1,181 (1,147–1,529) | 374 (368–380) | 428 (422–462) | 984 |
 | `Q22` | 324 (324–368) | 343 (313–368) | 85 (84–96) | 99 (99–100) | 117 |
+
+## Against `64e145e1`
+
+The 55 retail queries ran on the last 110 days of `host`, which are 30M sales, with two workers of 5 GB for each build. The clusters answered each instance in turn on the same three cores
+of a busy Xeon. Ranges longer than a week were cut to 8 days. A figure is the median ratio of the elapsed times, of at least five instances. The geometric mean of one whole pass was 0.69; much of that
+comes from a few queries for which `64e145e1` broadcasts the sales. The first answers of up to 2,000 rows were compared between the builds. Seven differ, all with a quotient or a `date_trunc` of a date, whose types have changed.
+
+| cause | query | before | after | fix |
+| --- | --- | --- | --- | --- |
+| The count of distinct products became accurate, so 30 days had fewer than two sales for each. The join then probed a shared image of all sales | `exists_sale`, 30 days | 55, 5.4 | 1.12 | Duplicates are counted in the whole table |
+| The first fix applied only if the image would be shared; otherwise the join was partitioned | `exists_sale`, 20 days; then 15 days | 14 | 0.85 | The condition was removed |
+| The casts' loops ran three times slower on one worker, probably before their final compilation | `decimal_38` | 1.9 to 2.3 | 0.72 | Simpler loops, and one for the extremes of 128-bit values |
+| Extracting a method from the loop of `min` and `max`, as part of this work | `table_overview`; `five_columns` | 1.7; 1.4 | 1.02, 0.89; 1.03 | Restored |
+| Validating UTF-8 had one dependent load for each word | `long_lengths` | 1.14, 1.06 | 0.58 | A first loop over ASCII words |
+
+Of the six queries that an earlier run had found over 10% slower, D3 (0.79 to 0.91), `calendar_month` (0.97, 1.04) and `string_key` (0.89 to 1.01) are not. These are, or may be:
+
+| query | every warm measurement | cause |
+| --- | --- | --- |
+| `correlated_mean` | 1.28, 1.24, 1.26, 1.24 | The average is now a `NUMERIC`: its arithmetic took 97 ms against 35 |
+| `text_search` | 1.01, 1.14, 1.07, 1.36 | Unknown. Its column exceeds the cache, and LZ4 has 23% of the samples against 17% |
+| `long_sort` | 1.21, 1.11, 1.12 | Unknown; it reads the same column |
+| `one_sku` | 1.36, 1.17, 1.03 | Unknown |
+| `profile_groups` | 1.09, 1.44, 1.19 | Unknown; the CPU's ratios were 1.05, 1.44 and 0.98 |
+| `top_wide_rows` | 1.05, 1.12, 1.05 | Probably noise |
+| `self_join` | 0.27, 1.15, 0.20 | Unknown; the new build's time varied tenfold |
+
+In the first minute of a JVM, the same queries measured up to 2.6, so this method resolves 10% only for the short ones.
