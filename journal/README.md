@@ -55,6 +55,8 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Invalidating lookup rows by key, and owners of keys](lookup-invalidation.md)
 - [Starting a query's barrier at its submission](lookup-barrier-from-submission.md)
 - [Copying lookup caches between workers](lookup-cache-copies.md)
+- [Lookups on 300 one-core workers](lookups-on-300-machines.md)
+- [`steady` with live profiles on one host](live-lookups-on-one-host.md)
 - [Lookups from 1,000 workers, and a second store](lookup-scale.md)
 - [Slow and throttling lookup stores](slow-and-throttling-stores.md)
 - [Change tracking in Redis](redis-change-tracking.md)
