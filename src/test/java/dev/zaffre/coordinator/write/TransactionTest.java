@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** What differs from PostgreSQL, which makes the second writer wait, and what a client cannot see. */
@@ -92,6 +93,24 @@ final class TransactionTest {
         assertFailure(CONFLICT, first, "COMMIT");
 
         assertThat(fetchLong(first, "SELECT sum(amount) FROM t")).isEqualTo(expectedSum);
+    }
+
+    @Test
+    @ExpectedToFail("The commit validates the rename again, and reports that error")
+    void aTableRenameConflictsWithAConcurrentMaterializedView() throws SQLException {
+        execute(first, "BEGIN; ALTER TABLE t RENAME TO other");
+        execute(second, "CREATE MATERIALIZED VIEW totals AS SELECT id, sum(amount) FROM t GROUP BY id");
+
+        assertFailure(CONFLICT, first, "COMMIT");
+    }
+
+    @Test
+    @ExpectedToFail("The commit binds the definition again, and reports that error")
+    void aMaterializedViewConflictsWithAConcurrentColumnRename() throws SQLException {
+        execute(first, "BEGIN; CREATE MATERIALIZED VIEW totals AS SELECT id, sum(amount) FROM t GROUP BY id");
+        execute(second, "ALTER TABLE t RENAME id TO code");
+
+        assertFailure(CONFLICT, first, "COMMIT");
     }
 
     @ParameterizedTest
