@@ -115,3 +115,5 @@ Of the six queries that an earlier run had found over 10% slower, D3 (0.79 to 0.
 | `self_join` | 0.27, 1.15, 0.20 | Unknown; the new build's time varied tenfold |
 
 In the first minute of a JVM, the same queries measured up to 2.6, so this method resolves 10% only for the short ones.
+
+One instance of each of the seven queries whose answers differ from those of `64e145e1` was compared with DuckDB's on `small`. All rows agree to nine digits.
