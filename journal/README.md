@@ -146,6 +146,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Generating and checking parts of 60 TB](full-size-data.md)
 - [Benchmarks of the first release](first-release-benchmarks.md)
 - [Benchmarks from `72eaf68` to `5e1c24bd`](earlier-benchmarks.md)
+- [The comparison with tuned DuckDB](tuned-peers.md)
 - [77 queries before and after segments](query-regressions.md)
 - [Cost of the fixes](cost-of-the-fixes.md)
 - [The changes of two releases in detail](changes-in-detail.md)
