@@ -80,6 +80,29 @@ returns their pages to the kernel while it holds the arena's lock.
 The pool now releases the pages of an expired block itself, without a lock. In a test program whose pool frees 700 MB of blocks of 32 to 256 KB, the slowest concurrent allocation took 93, 81 and 79 ms before,
 and 6.8, 4.0 and 3.6 ms after, in alternating runs. The gain in `steady` was not measured by itself. The same profile showed a second cause, waits for the write lock of the lookup cache while it is being filled.
 
+## The result
+
+`benchmarks/peers/dashboards.py --set=worker.aggregate_cache=off` ran alternately on both builds, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores. Each run starts a new cluster on `host` with plain tables,
+warms it up with 12 s of a closed loop, and runs `steady` for 30 s after 30 s, then at 1,000 dashboards a second for 15 s after 15 s, and then a closed loop of 64 clients for 6 s. The cells list the three runs.
+
+| measure | `2b452789` | `64e145e1` | target |
+| --- | --- | --- | --- |
+| Dashboard p50, ms | 13.6, 14.7, 12.7 | 19.4, 16.8, 15.7 | |
+| Dashboard p99, ms | 29.5, 30.0, 24.1 | 68, 45, 40 | 20: missed |
+| Analyst first page p99, s | 0.25, 0.38, 0.19 | 0.23, 0.20, 0.20 | |
+| At 1,000/s: dashboard p50, ms | 23, 28, 33 | 43, 32, 1,699 | |
+| At 1,000/s: dashboard p99, ms | 83, 106, 108 | 134, 116, 6,698 | 40: missed |
+| At 1,000/s: analyst first page p99, s | 0.8, 3.0, 3.6 | 1.4, 1.7, 4.5 | |
+| Closed loop, dashboards/s | 2,036, 2,025, 1,805 | 2,203, 2,190, 2,165 | |
+| Closed loop, CPU ms a dashboard, with the clients | 7.8, 7.9, 8.7 | 7.0, 7.3, 7.3 | |
+
+No query was refused or failed. All 631 checked answers of each build were right. The virtual cores waited 32 s for their host in the first run of `64e145e1`, 13 s in the third of `2b452789`, and at most 5 s in the others.
+**The closed loop is 8% slower than on `64e145e1`** at the median.
+Its cause was not isolated; lookups now wait for a barrier, and a plan takes 0.9 ms instead of 0.6 to 0.7.
+
+The roofline above puts the last tile of overlapping bursts at 21 ms, so 24 to 30 ms is within half of it. At 1,000/s the execution threads alone run 10 of the 16 cores, and the closed loop shows that the dashboards need half of the machine,
+beside about a third for the other classes. That p99 is queueing, and needs less CPU for each query.
+
 ## Other queries
 
 The 55 retail queries of `benchmarks/queries` ran alternately on this work and on `64e145e1`, on 30M sales, with two workers each and the same four cores of a busy machine. The median
