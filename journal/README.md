@@ -169,4 +169,5 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Audit figures of the first release](first-release-audit.md)
 - [Fault audit of views, layouts and lookup caches](fault-audit-of-views-and-lookups.md)
 - [Runs of the fault audit with views and live profiles](audit-runs.md)
+- [The audit of transactions, views, syncs, profiles, grants and durable results](feature-audit.md)
 - [Layouts under power loss](layouts-under-power-loss.md)
