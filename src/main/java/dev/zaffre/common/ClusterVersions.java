@@ -11,8 +11,11 @@ public record ClusterVersions(int oldest, int newest) {
     /** The version of a catalog that records none. */
     public static final int FIRST = 10;
 
+    /** The version after {@link #FIRST}. {@code docs/deployment.md} lists what waits for it. */
+    public static final int SECOND = 11;
+
     /** The versions in which this build can take part. */
-    public static final ClusterVersions SUPPORTED = new ClusterVersions(10, 10);
+    public static final ClusterVersions SUPPORTED = new ClusterVersions(FIRST, SECOND);
 
     public boolean contains(int version) {
         return version >= oldest && version <= newest;
