@@ -15,6 +15,9 @@ public record PlainView(String owner, String queryText, List<ViewColumn> columns
     /** {@code sourceName} is the name that the query gives the column. */
     public record ViewColumn(String name, String sourceName, Type type) {}
 
+    /** Stands for a view whose definition has no live copy. It has no rows to read, and administrators can drop it. */
+    public static final PlainView UNAVAILABLE = new PlainView("anonymous", "", List.of(), Map.of());
+
     private static final String VERSION = "view";
 
     /** Returns whether {@code table} is a result of {@link #createSchema}. */
@@ -26,7 +29,10 @@ public record PlainView(String owner, String queryText, List<ViewColumn> columns
         List<TableSchema.TableColumn> tableColumns = columns.stream()
                 .map(column -> new TableSchema.TableColumn(column.name(), column.type(), 0, 0, null, null))
                 .toList();
-        return new TableSchema(key, VERSION, tableColumns, 0, null);
+        String failure = equals(UNAVAILABLE)
+                ? "No running node has the definition of view " + RelationName.formatKey(key)
+                : null;
+        return new TableSchema(key, VERSION, tableColumns, 0, null, failure);
     }
 
     public boolean readsRelation(String key) {

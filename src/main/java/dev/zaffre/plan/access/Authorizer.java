@@ -1,8 +1,11 @@
 package dev.zaffre.plan.access;
 
+import com.google.common.collect.Collections2;
+import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.ViewDefinition;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -118,6 +121,13 @@ public final class Authorizer {
                 throw createDenial(privilege, object, name);
             }
         }
+    }
+
+    /** Requires SELECT on the columns that {@code view} reads. */
+    public void requireColumns(ViewDefinition view) {
+        view.getColumnsByTable()
+                .forEach((key, columns) -> requireColumnPrivilege(
+                        Privilege.SELECT, Securable.ofRelation(key), Collections2.transform(columns, Column::name)));
     }
 
     public void requireOwnership(Securable object) {

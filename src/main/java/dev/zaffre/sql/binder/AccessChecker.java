@@ -1,6 +1,5 @@
 package dev.zaffre.sql.binder;
 
-import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.access.Authorizer;
 import dev.zaffre.plan.access.Privilege;
@@ -52,11 +51,6 @@ final class AccessChecker {
 
     /** A materialized view is always current, so its owner must still be allowed to read its tables. */
     void requireSources(MaterializedView view) {
-        view.definition()
-                .getColumnsByTable()
-                .forEach((table, read) -> authorizer.requireColumnPrivilege(
-                        Privilege.SELECT,
-                        Securable.ofRelation(table),
-                        read.stream().map(Column::name).toList()));
+        authorizer.requireColumns(view.definition());
     }
 }

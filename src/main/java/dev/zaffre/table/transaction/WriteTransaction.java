@@ -325,7 +325,8 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
                 result = result.applyOperation(operation);
             }
         } catch (ZaffreException e) {
-            throw e.getCode() == ErrorCode.INVALID_SQL || e.getCode() == ErrorCode.INVALID_REQUEST
+            throw Set.of(ErrorCode.INVALID_SQL, ErrorCode.INVALID_REQUEST, ErrorCode.UNSUPPORTED)
+                            .contains(e.getCode())
                     ? new ZaffreException(
                             ErrorCode.WRITE_CONFLICT,
                             "A concurrent change has invalidated an earlier statement of the transaction: "

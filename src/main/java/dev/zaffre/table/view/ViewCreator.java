@@ -1,32 +1,44 @@
 package dev.zaffre.table.view;
 
-import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.ZaffreException;
-import dev.zaffre.plan.ViewDefinition;
+import dev.zaffre.plan.access.Authorizer;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.table.transaction.CatalogState;
 import dev.zaffre.table.transaction.CatalogUpdate;
 import dev.zaffre.table.transaction.Definitions;
 import dev.zaffre.table.transaction.EntryKind;
 import dev.zaffre.table.transaction.Operation;
+import dev.zaffre.table.transaction.RelationIdentities;
 import dev.zaffre.table.transaction.TableEntry;
 import dev.zaffre.table.write.StateWriter;
 import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one CREATE MATERIALIZED VIEW. It commits a view that covers nothing, which the {@link ViewUpdater} completes. */
 public final class ViewCreator implements Operation {
     private final WritePlan.ViewCreation creation;
+    private final RelationIdentities sources;
     private final String owner;
+    private final Function<TableSet, Authorizer> createAuthorizer;
     private final StateWriter writer;
     private final StoredView view;
     private final long viewId = ThreadLocalRandom.current().nextLong();
     private @Nullable Manifest states;
 
-    public ViewCreator(WritePlan.ViewCreation creation, String owner, StateWriter writer) {
+    /** {@code creation} was bound in {@code planned}. {@code createAuthorizer} returns the privileges of {@code owner}. */
+    public ViewCreator(
+            WritePlan.ViewCreation creation,
+            CatalogState planned,
+            String owner,
+            Function<TableSet, Authorizer> createAuthorizer,
+            StateWriter writer) {
+        sources = RelationIdentities.read(
+                planned, creation.definition().getColumnsByTable().keySet());
+        this.createAuthorizer = createAuthorizer;
         this.creation = creation;
         this.owner = owner;
         this.writer = writer;
@@ -48,22 +60,13 @@ public final class ViewCreator implements Operation {
     public void applyTo(TableSet base, CatalogUpdate update) throws IOException {
         String name = creation.viewName();
         if (new Definitions(update).reserveKey(name, creation.ifNotExists())) {
-            requireSources(base, creation.definition());
+            sources.requireSame(base.getState(), update);
+            // The commit reads the latest rows, and its errors can quote them.
+            createAuthorizer.apply(base).requireColumns(creation.definition());
             if (states == null) {
                 states = ViewLayout.createTable(name, view, TableProperties.NONE.withOwner(owner), base, writer);
             }
             update.createView(name, viewId, states, view);
-        }
-    }
-
-    private static void requireSources(TableSet base, ViewDefinition definition) {
-        for (String tableName : definition.getColumnsByTable().keySet()) {
-            if (base.getState().findEntry(EntryKind.TABLE, tableName) == null
-                    || base.getState().isView(tableName)) {
-                throw new ZaffreException(
-                        ErrorCode.WRITE_CONFLICT,
-                        "Table " + tableName + " was dropped while the view was created, which had no effect");
-            }
         }
     }
 }

@@ -1,10 +1,8 @@
 package dev.zaffre.table.write;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.plan.RelationName;
 import dev.zaffre.sql.write.AccessChange;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.transaction.AccessUpdater;
@@ -12,12 +10,10 @@ import dev.zaffre.table.transaction.CatalogState;
 import dev.zaffre.table.transaction.Definitions;
 import dev.zaffre.table.transaction.EntryKind;
 import dev.zaffre.table.transaction.Operation;
+import dev.zaffre.table.transaction.RelationIdentities;
 import dev.zaffre.table.transaction.SchemaEntry;
-import dev.zaffre.table.transaction.TableEntry;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 
 /** Creates the operations of the statements that store no file. */
 final class DefinitionOperations {
@@ -42,7 +38,7 @@ final class DefinitionOperations {
                 };
             case WritePlan.PlainViewCreation creation -> {
                 List<String> sourceKeys = creation.view().keysByName().values().stream()
-                        .filter(key -> findIdentity(planned, key).isPresent())
+                        .filter(key -> Definitions.findRelationKey(planned, key).isPresent())
                         .toList();
                 yield requireSameRelations(
                         planned,
@@ -68,22 +64,11 @@ final class DefinitionOperations {
     }
 
     private static Operation requireSameRelations(CatalogState planned, Iterable<String> keys, Operation operation) {
-        Map<String, Optional<Object>> identitiesByKey = Maps.toMap(keys, key -> findIdentity(planned, key));
+        RelationIdentities identities = RelationIdentities.read(planned, keys);
         return (tables, update) -> {
-            identitiesByKey.forEach((key, identity) -> {
-                if (!identity.equals(findIdentity(tables.getState(), key))) {
-                    throw createConflict("Table or view " + RelationName.formatKey(key));
-                }
-            });
+            identities.requireSame(tables.getState(), update);
             operation.applyTo(tables, update);
         };
-    }
-
-    private static Optional<Object> findIdentity(CatalogState state, String key) {
-        return Optional.ofNullable(state.findEntry(EntryKind.TABLE, key))
-                .<Object>map(TableEntry::id)
-                .or(() -> Optional.ofNullable(state.findEntry(EntryKind.VIEW, key))
-                        .map(view -> List.of(view.owner(), view.queryText())));
     }
 
     private static ZaffreException createConflict(String subject) {

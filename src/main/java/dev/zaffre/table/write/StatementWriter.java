@@ -201,7 +201,11 @@ public final class StatementWriter {
                     // Its size is known only at the commit, and counts from then on.
                     context.getStorageQuota().requireSpace(tables.getTables(), context.getUserName(), 1);
                     ViewCreator creator = new ViewCreator(
-                            creation, context.getUserName(), new StateWriter(context.getJob(), services));
+                            creation,
+                            tables.getTables().getState(),
+                            context.getUserName(),
+                            latest -> services.owners().createAuthorizer(context.getUserName(), latest),
+                            new StateWriter(context.getJob(), services));
                     yield new PreparedWrite(
                             creator,
                             creation.definition().getFactTableName(),

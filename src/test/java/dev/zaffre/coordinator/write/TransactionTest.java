@@ -33,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** What differs from PostgreSQL, which makes the second writer wait, and what a client cannot see. */
@@ -84,6 +83,7 @@ final class TransactionTest {
             ALTER TABLE t RENAME id TO code                     | INSERT INTO t VALUES (1, 7)                   | 87
             DELETE FROM t; CREATE VIEW reader AS SELECT id FROM list | ALTER TABLE list RENAME id TO code       | 80
             DELETE FROM t; CREATE VIEW reader AS TABLE list     | DROP TABLE list                               | 80
+            DELETE FROM t; CREATE MATERIALIZED VIEW other AS SELECT max(id) FROM list | DROP TABLE list; CREATE TABLE list (id int) | 80
             """)
     void aTransactionFailsIfWhatItReliesOnHasChanged(String own, String concurrent, long expectedSum)
             throws SQLException {
@@ -96,7 +96,6 @@ final class TransactionTest {
     }
 
     @Test
-    @ExpectedToFail("The commit validates the rename again, and reports that error")
     void aTableRenameConflictsWithAConcurrentMaterializedView() throws SQLException {
         execute(first, "BEGIN; ALTER TABLE t RENAME TO other");
         execute(second, "CREATE MATERIALIZED VIEW totals AS SELECT id, sum(amount) FROM t GROUP BY id");
@@ -105,7 +104,6 @@ final class TransactionTest {
     }
 
     @Test
-    @ExpectedToFail("The commit binds the definition again, and reports that error")
     void aMaterializedViewConflictsWithAConcurrentColumnRename() throws SQLException {
         execute(first, "BEGIN; CREATE MATERIALIZED VIEW totals AS SELECT id, sum(amount) FROM t GROUP BY id");
         execute(second, "ALTER TABLE t RENAME id TO code");
