@@ -88,6 +88,25 @@ MERGE INTO m USING m o ON m.k = o.k AND o.note = 'kept' WHEN MATCHED THEN UPDATE
 MERGE INTO m USING u ON m.k = u.k WHEN NOT MATCHED THEN UPDATE SET k = 1
 SELECT * FROM m
 
+-- A row change has the catalog of its statement, and decides each row once
+CREATE TABLE names (name text, n int, list int[])
+INSERT INTO names VALUES ('shop', 1, '{}'), ('public', 2, '{1,2}'), ('u', 3, '{3}'), ('absent', 4, NULL), ('absent', 4, NULL)
+UPDATE names SET n = n + 10 WHERE name = current_schema()
+UPDATE names SET n = n + 100 WHERE to_regclass(name) IS NOT NULL
+SELECT * FROM names
+UPDATE names SET n = unnest(list)
+UPDATE names SET n = generate_series(1, n) FROM u
+MERGE INTO names USING u ON n = v WHEN MATCHED THEN UPDATE SET n = unnest(list)
+UPDATE names SET n = (SELECT count(*) FROM (SELECT names.*) copy) WHERE name IN (SELECT 'absent')
+DELETE FROM names WHERE name = current_schema()
+DELETE FROM names WHERE name IN (SELECT table_name FROM information_schema.tables)
+MERGE INTO names USING (VALUES ('public', 0), ('new', 0), ('zero', 1)) s(name, z) ON names.name = s.name WHEN MATCHED AND z = 0 THEN UPDATE SET n = (SELECT max(k) FROM u WHERE k > n) WHEN MATCHED THEN UPDATE SET n = (SELECT k FROM u WHERE k > z) WHEN NOT MATCHED AND z = 0 THEN DO NOTHING WHEN NOT MATCHED AND 1 / z = 1 THEN INSERT (name, n) VALUES (name, (SELECT length(name)))
+MERGE INTO names USING u ON false WHEN NOT MATCHED THEN INSERT (n) VALUES (names.n)
+MERGE INTO names USING (VALUES ('public'), ('absent')) s(name) ON names.name = s.name WHEN MATCHED AND n = 1 THEN DELETE WHEN MATCHED THEN UPDATE SET list = '{9}'
+SELECT * FROM names
+DELETE FROM names WHERE to_regclass(name) IS NULL
+SELECT * FROM names
+
 -- ADD COLUMN
 CREATE VIEW narrow AS SELECT * FROM m
 ALTER TABLE m ADD COLUMN code varchar(2), ADD share numeric, ADD price decimal(5, 2)

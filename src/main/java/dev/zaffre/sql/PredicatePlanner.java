@@ -20,17 +20,35 @@ import dev.zaffre.sql.ast.SqlExpression;
 import dev.zaffre.sql.ast.SqlExpression.NumberLiteral;
 import dev.zaffre.sql.ast.SyntaxTrees;
 import dev.zaffre.sql.parser.Parser;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** Plans a SQL condition on the rows of one stored table. */
+/** Plans the condition of a {@code table} command on the rows of one stored table. SQL statements do not use it. */
 public final class PredicatePlanner {
+    /** It knows only {@code tables}, so it refuses to describe the database instead of giving a partial answer. */
     private record SchemaCatalog(List<TableSchema> tables) implements Catalog {
         @Override
+        public List<TableSchema> findTables(String name) {
+            return tables.stream()
+                    .filter(table -> table.name().equalsIgnoreCase(name))
+                    .toList();
+        }
+
+        @Override
         public List<TableSchema> listTables() {
-            return tables;
+            throw createRefusal();
+        }
+
+        @Override
+        public Collection<String> listSchemaNames() {
+            throw createRefusal();
+        }
+
+        @Override
+        public List<? extends Record> listClusterRows(String relationName) {
+            throw createRefusal();
         }
 
         @Override
@@ -48,45 +66,37 @@ public final class PredicatePlanner {
 
     /** Returns the scan of the rows for which {@code predicate} is true; absent if it is never true. */
     public static Optional<PlanNode.Scan> planPredicate(List<TableSchema> tables, String tableName, String predicate) {
-        return planWithinBudget(
-                tables, tableName, null, () -> Parser.parseExpression(predicate), new SqlStatement(predicate));
-    }
-
-    /** Throws unless {@code predicate} is exactly one expression. */
-    public static boolean hasSubquery(String predicate) {
-        return prefixError(() -> QueryPlanner.refuseDeepNesting(
-                () -> !SyntaxTrees.findNodes(Parser.parseExpression(predicate), Query.class)
-                        .isEmpty()));
-    }
-
-    /** Plans a {@code predicate} that is a part of {@code statement}, which supplies its parameters and its session. */
-    public static Optional<PlanNode.Scan> planPredicate(
-            TableSchema table, SqlExpression predicate, SqlStatement statement) {
-        return planWithinBudget(List.of(table), table.name(), null, () -> predicate, statement);
-    }
-
-    /** Plans a {@code predicate} in which {@code target} names {@code table}. */
-    public static Optional<PlanNode.Scan> planPredicate(
-            TableSchema table, NamedTable target, SqlExpression predicate, SqlStatement statement) {
-        return planWithinBudget(List.of(table), table.name(), target, () -> predicate, statement);
-    }
-
-    private static Optional<PlanNode.Scan> planWithinBudget(
-            List<TableSchema> tables,
-            String tableName,
-            @Nullable NamedTable target,
-            Supplier<SqlExpression> parser,
-            SqlStatement statement) {
         return prefixError(() -> {
             QueryPlanner planner = new QueryPlanner(new SchemaCatalog(tables), Configuration.DEFAULTS);
             long limitBytes = Runtime.getRuntime().maxMemory() / 8;
             return new PlanningBudget(limitBytes, "an eighth of the Java heap", _ -> {}).runPlanning(() -> {
                 QueryPlan plan = planner.planQuery(
-                        selectRows(tableName, target, QueryPlanner.refuseDeepNesting(parser)), statement);
+                        selectRows(tableName, parsePredicate(predicate)), new SqlStatement(predicate));
                 PlanningBudget.chargeBytes(QueryPlanner.estimateHeapBytes(plan));
                 return findScan(plan, tableName);
             });
         });
+    }
+
+    /** Returns whether {@code predicate} depends on a row of {@code table} alone. Throws unless it is exactly one expression. */
+    public static boolean readsOnlyRow(TableSchema table, String predicate) {
+        if (!SyntaxTrees.findNodes(prefixError(() -> parsePredicate(predicate)), Query.class)
+                .isEmpty()) {
+            return false;
+        }
+        try {
+            var _ = planPredicate(List.of(table), table.name(), predicate);
+            return true;
+        } catch (ZaffreException e) {
+            if (e.getCode() != ErrorCode.UNSUPPORTED) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private static SqlExpression parsePredicate(String predicate) {
+        return QueryPlanner.refuseDeepNesting(() -> Parser.parseExpression(predicate));
     }
 
     private static <T> T prefixError(Supplier<T> step) {
@@ -97,7 +107,7 @@ public final class PredicatePlanner {
         }
     }
 
-    private static Query selectRows(String tableName, @Nullable NamedTable target, SqlExpression predicate) {
+    private static Query selectRows(String tableName, SqlExpression predicate) {
         Position position = predicate.position();
         RelationName name = RelationName.parseKey(tableName);
         QualifiedName qualified = new QualifiedName(
@@ -105,7 +115,7 @@ public final class PredicatePlanner {
         return new Query(new Select(
                 position,
                 List.of(new SelectItem(new NumberLiteral(position, "1"), null)),
-                List.of(target == null ? new NamedTable(qualified, null) : target),
+                List.of(new NamedTable(qualified, null)),
                 predicate));
     }
 
@@ -118,11 +128,14 @@ public final class PredicatePlanner {
         return switch (steps.getFirst()) {
             case PlanNode.Scan scan when steps.size() == 1 && scan.tableName().equals(tableName) -> Optional.of(scan);
             case PlanNode.Values values when steps.size() == 1 && values.rows().isEmpty() -> Optional.empty();
-            default ->
-                throw new ZaffreException(
-                        ErrorCode.UNSUPPORTED,
-                        "expected a condition on the columns of " + tableName
-                                + ", without a subquery. `table delete` and the SQL statement DELETE accept one");
+            default -> throw createRefusal();
         };
+    }
+
+    private static ZaffreException createRefusal() {
+        return new ZaffreException(
+                ErrorCode.UNSUPPORTED,
+                "expected a condition on the columns of the table, without a subquery or a function of the system catalogs."
+                        + " `table delete` and the SQL statement DELETE accept those");
     }
 }

@@ -12,7 +12,6 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.QueryPlan;
-import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.ast.ParsedStatement;
 import dev.zaffre.sql.ast.Query;
 import dev.zaffre.sql.ast.Statement;
@@ -34,8 +33,8 @@ import dev.zaffre.sql.system.PostgresCatalog;
 import dev.zaffre.sql.view.ViewRewriter;
 import dev.zaffre.transport.codec.RecordCodec;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -131,15 +130,10 @@ public final class QueryPlanner {
         return refuseDeepNesting(() -> Binder.bindQuery(query, inputs, /* inlinesWithQueries= */ true));
     }
 
-    /** Returns a planner that checks no privilege, and for which each key of {@code tablesByName} names that table version. */
-    public QueryPlanner createInternalPlanner(Map<String, TableSchema> tablesByName) {
-        return new QueryPlanner(
-                new InternalCatalog(catalog, tablesByName),
-                fragmenterOptions,
-                sharedImageRowLimit,
-                0,
-                inlinesWithQueries,
-                -1);
+    /** Returns the result of {@code planning}, which binds a part of {@code statement} or builds a relation for {@link #planLogicalQuery}. */
+    public <T> T runPlanning(SqlStatement statement, boolean isDescribed, Function<BindInputs, T> planning) {
+        BindInputs inputs = createInputs(statement, new RecordingCatalog(catalog), isDescribed);
+        return refuseDeepNesting(() -> planning.apply(inputs));
     }
 
     /** Returns the plan of {@code statement} for after one of its build sides has proved too large to broadcast. */
@@ -282,7 +276,7 @@ public final class QueryPlanner {
                 new ViewRewriter(columns, estimator, uniqueKeys, statement.usesViews()));
     }
 
-    QueryPlan planLogicalQuery(LogicalQuery query, BindInputs inputs) {
+    public QueryPlan planLogicalQuery(LogicalQuery query, BindInputs inputs) {
         LogicalQuery rewritten = new LogicalQuery(
                 inputs.views().rewrite(query.root()),
                 query.outputs(),

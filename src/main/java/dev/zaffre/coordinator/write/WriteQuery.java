@@ -24,12 +24,11 @@ import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanStatistics;
 import dev.zaffre.plan.QueryPlan;
-import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.WriteSpec;
 import dev.zaffre.spool.ResultWriter;
 import dev.zaffre.sql.QueryPlanner;
 import dev.zaffre.sql.SqlStatement;
-import dev.zaffre.sql.function.Session;
+import dev.zaffre.sql.write.InternalQuery;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.transaction.CatalogChange;
@@ -223,17 +222,8 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
     }
 
     @Override
-    public QueryPlan planInternalQuery(TableSnapshot snapshot, Map<String, TableSchema> tablesByName, String sql) {
-        Session session = statement.session();
-        SqlStatement internal = new SqlStatement(sql)
-                .withSession(Session.create(session.user(), session.zone(), session.statementTime()));
-        return executor.engine()
-                .planWith(
-                        user,
-                        snapshot,
-                        (planner, _) -> adaptPlanner(planner)
-                                .createInternalPlanner(tablesByName)
-                                .plan(internal));
+    public QueryPlan planInternalQuery(TableSnapshot snapshot, InternalQuery query) {
+        return executor.engine().planWith(user, snapshot, (planner, _) -> query.createPlan(adaptPlanner(planner)));
     }
 
     @Override

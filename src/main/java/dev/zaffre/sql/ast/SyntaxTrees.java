@@ -1,14 +1,11 @@
 package dev.zaffre.sql.ast;
 
-import static java.util.Objects.requireNonNull;
-
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Searches whole syntax trees, including their subqueries. */
@@ -33,38 +30,6 @@ public final class SyntaxTrees {
             }
         }
         return nodes;
-    }
-
-    /** Returns {@code expression} with {@code qualifier} before each unqualified column name outside its subqueries. */
-    public static SqlExpression qualifyNames(SqlExpression expression, Identifier qualifier) {
-        return (SqlExpression) requireNonNull(qualifyNode(expression, qualifier));
-    }
-
-    private static @Nullable Object qualifyNode(@Nullable Object node, Identifier qualifier) {
-        if (node instanceof SqlExpression.ColumnName(QualifiedName name) && name.findQualifier() == null) {
-            return new SqlExpression.ColumnName(new QualifiedName(List.of(
-                    new Identifier(name.position(), qualifier.text()),
-                    name.parts().getFirst())));
-        }
-        if (node instanceof List<?> elements) {
-            return elements.stream()
-                    .map(element -> qualifyNode(element, qualifier))
-                    .toList();
-        }
-        if (!(node instanceof SqlExpression || node instanceof SqlExpression.WhenClause)) {
-            return node;
-        }
-        RecordComponent[] components = node.getClass().getRecordComponents();
-        try {
-            return node.getClass()
-                    .getConstructor(
-                            Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new))
-                    .newInstance(Stream.of(components)
-                            .map(component -> qualifyNode(readComponent(node, component), qualifier))
-                            .toArray());
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("Cannot copy a " + node.getClass(), e);
-        }
     }
 
     private static @Nullable Object readComponent(Object node, RecordComponent component) {

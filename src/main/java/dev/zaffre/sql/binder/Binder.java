@@ -11,6 +11,7 @@ import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.optimizer.SnapshotSizes;
 import java.util.List;
+import java.util.function.Function;
 
 /** Resolves the names and types of a query, and turns it into a logical plan without subqueries. */
 public final class Binder {
@@ -20,18 +21,25 @@ public final class Binder {
     /** Each copy of a lookup needs several fragments for its snapshot, and a plan has at most 1,000. */
     private static final int MAX_INLINED_LOOKUP_COUNT = 64;
 
-    private final Query query;
+    private final Function<BindContext, QueryResult> bindRows;
     private final BindInputs inputs;
     private QueryProperties properties = new QueryProperties();
 
-    private Binder(Query query, BindInputs inputs) {
-        this.query = query;
+    private Binder(Function<BindContext, QueryResult> bindRows, BindInputs inputs) {
+        this.bindRows = bindRows;
         this.inputs = inputs;
     }
 
     /** If {@code inlinesWithQueries}, each reference to a WITH query evaluates it, and no result is stored. */
     public static BoundQuery bindQuery(Query query, BindInputs inputs, boolean inlinesWithQueries) {
-        Binder binder = new Binder(query, inputs);
+        return bindStatement(
+                context -> new QueryBinder(context).bind(query, Scope.createRoot()), inputs, inlinesWithQueries);
+    }
+
+    /** Calls {@code bindRows} once for each pass. */
+    static BoundQuery bindStatement(
+            Function<BindContext, QueryResult> bindRows, BindInputs inputs, boolean inlinesWithQueries) {
+        Binder binder = new Binder(bindRows, inputs);
         BoundQuery first = binder.runPass(new WithSnapshots(WithSnapshots.Policy.NONE));
         if (binder.properties.isEmpty()) {
             return first;
@@ -78,7 +86,7 @@ public final class Binder {
 
     private BoundQuery runPass(WithSnapshots snapshots) {
         BindContext context = new BindContext(inputs, properties, snapshots);
-        QueryResult result = formatOidAliases(new QueryBinder(context).bind(query, Scope.createRoot()));
+        QueryResult result = formatOidAliases(bindRows.apply(context));
         properties = context.foundProperties;
         Relations.checkSize(result.rows().relation());
         LogicalQuery logical = new LogicalQuery(

@@ -61,6 +61,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -347,6 +348,17 @@ final class ExpressionBinder {
             return Syntax.containsSubquery(node) ? Scalars.and(Scalars.toConjuncts(condition)) : condition;
         });
         return applyOperator("case", choice, nodes, operands);
+    }
+
+    /** Runs {@code binding} for a value that only the rows with {@code condition} evaluate. */
+    Expression bindBranch(Expression condition, Supplier<Expression> binding) {
+        Expression enclosingCondition = branchCondition;
+        branchCondition = createCase(enclosingCondition, condition, Scalars.FALSE);
+        try {
+            return binding.get();
+        } finally {
+            branchCondition = enclosingCondition;
+        }
     }
 
     /** Binds the operands of CASE or COALESCE, each under the condition that a row evaluates it. */

@@ -118,7 +118,7 @@ record TargetColumns(TableSchema table, List<Column> columns) {
                 SqlExpression.CastKind.ASSIGNMENT);
     }
 
-    private static TypeName toTypeName(Type type) {
+    static TypeName toTypeName(Type type) {
         if (type.isArray()) {
             TypeName element = toTypeName(type.getElementType());
             return new TypeName(element.name() + TypeName.ARRAY_SUFFIX, element.parameters(), null);

@@ -1,23 +1,29 @@
 package dev.zaffre.sql.write;
 
-import static java.util.stream.Collectors.joining;
-
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.ast.WriteStatement;
 import dev.zaffre.sql.binder.Names;
 import dev.zaffre.sql.binder.TableResolver;
+import dev.zaffre.sql.function.FunctionBinder;
 import dev.zaffre.sql.function.Session;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** COPY FROM a URL, or from STDIN, for which the session has stored the client's data in a Parquet file. */
@@ -68,15 +74,34 @@ public final class Upload implements WritePlan {
         return url == null && !matchesByName;
     }
 
-    /** Returns the query of {@code upload} whose one row has, for each column, the number of the first row with an invalid value. */
-    public String formatErrorQuery() {
-        return IntStream.range(0, getColumns().size())
-                .mapToObj(index -> "min(%s) FILTER (WHERE c%d IS NOT NULL AND TRY_CAST(c%2$d AS %s) IS NULL)"
-                        .formatted(
-                                ROW_NUMBER_NAME,
-                                index,
-                                getColumns().get(index).type().getCastName()))
-                .collect(joining(", ", "SELECT ", " FROM upload"));
+    /** Returns all columns of {@code file}, for {@link #createRows}. */
+    public InternalQuery selectRows(TableSchema file) {
+        return columns -> InternalQuery.Rows.scanTable(file, /* hasRowId= */ false, columns);
+    }
+
+    /** Returns the query of {@code file} whose one row has, for each column, the number of the first row with an invalid value. */
+    public InternalQuery findInvalidRows(TableSchema file) {
+        return columns -> {
+            InternalQuery.Rows rows = selectRows(file).createRows(columns);
+            Map<ColumnReference, Expression> rowNumbers = new LinkedHashMap<>();
+            Map<ColumnReference, Relation.Aggregation> minimums = new LinkedHashMap<>();
+            for (Column column : getColumns()) {
+                Expression value = rows.outputs().get(minimums.size());
+                Expression converted =
+                        new FunctionBinder(session).bindTryCast(value, TargetColumns.toTypeName(column.type()));
+                Expression rowNumber = Scalars.createCase(
+                        Scalars.and(List.of(
+                                Scalars.createPredicate(ScalarFunction.IS_NOT_NULL, value),
+                                Scalars.createPredicate(ScalarFunction.IS_NULL, converted))),
+                        rows.outputs().getLast());
+                minimums.put(
+                        columns.create(rowNumber.type()),
+                        new Relation.Aggregation(AggregateCall.Function.MIN, columns.assign(rowNumber, rowNumbers)));
+            }
+            return new InternalQuery.Rows(
+                    new Relation.Aggregate(Relations.extend(rows.relation(), rowNumbers), List.of(), minimums),
+                    List.copyOf(minimums.keySet()));
+        };
     }
 
     /** {@code query} returns all columns of the file. Text converts to any type, and any other value as in INSERT. */

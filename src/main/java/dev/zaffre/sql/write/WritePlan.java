@@ -8,6 +8,7 @@ import dev.zaffre.plan.PlainView;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.ViewDefinition;
+import dev.zaffre.sql.binder.RowChangeBinder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -103,29 +104,12 @@ public interface WritePlan {
         }
     }
 
-    /** Replaces the rows of a {@link Deletion} by {@code rows}. */
+    /** Replaces the rows of a {@link Deletion} by {@code rows}, whose query evaluates the same bound {@code filter}. */
     record FilteredUpdate(String tableName, PlanNode.@Nullable Scan filter, NewRows rows, Set<String> readTableNames)
             implements RowChange {}
 
-    /**
-     * Any other UPDATE, or a DELETE without {@code assignedNames}. What it does to a row depends only on the columns {@code keyNames}.
-     *
-     * @param rows each distinct key of the matching rows, some of whose columns may be cast to text, followed by the values of {@code assignedNames}
-     */
-    record KeyedChange(
-            String tableName,
-            List<String> keyNames,
-            List<String> assignedNames,
-            NewRows rows,
-            Set<String> readTableNames)
-            implements RowChange {}
-
-    /**
-     * Whether a row is replaced or deleted depends only on the columns {@code keyNames}.
-     *
-     * @param rows for each effect: the keys of its target row, whether it has one, whether it writes a row, and that row
-     */
-    record Merge(String tableName, List<String> keyNames, NewRows rows, Set<String> readTableNames)
+    /** MERGE, or any other UPDATE or DELETE. {@link RowChangeBinder.ByRowId} describes the {@code rows}. */
+    record RowIdChange(String tableName, List<Column> assignedColumns, NewRows rows, Set<String> readTableNames)
             implements RowChange {}
 
     record ColumnAddition(String tableName, List<NewColumn> columns) implements WritePlan {}
@@ -162,11 +146,6 @@ public interface WritePlan {
         @Override
         public String findNewRelation() {
             return viewName;
-        }
-
-        @Override
-        public boolean isRepeatable() {
-            return false;
         }
     }
 

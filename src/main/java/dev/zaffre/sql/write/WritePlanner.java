@@ -24,6 +24,7 @@ import dev.zaffre.sql.ast.TypeReference;
 import dev.zaffre.sql.ast.WriteStatement;
 import dev.zaffre.sql.ast.WriteStatement.ColumnDefinition;
 import dev.zaffre.sql.binder.Binder;
+import dev.zaffre.sql.binder.BoundQuery;
 import dev.zaffre.sql.binder.TableResolver;
 import dev.zaffre.sql.parser.Parser;
 import dev.zaffre.sql.write.WritePlan.NewColumn;
@@ -64,11 +65,10 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
             case WriteStatement.CreateTableAs create -> planCreationFromQuery(create);
             case WriteStatement.Insert insert ->
                 new InsertPlanner(insert, getResolver()).planInsertion(planner, statement);
-            case WriteStatement.Update update -> createPlanner(update).planChange(planner, statement);
-            case WriteStatement.Delete delete -> createPlanner(delete).planChange(planner, statement);
+            case WriteStatement.Update _, WriteStatement.Delete _, WriteStatement.Merge _ ->
+                new RowChangePlanner(planner, getResolver(), statement).planChange((WriteStatement) syntax);
             case WriteStatement.CopyFrom copy -> new Upload(copy, getResolver(), statement);
             case WriteStatement.CopyToUrl copy -> UrlExport.planExport(copy, planner, statement);
-            case WriteStatement.Merge merge -> new MergePlanner(merge, getResolver()).planMerge(planner, statement);
             case WriteStatement.Truncate truncate -> planTruncation(truncate);
             case WriteStatement.AlterTable alter ->
                 switch (alter.alteration()) {
@@ -112,13 +112,20 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
         if (syntax instanceof WriteStatement.CopyFrom copy && copy.url() == null) {
             return new StatementDescription(new Upload(copy, getResolver(), statement).getColumns(), List.of(), 0);
         }
+        if (syntax instanceof WriteStatement.Update
+                || syntax instanceof WriteStatement.Delete
+                || syntax instanceof WriteStatement.Merge) {
+            BoundQuery bound =
+                    new RowChangePlanner(planner, getResolver(), statement).describeChange((WriteStatement) syntax);
+            return new StatementDescription(
+                    WritePlan.RESULT_COLUMNS,
+                    bound.parameters(),
+                    bound.parameters().isEmpty() ? 0 : bound.integerDivisionCount());
+        }
         Query query = switch (syntax) {
             case WriteStatement.CreateTableAs create -> create.query();
             case WriteStatement.CopyToUrl copy -> copy.query();
             case WriteStatement.Insert insert -> new InsertPlanner(insert, getResolver()).createTypedQuery();
-            case WriteStatement.Update update -> createPlanner(update).createSourceQuery();
-            case WriteStatement.Delete delete -> createPlanner(delete).createSourceQuery();
-            case WriteStatement.Merge merge -> new MergePlanner(merge, getResolver()).createSourceQuery();
             default -> null;
         };
         if (query == null) {
@@ -130,14 +137,6 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
 
     private TableResolver getResolver() {
         return new TableResolver(catalog, statement.session());
-    }
-
-    private RowChangePlanner createPlanner(WriteStatement.Update update) {
-        return new RowChangePlanner(update.table(), update.assignments(), update.from(), update.where(), getResolver());
-    }
-
-    private RowChangePlanner createPlanner(WriteStatement.Delete delete) {
-        return new RowChangePlanner(delete.table(), List.of(), delete.using(), delete.where(), getResolver());
     }
 
     private WritePlan planTruncation(WriteStatement.Truncate truncate) {

@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.RowIds;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.storage.parquet.ParquetLayout;
 import dev.zaffre.storage.segment.SegmentLayout;
@@ -79,8 +80,11 @@ public record FileIndex(
         return isAllNull ? -1 : columnIndex;
     }
 
-    /** Returns the value of a partition column, as {@link JavaValues} describes it; NULL for any other column. */
+    /** Returns the value of a partition column or of {@link RowIds#FILE_ID}, as {@link JavaValues} describes it; NULL for any other column. */
     public @Nullable Object getConstant(Column column) {
+        if (column.equals(RowIds.FILE_ID)) {
+            return file.id();
+        }
         return findColumn(column.name()) >= 0 ? null : Partitions.getValue(file.name(), column);
     }
 
@@ -89,6 +93,9 @@ public record FileIndex(
         int columnIndex = findStoredColumn(splitIndex, column);
         if (columnIndex >= 0) {
             return getStoredStatistics(splitIndex, columnIndex);
+        }
+        if (column.equals(RowIds.ROW_INDEX)) {
+            return ChunkStatistics.UNKNOWN;
         }
         Object value = getConstant(column);
         return ChunkStatistics.ofConstant(

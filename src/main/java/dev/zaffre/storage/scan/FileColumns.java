@@ -15,6 +15,7 @@ import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.RowIds;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.storage.file.DataFile;
 import dev.zaffre.storage.file.FileIndex;
@@ -32,6 +33,8 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Reads whole columns of any data file, segment or Parquet, as the table defines them. It blocks for the disk. */
 public record FileColumns(FileIndex index, ByteSource source) {
@@ -46,6 +49,9 @@ public record FileColumns(FileIndex index, ByteSource source) {
 
     Vector readColumn(int splitIndex, Column column, MemoryContext memory) throws IOException {
         int rowCount = index.getRowCount(splitIndex);
+        if (column.equals(RowIds.ROW_INDEX)) {
+            return numberRows(splitIndex, memory);
+        }
         int columnIndex = index.findStoredColumn(splitIndex, column);
         if (columnIndex < 0) {
             return ChunkValues.readAll(createConstant(index, splitIndex, column, memory), column.type(), memory);
@@ -69,6 +75,14 @@ public record FileColumns(FileIndex index, ByteSource source) {
         VectorBuilder value = new VectorBuilder(column.type(), memory);
         JavaValues.append(value, index.getConstant(column));
         return ChunkEncoder.encodeConstant(value.build(), index.getRowCount(splitIndex), memory);
+    }
+
+    private Vector numberRows(int splitIndex, MemoryContext memory) {
+        long firstIndex =
+                IntStream.range(0, splitIndex).mapToLong(index::getRowCount).sum();
+        VectorBuilder indexes = new VectorBuilder(RowIds.ROW_INDEX.type(), memory);
+        LongStream.range(firstIndex, firstIndex + index.getRowCount(splitIndex)).forEach(indexes::appendLong);
+        return indexes.build();
     }
 
     private Vector decodeParquet(int splitIndex, int columnIndex, MemoryContext memory) throws IOException {

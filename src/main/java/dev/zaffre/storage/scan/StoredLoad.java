@@ -3,6 +3,7 @@ package dev.zaffre.storage.scan;
 import dev.zaffre.columnar.Dictionary;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.plan.RowIds;
 import dev.zaffre.storage.file.DataFile;
 import dev.zaffre.storage.file.LocalFile;
 import dev.zaffre.storage.segment.ByteSource;
@@ -59,7 +60,8 @@ final class StoredLoad extends ColumnLoad {
                 return load.runIo(() -> file.read(reader));
             }
         }
-        if (file.getIndex().findStoredColumn(split.indexInFile(), column.column()) < 0) {
+        if (file.getIndex().findStoredColumn(split.indexInFile(), column.column()) < 0
+                && !column.column().equals(RowIds.ROW_INDEX)) {
             return CompletableFuture.completedFuture(FileColumns.createConstant(
                     file.getIndex(), split.indexInFile(), column.column(), reserveMemory(true, 0)));
         }

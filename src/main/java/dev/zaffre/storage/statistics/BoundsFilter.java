@@ -6,6 +6,7 @@ import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.RowIds;
 import dev.zaffre.plan.ScalarFunction;
 import java.util.BitSet;
 import java.util.List;
@@ -103,7 +104,8 @@ public final class BoundsFilter {
             default -> null;
         };
         Column column = columns.get(reference.index());
-        return comparison == null
+        // A manifest has no statistics of the row ids, and an absent column would count as NULL.
+        return comparison == null || RowIds.COLUMNS.contains(column)
                 ? UNDECIDABLE
                 : (getZoneMap, candidates) -> comparison.accept(getZoneMap.apply(column), candidates);
     }

@@ -2,7 +2,6 @@ package dev.zaffre.table.write;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -12,7 +11,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
-import dev.zaffre.plan.RelationName;
+import dev.zaffre.sql.write.InternalQuery;
 import dev.zaffre.sql.write.Upload;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.load.TableAdministration;
@@ -40,7 +39,6 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the files of the statements that add or remove rows. All read {@code tables}. Its methods block. */
@@ -115,15 +113,16 @@ record RowWriter(
                     : e;
         }
         try (ScratchTable source = ScratchTable.open(tables, loaded, services.pins(), blobs)) {
-            Function<String, QueryPlan> planQuery =
-                    sql -> context.planInternalQuery(source.tables(), Map.of("upload", source.getSchema()), sql);
+            Function<InternalQuery, QueryPlan> planQuery = query -> context.planInternalQuery(source.tables(), query);
             try {
-                return insertRows(upload.getTableName(), upload.createRows(planQuery.apply("SELECT * FROM upload")));
+                return insertRows(
+                        upload.getTableName(),
+                        upload.createRows(planQuery.apply(upload.selectRows(source.getSchema()))));
             } catch (ZaffreException e) {
                 boolean isValueError =
                         e.getCode() == ErrorCode.INVALID_VALUE || e.getCode() == ErrorCode.ARITHMETIC_ERROR;
                 throw isValueError && upload.hasRowNumbers()
-                        ? locateError(e, upload, planQuery.apply(upload.formatErrorQuery()))
+                        ? locateError(e, upload, planQuery.apply(upload.findInvalidRows(source.getSchema())))
                         : e;
             }
         }
@@ -186,54 +185,29 @@ record RowWriter(
         List<FileRewrites.Rewrite> rewrites = newRows.schema().rowCount() == 0
                 ? List.of()
                 : createRemoval(table, update.filter()).rewriteFiles(tables.getTables(), getVersion(table));
-        return prepareRewrite(
-                table, update.filter(), update.readTableNames(), rewrites, requireSameRowCount(rewrites, newRows));
+        long removedCount = FileChange.countRemovedRows(rewrites);
+        checkState(
+                removedCount == newRows.schema().rowCount(),
+                "An UPDATE has removed %s rows, but has written %s",
+                removedCount,
+                newRows.schema().rowCount());
+        return prepareRewrite(table, update.filter(), update.readTableNames(), rewrites, newRows, removedCount);
     }
 
-    PreparedWrite changeRows(WritePlan.KeyedChange change) {
+    /** Runs the query of {@code change} once. Every later step reads the effects that it has stored. */
+    PreparedWrite changeRows(WritePlan.RowIdChange change) {
         TableIdentity table = TableIdentity.read(tables.getTables(), change.tableName());
-        try (ScratchTable matches = writeScratchTable(table, change.rows())) {
-            KeyedRewrite rewrite = new KeyedRewrite(change.keyNames(), table, matches, context, services);
-            List<FileRewrites.Rewrite> rewrites = rewrite.removeRows();
-            Manifest newRows = change.assignedNames().isEmpty() || rewrites.isEmpty()
-                    ? null
-                    : requireSameRowCount(
-                            rewrites, rewrite.writeUpdatedRows(listInputs(rewrites), change.assignedNames()));
-            return prepareRewrite(table, null, change.readTableNames(), rewrites, newRows);
-        }
-    }
-
-    PreparedWrite mergeRows(WritePlan.Merge merge) {
-        TableIdentity table = TableIdentity.read(tables.getTables(), merge.tableName());
-        int keyCount = merge.keyNames().size();
-        try (ScratchTable effects = writeScratchTable(table, merge.rows());
-                ScratchTable matches = writeScratchTable(table, selectColumns(effects, 0, keyCount, keyCount))) {
-            List<FileRewrites.Rewrite> rewrites =
-                    new KeyedRewrite(merge.keyNames(), table, matches, context, services).removeRows();
-            if (FileChange.countRemovedRows(rewrites) != matches.getSchema().rowCount()) {
-                throw new ZaffreException(
-                        ErrorCode.INVALID_VALUE,
-                        "MERGE would change a row of " + RelationName.formatKey(table.name())
-                                + " twice, because several source rows match it");
-            }
-            Manifest newRows = writeRows(
+        try (ScratchTable effects = writeScratchTable(table, change.rows())) {
+            RowIdRewrite.Result result = new RowIdRewrite(table, effects, change.assignedColumns(), context, services)
+                    .applyEffects(rows -> writeRows(table, rows));
+            return prepareRewrite(
                     table,
-                    selectColumns(effects, keyCount + 2, merge.rows().values().size(), keyCount + 1));
-            return new PreparedWrite(
-                    prepareRewrite(table, null, merge.readTableNames(), rewrites, newRows)
-                            .operation(),
-                    table.name(),
-                    effects.getSchema()::rowCount);
+                    null,
+                    change.readTableNames(),
+                    result.rewrites(),
+                    result.newRows(),
+                    effects.getSchema().rowCount());
         }
-    }
-
-    /** Returns the columns from {@code startIndex} to before {@code endIndex}, of the rows whose column {@code flagIndex} is true. */
-    private WritePlan.NewRows selectColumns(ScratchTable source, int startIndex, int endIndex, int flagIndex) {
-        String sql = IntStream.range(startIndex, endIndex)
-                .mapToObj(index -> "c" + index)
-                .collect(joining(", ", "SELECT ", " FROM source WHERE c" + flagIndex));
-        return WritePlan.NewRows.of(
-                context.planInternalQuery(source.tables(), Map.of("source", source.getSchema()), sql));
     }
 
     private ScratchTable writeScratchTable(TableIdentity table, WritePlan.NewRows rows) {
@@ -247,23 +221,14 @@ record RowWriter(
                 blobs);
     }
 
-    private static Manifest requireSameRowCount(List<FileRewrites.Rewrite> rewrites, Manifest newRows) {
-        long removedCount = FileChange.countRemovedRows(rewrites);
-        checkState(
-                removedCount == newRows.schema().rowCount(),
-                "An UPDATE has removed %s rows, but has written %s",
-                removedCount,
-                newRows.schema().rowCount());
-        return newRows;
-    }
-
     /** The operation is valid while the files of {@code table} in which {@code filter} may be true, and {@code readNames}, are unchanged. */
     private PreparedWrite prepareRewrite(
             TableIdentity table,
             PlanNode.@Nullable Scan filter,
             Set<String> readNames,
             List<FileRewrites.Rewrite> rewrites,
-            @Nullable Manifest newRows) {
+            @Nullable Manifest newRows,
+            long rowCount) {
         Manifest target = getVersion(table).getManifest();
         Map<TableIdentity, Manifest> readTables = Maps.toMap(
                 readNames.stream()
@@ -278,7 +243,6 @@ record RowWriter(
                         ? null
                         : newRows.withEntries(InputSlice.inheritLineage(
                                 InputSlice.ofEntries(listInputs(rewrites)), newRows.entries())));
-        long rowCount = change.countRemovedRows();
         Operation operation = (latest, update) -> {
             table.requireSameRows(target, latest, update, filter);
             readTables.forEach((read, manifest) -> read.requireSameRows(manifest, latest, update, null));

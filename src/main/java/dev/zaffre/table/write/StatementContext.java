@@ -1,11 +1,10 @@
 package dev.zaffre.table.write;
 
 import dev.zaffre.plan.QueryPlan;
-import dev.zaffre.plan.TableSchema;
+import dev.zaffre.sql.write.InternalQuery;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.transaction.CatalogChange;
-import java.util.Map;
 
 /** What a coordinator supplies to one write statement. */
 public interface StatementContext {
@@ -22,8 +21,8 @@ public interface StatementContext {
     /** Plans the statement for the latest tables, which the caller closes. */
     Attempt planAgain();
 
-    /** Plans {@code sql} without a check of privileges. Its only tables are {@code tablesByName}, which are versions of {@code tables}. */
-    QueryPlan planInternalQuery(TableSnapshot tables, Map<String, TableSchema> tablesByName, String sql);
+    /** {@code query} reads versions of {@code tables}. */
+    QueryPlan planInternalQuery(TableSnapshot tables, InternalQuery query);
 
     StorageQuota getStorageQuota();
 }

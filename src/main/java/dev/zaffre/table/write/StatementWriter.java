@@ -184,7 +184,6 @@ public final class StatementWriter {
                 case WritePlan.Deletion deletion -> rows.deleteRows(deletion, ticket.commitsStatement());
                 case WritePlan.Truncation truncation -> rows.truncateTables(truncation, ticket.commitsStatement());
                 case WritePlan.FilteredUpdate update -> rows.updateRows(update);
-                case WritePlan.Merge merge -> rows.mergeRows(merge);
                 case WritePlan.ColumnAddition addition ->
                     new PreparedWrite(
                             new ColumnAddition(
@@ -196,7 +195,7 @@ public final class StatementWriter {
                 case WritePlan.ColumnRenaming renaming ->
                     new ColumnRenaming(renaming, context.getJob(), services)
                             .prepareWrite(tables.getTables(), catalog::fetchBlob, ticket.commitsStatement());
-                case WritePlan.KeyedChange change -> rows.changeRows(change);
+                case WritePlan.RowIdChange change -> rows.changeRows(change);
                 case WritePlan.ViewCreation creation -> {
                     // Its size is known only at the commit, and counts from then on.
                     context.getStorageQuota().requireSpace(tables.getTables(), context.getUserName(), 1);

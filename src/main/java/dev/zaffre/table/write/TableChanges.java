@@ -6,6 +6,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.SqlIdentifiers;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.RelationName;
+import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.PredicatePlanner;
 import dev.zaffre.storage.external.ExternalFiles;
 import dev.zaffre.storage.file.BlockingHandlers;
@@ -162,12 +163,15 @@ public final class TableChanges {
         handlers.register(TableAdministration.DELETE_ROWS, (client, request) -> {
             requireWritable(request.tableName());
             String arguments = "delete " + request.tableName() + " --where " + request.predicate();
-            return runCommand(
-                    client,
-                    arguments,
-                    (change, job) -> PredicatePlanner.hasSubquery(request.predicate())
-                            ? runDeleteStatement(request, change.readLatestTables(), createAuthor(arguments), client)
-                            : deleteRows(request, change, job));
+            return runCommand(client, arguments, (change, job) -> {
+                TableSchema table = change.readLatestTables()
+                        .getReadableTable(request.tableName())
+                        .getManifest()
+                        .schema();
+                return PredicatePlanner.readsOnlyRow(table, request.predicate())
+                        ? deleteRows(request, change, job)
+                        : runDeleteStatement(request, table, createAuthor(arguments), client);
+            });
         });
     }
 
@@ -255,13 +259,10 @@ public final class TableChanges {
         return new TableAdministration.RowCounts(0, revision.getRemovedRowCount(), false);
     }
 
-    /** A subquery needs the planner of SQL, and conflicts with changes of the tables that it reads. */
+    /** A subquery or a system function needs the catalog of SQL. A subquery conflicts with changes of the tables that it reads. */
     private TableAdministration.RowCounts runDeleteStatement(
-            TableAdministration.Deletion request, TableSet tables, CommittedChange.Author author, Connection client) {
-        RelationName name = RelationName.parseKey(tables.getReadableTable(request.tableName())
-                .getManifest()
-                .schema()
-                .name());
+            TableAdministration.Deletion request, TableSchema table, CommittedChange.Author author, Connection client) {
+        RelationName name = RelationName.parseKey(table.name());
         String sql = "DELETE FROM %s.%s WHERE %s"
                 .formatted(
                         SqlIdentifiers.quoteName(name.schemaName()),

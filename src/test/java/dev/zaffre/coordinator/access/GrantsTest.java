@@ -311,6 +311,24 @@ class GrantsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE notes SET note = (%s)",
+                "UPDATE notes SET note = s.note FROM (%s) s(note)",
+                "MERGE INTO notes USING (%s) s(note) ON true WHEN MATCHED THEN UPDATE SET note = s.note"
+            })
+    void aRowChangeReadsTheCatalogsAsItsUser(String statement) throws IOException {
+        String query = "SELECT count(*) || ' ' || has_table_privilege('staff', 'SELECT')"
+                + " FROM information_schema.columns WHERE table_name = 'staff'";
+        runAs("root", "CREATE TABLE notes AS SELECT '' AS note", "GRANT ALL ON notes TO ann");
+
+        List<String> rows = runAs("ann", statement.formatted(query), "TABLE notes");
+
+        runAs("root", "DROP TABLE notes");
+        assertThat(rows).containsExactly("[\"2 false\"]");
+    }
+
+    @ParameterizedTest
     @CsvSource(
             delimiter = '|',
             value = {

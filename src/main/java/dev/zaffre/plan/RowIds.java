@@ -1,0 +1,27 @@
+package dev.zaffre.plan;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
+import java.util.List;
+
+/**
+ * The columns that identify a stored row for as long as its file exists. No schema lists them and no file stores them: a {@link
+ * PlanNode.Scan} computes them. A worker of cluster version 10 reads them as NULL.
+ */
+public final class RowIds {
+    public static final Column FILE_ID = new Column("\u001ffile_id", Type.BIGINT);
+
+    /** Counts the rows of a file from 0. */
+    public static final Column ROW_INDEX = new Column("\u001frow_index", Type.BIGINT);
+
+    public static final List<Column> COLUMNS = List.of(FILE_ID, ROW_INDEX);
+
+    private RowIds() {}
+
+    /** Returns {@link #COLUMNS} with their estimates for {@code table}. */
+    public static List<TableSchema.TableColumn> describeColumns(TableSchema table) {
+        return List.of(
+                new TableSchema.TableColumn(FILE_ID.name(), Type.BIGINT, 0, Long.BYTES, null, null),
+                new TableSchema.TableColumn(ROW_INDEX.name(), Type.BIGINT, table.rowCount(), Long.BYTES, null, null));
+    }
+}
