@@ -1,5 +1,6 @@
 package dev.zaffre.storage.object;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
@@ -109,18 +110,30 @@ final class S3Requests implements AutoCloseable {
         }
     }
 
+    /**
+     * Returns {@code value}, which every successful response has as {@code fieldName}. The SDK parses an empty body with status 200
+     * as a result without fields, so its absence fails the attempt.
+     */
+    static <T> T requireField(@Nullable T value, String fieldName) throws IOException {
+        if (value == null || value.equals("")) {
+            throw new IOException("the response has no " + fieldName);
+        }
+        return value;
+    }
+
     @Override
     public void close() {
         client.close();
     }
 
+    /** A server may send status 200 before it knows the outcome, and the error in the body. */
     private static boolean isTransient(AwsServiceException error) {
         int status = error.statusCode();
         return (status >= 500 && status != 501)
                 || status == 408
                 || status == 429
                 || error.isThrottlingException()
-                || List.of("RequestTimeout", "BadDigest", "InternalError").contains(getErrorCode(error));
+                || List.of("RequestTimeout", "BadDigest", "InternalError", "ServiceUnavailable", "OperationAborted").contains(getErrorCode(error));
     }
 
     private static String describeResponse(AwsServiceException error) {

@@ -1,5 +1,13 @@
 package dev.zaffre.storage.object;
 
+import software.amazon.awssdk.services.s3.model.MultipartUpload;
+import java.util.function.Predicate;
+import software.amazon.awssdk.services.s3.model.ListMultipartUploadsResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import java.util.Objects;
+import software.amazon.awssdk.services.s3.model.S3Object;
+import java.util.stream.Stream;
+import static dev.zaffre.storage.object.S3Requests.requireField;
 import com.google.common.base.Strings;
 import com.google.common.io.Closeables;
 import dev.zaffre.common.StoredObject;
@@ -32,29 +40,29 @@ public final class S3Store implements ObjectStore, AutoCloseable {
     @Override
     public List<StoredObject> listObjects(String directory, String startAfter) {
         String prefix = Locations.getKey(Locations.resolvePath(directory, ""));
-        List<StoredObject> objects = new ArrayList<>();
-        String token = null;
-        do {
-            ListObjectsV2Response page = listPage(directory, startAfter, token, PAGE_KEY_COUNT);
-            // A key that ends with a slash stands for an empty directory.
-            page.contents().stream()
-                    .filter(object -> !object.key().endsWith("/"))
-                    .forEach(object -> objects.add(new StoredObject(
-                            Locations.resolvePath(directory, object.key().substring(prefix.length())),
-                            object.size(),
-                            parseVersion(object.eTag()))));
-            token = Boolean.TRUE.equals(page.isTruncated()) ? page.nextContinuationToken() : null;
-        } while (token != null);
-        // Some servers list by directory, and not in the order of the keys.
-        objects.sort(Comparator.comparing(StoredObject::location));
-        return objects;
+        return streamKeys(directory, createListRequest(directory).startAfter(startAfter.isEmpty() ? null : prefix + startAfter).build())
+                // A key that ends with a slash stands for an empty directory.
+                .filter(object -> !object.key().endsWith("/"))
+                .map(object -> new StoredObject(
+                        Locations.resolvePath(directory, object.key().substring(prefix.length())),
+                        object.size(),
+                        parseVersion(object.eTag())))
+                // Some servers list by directory, and not in the order of the keys.
+                .sorted(Comparator.comparing(StoredObject::location))
+                .toList();
     }
 
     @Override
     public boolean hasObjects(String directory) {
         // The first key may be the directory's own.
-        return listPage(directory, "", null, 2).contents().stream()
-                .anyMatch(object -> !object.key().equals(Locations.getKey(Locations.resolvePath(directory, ""))));
+        ListObjectsV2Request request = createListRequest(directory).maxKeys(2).build();
+        return streamKeys(directory, request).anyMatch(object -> !object.key().equals(request.prefix()));
+    }
+
+    /** Returns whether the name of an object directly in {@code directory} satisfies {@code isMatch}. */
+    public boolean hasChildObject(String directory, Predicate<String> isMatch) {
+        return streamKeys(directory, createListRequest(directory).delimiter("/").build())
+                .anyMatch(object -> isMatch.test(Locations.getFileName(object.key())));
     }
 
     @Override
@@ -66,7 +74,7 @@ public final class S3Store implements ObjectStore, AutoCloseable {
             try {
                 HeadObjectResponse object = client.headObject(
                         request -> request.bucket(Locations.getBucket(location)).key(Locations.getKey(location)));
-                return Optional.of(new StoredObject(location, object.contentLength(), parseVersion(object.eTag())));
+                return Optional.of(new StoredObject(location, requireField(object.contentLength(), "Content-Length"), parseVersion(requireField(object.eTag(), "ETag"))));
             } catch (NoSuchKeyException _) {
                 return Optional.empty();
             }
@@ -92,12 +100,11 @@ public final class S3Store implements ObjectStore, AutoCloseable {
     public int abortUploads(String prefix) {
         String bucket = Locations.getBucket(prefix);
         return requests.repeatRequest("abort the uploads of", prefix, client -> {
-            var uploads = client
-                    .listMultipartUploadsPaginator(
-                            request -> request.bucket(bucket).prefix(Locations.getKey(prefix)))
-                    .uploads()
-                    .stream()
-                    .toList();
+            List<MultipartUpload> uploads = new ArrayList<>();
+            for (ListMultipartUploadsResponse page : client.listMultipartUploadsPaginator(request -> request.bucket(bucket).prefix(Locations.getKey(prefix)))) {
+                var _ = requireField(page.isTruncated(), "IsTruncated");
+                uploads.addAll(page.uploads());
+            }
             uploads.forEach(upload -> client.abortMultipartUpload(
                     request -> request.bucket(bucket).key(upload.key()).uploadId(upload.uploadId())));
             return uploads.size();
@@ -122,16 +129,37 @@ public final class S3Store implements ObjectStore, AutoCloseable {
         return Strings.nullToEmpty(entityTag).replace("\"", "");
     }
 
-    private ListObjectsV2Response listPage(String directory, String startAfter, @Nullable String token, int keyCount) {
-        String prefix = Locations.getKey(Locations.resolvePath(directory, ""));
-        return requests.repeatRequest(
-                "list",
-                directory,
-                client -> client.listObjectsV2(request -> request.bucket(Locations.getBucket(directory))
-                        .prefix(prefix)
-                        .startAfter(startAfter.isEmpty() ? null : prefix + startAfter)
-                        .maxKeys(keyCount)
-                        .continuationToken(token)));
+    private static ListObjectsV2Request.Builder createListRequest(String directory) {
+        return ListObjectsV2Request.builder()
+                .bucket(Locations.getBucket(directory))
+                .prefix(Locations.getKey(Locations.resolvePath(directory, "")))
+                .maxKeys(PAGE_KEY_COUNT);
+    }
+
+    /** Requests each page when the stream reaches it. Any page may be empty; only {@code IsTruncated=false} ends a listing. */
+    private Stream<S3Object> streamKeys(String directory, ListObjectsV2Request request) {
+        return Stream.iterate(
+                        listPage(directory, request),
+                        Objects::nonNull,
+                        page -> page.isTruncated()
+                                ? listPage(directory, request.copy(next -> next.continuationToken(page.nextContinuationToken())))
+                                : null)
+                .flatMap(page -> page.contents().stream());
+    }
+
+    private ListObjectsV2Response listPage(String directory, ListObjectsV2Request request) {
+        return requests.repeatRequest("list", directory, client -> {
+            ListObjectsV2Response page = client.listObjectsV2(request);
+            if (requireField(page.isTruncated(), "IsTruncated")
+                    && requireField(page.nextContinuationToken(), "NextContinuationToken").equals(request.continuationToken())) {
+                throw new IOException("the response repeats the continuation token of its request");
+            }
+            for (S3Object object : page.contents()) {
+                var _ = requireField(object.key(), "Key");
+                var _ = requireField(object.size(), "Size");
+            }
+            return page;
+        });
     }
 
     /** After a broken response, requests the rest of its range. */
@@ -190,7 +218,7 @@ public final class S3Store implements ObjectStore, AutoCloseable {
             response = null;
         }
 
-        private ResponseInputStream<GetObjectResponse> requestRange(S3Client client) {
+        private ResponseInputStream<GetObjectResponse> requestRange(S3Client client) throws IOException {
             String location = object.location();
             ResponseInputStream<GetObjectResponse> body;
             try {
@@ -210,6 +238,7 @@ public final class S3Store implements ObjectStore, AutoCloseable {
                             || object.version()
                                     .equals(parseVersion(body.response().eTag())))) {
                 body.abort();
+                var _ = requireField(body.response().eTag(), "ETag");
                 throw Locations.createChangeError(location);
             }
             return body;

@@ -1,5 +1,6 @@
 package dev.zaffre.storage.object;
 
+import static dev.zaffre.storage.object.S3Requests.requireField;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
@@ -74,10 +75,9 @@ public final class S3Upload extends ObjectUpload {
         String entityTag = requests.repeatRequest(
                 "write",
                 location,
-                client -> client.putObject(
-                                request -> request.bucket(bucket).key(key).contentMD5(digest), createBody())
-                        .eTag());
-        return new StoredObject(location, size, S3Store.parseVersion(entityTag));
+                client -> requireField(client.putObject(
+                                request -> request.bucket(bucket).key(key).contentMD5(digest), createBody()).eTag(), "ETag"));
+ return new StoredObject(location, size, S3Store.parseVersion(entityTag));
     }
 
     /** Ends the upload instead of {@link #commit}, and leaves the decision to {@link S3Store#completeUpload}. */
@@ -115,18 +115,17 @@ public final class S3Upload extends ObjectUpload {
                 .toList();
         String entityTag = requests.repeatRequest("write", pending.location(), client -> {
             try {
-                return client.completeMultipartUpload(request -> request.bucket(bucket)
+                return requireField(client.completeMultipartUpload(request -> request.bucket(bucket)
                                 .key(key)
                                 .uploadId(pending.uploadId())
-                                .multipartUpload(upload -> upload.parts(parts)))
-                        .eTag();
+                                .multipartUpload(upload -> upload.parts(parts))).eTag(), "ETag");
             } catch (NoSuchUploadException e) {
                 // An earlier attempt may have lost only its response.
                 var object = client.headObject(request -> request.bucket(bucket).key(key));
-                if (object.contentLength() != pending.size()) {
+                if (requireField(object.contentLength(), "Content-Length") != pending.size()) {
                     throw e;
                 }
-                return object.eTag();
+                return requireField(object.eTag(), "ETag");
             }
         });
         return new StoredObject(pending.location(), pending.size(), S3Store.parseVersion(entityTag));
@@ -137,24 +136,24 @@ public final class S3Upload extends ObjectUpload {
             uploadId = requests.repeatRequest(
                     "write",
                     location,
-                    client -> client.createMultipartUpload(
+                    client -> requireField(client.createMultipartUpload(
                                     request -> request.bucket(bucket).key(key))
-                            .uploadId());
-        }
-        int partNumber = partTags.size() + 1;
+                            .uploadId(), "UploadId"));
+}
+int partNumber = partTags.size() + 1;
         String digest = computeDigest();
         String entityTag = requests.repeatRequest(
                 "write",
                 location,
-                client -> client.uploadPart(
+                client -> requireField(client.uploadPart(
                                 request -> request.bucket(bucket)
                                         .key(key)
                                         .uploadId(uploadId)
                                         .partNumber(partNumber)
                                         .contentMD5(digest),
                                 createBody())
-                        .eTag());
-        partTags.add(entityTag);
+                        .eTag(), "ETag"));
+ partTags.add(entityTag);
         bufferedSize = 0;
     }
 
