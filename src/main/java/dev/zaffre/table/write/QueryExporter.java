@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 final class QueryExporter {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryExporter.class);
 
-    /** A smaller result is written by one task, as one file. */
+    /** A smaller result, like a sorted one, is written by one task, whose file names sort in the order of its rows. */
     private static final long MIN_PARALLEL_ROW_COUNT = 1 << 20;
 
     private static final int CONCURRENT_REQUEST_COUNT = 16;
@@ -65,24 +65,18 @@ final class QueryExporter {
         String marker = directory + ExportManifest.MARKER_PREFIX + id;
         ExportSpec spec = export.spec().withPrefix(directory + "part-" + id + "-");
         requireEmpty(directory, !store.hasObjects(directory));
-        List<ExportFile.Result> files = List.of();
+        List<ExportFile.Result> files;
         try {
             store.writeObject(marker, new byte[0]);
             // Of two concurrent exports, at least one sees the marker of the other.
             requireEmpty(directory, store.listObjects(directory).size() == 1);
             files = uploadFiles(export, spec, job);
             job.beginCommit();
-            var _ = BlockingTasks.mapConcurrently(
-                    files, CONCURRENT_REQUEST_COUNT, file -> store.getS3().completeUpload(file.upload()));
         } catch (RuntimeException e) {
-            List<ExportFile.Result> failedFiles = files;
-            cleanUp(
-                    spec,
-                    marker,
-                    () -> failedFiles.forEach(
-                            file -> store.deleteObject(file.upload().location())));
+            cleanUp(spec, List.of(marker));
             throw e;
         }
+        completeUploads(files, spec, marker);
         ExportManifest manifest = ExportManifest.of(files.stream()
                 .map(file -> new ExportManifest.Entry(
                         Locations.getFileName(file.upload().location()),
@@ -96,7 +90,7 @@ final class QueryExporter {
             throw new ZaffreException(
                     ErrorCode.COMMIT_UNKNOWN, "The export is complete only if it has a manifest. " + e.getMessage(), e);
         }
-        cleanUp(spec, marker, () -> {});
+        cleanUp(spec, List.of(marker));
         return manifest.rowCount();
     }
 
@@ -104,8 +98,8 @@ final class QueryExporter {
         QueryPlan plan = QueryWritePlanner.addWriters(
                 export.rows().query(),
                 export.rows().values(),
-                MIN_PARALLEL_ROW_COUNT,
-                rows -> new PlanNode.Export(rows, spec));
+                export.rows().query().ordered() ? Long.MAX_VALUE : MIN_PARALLEL_ROW_COUNT,
+ rows -> new PlanNode.Export(rows, spec));
         List<ExportFile.Result> files = job.runPlan(plan).stream()
                 .flatMap(row -> RecordCodec.decodeValue(
                         (byte[]) requireNonNull(row.getFirst()), ExternalFiles.ExportedFiles.class)
@@ -122,14 +116,25 @@ final class QueryExporter {
         }
     }
 
-    /** The marker stays while any file of a failed export does. */
-    private void cleanUp(ExportSpec spec, String marker, Runnable deleteFiles) {
+    /** After a failure {@code marker} stays, because the server may apply a request at any time after its timeout. */
+    private void completeUploads(List<ExportFile.Result> files, ExportSpec spec, String marker) {
+        try {
+            var _ = BlockingTasks.mapConcurrently(
+                    files, CONCURRENT_REQUEST_COUNT, file -> store.getS3().completeUpload(file.upload()));
+        } catch (RuntimeException e) {
+            cleanUp(spec, files.stream().map(file -> file.upload().location()).toList());
+            ZaffreException failure = ZaffreException.from(e);
+            throw new ZaffreException(
+                    failure.getCode(),
+                    "%s. %s marks the export as incomplete; empty the prefix, or name another one".formatted(failure.getMessage(), marker),
+                    e);
+        }
+    }
+
+    /** Aborts the unfinished uploads of {@code spec}, so that they add no object, and then deletes {@code locations}. */
+    private void cleanUp(ExportSpec spec, List<String> locations) {
         for (Runnable step : List.<Runnable>of(
-                () -> {
-                    deleteFiles.run();
-                    store.deleteObject(marker);
-                },
-                () -> store.getS3().abortUploads(spec.prefix()))) {
+                () -> store.getS3().abortUploads(spec.prefix()), () -> locations.forEach(store::deleteObject))) {
             try {
                 step.run();
             } catch (ZaffreException e) {

@@ -1,5 +1,6 @@
 package dev.zaffre.table.load;
 
+import com.google.common.collect.Ordering;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -178,6 +179,30 @@ class UrlCopyTest {
                         .skip(1)
                         .map(object -> Locations.getFileName(object.location()))
                         .toList());
+    }
+
+    @Test
+    void theFilesOfALargeSortedExportSortInTheOrderOfTheirRows() {
+        cluster.fetchRows("COPY (%s ORDER BY id DESC) TO '%s' (FORMAT csv)".formatted(LARGE_QUERY, prefix));
+
+        List<Long> ids = server.getStore().listObjects(prefix).stream()
+                .filter(object -> object.location().endsWith(".csv"))
+                .flatMap(object -> new String(server.getStore().readRange(object, 0, (int) object.size()), UTF_8).lines())
+                .map(Long::valueOf)
+                .toList();
+        assertThat(ids.size()).isEqualTo(1_210_000);
+        assertThat(Ordering.natural().reverse().isOrdered(ids)).isTrue();
+    }
+
+    @Test
+    void aFileThatIsCompletedAfterItsExportHasFailedIsNotLoaded() {
+        proxy.setPolicy(request -> request.startsWith("POST") && request.contains("uploadId=") ? Fault.DISCONNECT : Fault.NONE);
+        assertThatThrownBy(() -> cluster.fetchRows("COPY items TO '" + prefix + "' (FORMAT csv, HEADER)"))
+                .hasMessageContaining("marks the export as incomplete");
+
+        server.getStore().writeObject(prefix + "/part-late.csv", "id\n1\n".getBytes(UTF_8));
+
+        assertThatThrownBy(() -> cluster.addTable(table, prefix)).hasMessageContaining("is incomplete");
     }
 
     @Test
