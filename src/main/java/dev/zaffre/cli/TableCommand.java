@@ -137,7 +137,10 @@ final class TableCommand {
         @Nullable
         String requestId;
 
-        @Option(names = "--new-files-only", description = "Skip every file that the table has, or may have, loaded.")
+        @Option(
+                names = "--new-files-only",
+                description =
+                        "Skip every file that the table has, or may have, loaded, also if it was changed or its rows were deleted.")
         boolean loadsOnlyNewFiles;
 
         @Option(names = "--allow-column-changes", description = "Accept files that both lack and add columns.")

@@ -4,6 +4,8 @@ import com.google.common.collect.Interner;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.StoredObject;
 import dev.zaffre.storage.parquet.ChunkStatistics;
+import dev.zaffre.storage.parquet.ParquetFile;
+import dev.zaffre.transport.codec.Ignorable;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param parts the units by which the file is divided among tasks
  * @param bounds those of the columns that the request has named
  * @param csv present for a CSV file
+ * @param tailHash present for a Parquet file outside a table format; see {@link ParquetFile#hashTail}
  */
 public record FileSummary(
         StoredObject object,
@@ -23,7 +26,18 @@ public record FileSummary(
         StoredColumns schema,
         List<Part> parts,
         List<ChunkStatistics> bounds,
-        @Nullable CsvSummary csv) {
+        @Nullable CsvSummary csv,
+        @Ignorable @Nullable String tailHash) {
+    public FileSummary(
+            StoredObject object,
+            String contentHash,
+            StoredColumns schema,
+            List<Part> parts,
+            List<ChunkStatistics> bounds,
+            @Nullable CsvSummary csv) {
+        this(object, contentHash, schema, parts, bounds, csv, null);
+    }
+
     /**
      * The columns in the file itself.
      *
@@ -41,6 +55,6 @@ public record FileSummary(
 
     /** Returns an equal summary, which shares its schema with those of other files. */
     public FileSummary internSchema(Interner<StoredColumns> schemas) {
-        return new FileSummary(object, contentHash, schemas.intern(schema), parts, bounds, csv);
+        return new FileSummary(object, contentHash, schemas.intern(schema), parts, bounds, csv, tailHash);
     }
 }

@@ -39,9 +39,6 @@ import java.util.stream.IntStream;
 
 /** An open Parquet file outside the cluster, of which only the requested chunks are transferred. Its methods block. Not thread-safe. */
 public final class ParquetObject implements AutoCloseable {
-    /** The first request usually has the whole footer, or the whole of a small file. */
-    private static final int TAIL_SIZE = 64 << 10;
-
     private static final byte[] MAGIC = "PAR1".getBytes(UTF_8);
 
     private final PartialCopy copy;
@@ -53,7 +50,8 @@ public final class ParquetObject implements AutoCloseable {
         copy = new PartialCopy(reader, object, scratchDirectory);
         try {
             long size = object.size();
-            copy.copyRanges(List.of(new ByteRange(Math.max(0, size - TAIL_SIZE), Math.min(size, TAIL_SIZE))));
+            copy.copyRanges(List.of(
+                    new ByteRange(Math.max(0, size - ParquetFile.TAIL_SIZE), Math.min(size, ParquetFile.TAIL_SIZE))));
             copy.assumeBytes(0, Arrays.copyOf(MAGIC, (int) Math.min(size, MAGIC.length)));
             long footerOffset = copy.parseFile(ParquetFile::findFooterOffset);
             copy.copyRanges(List.of(new ByteRange(footerOffset, size - footerOffset)));
@@ -62,6 +60,10 @@ public final class ParquetObject implements AutoCloseable {
             copy.close();
             throw e;
         }
+    }
+
+    String hashTail() throws IOException {
+        return copy.parseFile(ParquetFile::hashTail);
     }
 
     ParquetFooter getFooter() {
@@ -112,7 +114,10 @@ public final class ParquetObject implements AutoCloseable {
         }
     }
 
-    /** Field ids decide if both the table and the file have them. */
+    /**
+     * Field ids decide if both the table and the file have them. The names that stand for an id match exactly, because a table with
+     * ids may have columns that differ only in letter case.
+     */
     Optional<StoredField> findField(TableField field) {
         List<StoredField> stored = footer.listFields();
         if (field.id() != TableField.NO_ID && hasFieldIds()) {
@@ -122,7 +127,10 @@ public final class ParquetObject implements AutoCloseable {
         }
         List<String> names = Lists.transform(stored, StoredField::name);
         return field.storedNames().stream()
-                .flatMap(name -> ColumnNames.findName(names, name).stream())
+                .flatMap(
+                        name -> ColumnNames.findName(names, name)
+                                .filter(found -> field.id() == TableField.NO_ID || found.equals(name))
+                                .stream())
                 .findFirst()
                 .map(name -> stored.get(names.indexOf(name)));
     }

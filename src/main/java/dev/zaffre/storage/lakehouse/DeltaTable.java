@@ -16,6 +16,7 @@ import dev.zaffre.plan.external.FileFormat;
 import dev.zaffre.plan.external.TableField;
 import dev.zaffre.storage.external.PartitionValues;
 import dev.zaffre.storage.file.ColumnNames;
+import dev.zaffre.storage.lakehouse.SourceSnapshot.SnapshotFile;
 import dev.zaffre.storage.object.Locations;
 import dev.zaffre.storage.object.ObjectStore;
 import io.delta.kernel.Snapshot;
@@ -101,9 +102,12 @@ final class DeltaTable {
             List<TableField> partitionFields = fields.stream()
                     .filter(field -> partitionNames.contains(field.name()))
                     .toList();
+            String tableId = snapshot.getMetadata().getId();
             return new SourceSnapshot(
+                    new SourceIdentity(tableId, Locations.parseLocation(snapshot.getPath())),
+                    id -> id.endsWith("@" + tableId),
                     // A table that is created again repeats the versions.
-                    snapshot.getVersion() + "@" + snapshot.getMetadata().getId(),
+                    snapshot.getVersion() + "@" + tableId,
                     fields,
                     partitionFields.stream().map(TableField::name).toList(),
                     Suppliers.memoize(() -> listFiles(snapshot, fields, partitionFields)));
@@ -114,8 +118,8 @@ final class DeltaTable {
         }
     }
 
-    private List<ExternalFile> listFiles(Snapshot snapshot, List<TableField> fields, List<TableField> partitionFields) {
-        List<ExternalFile> files = new ArrayList<>();
+    private List<SnapshotFile> listFiles(Snapshot snapshot, List<TableField> fields, List<TableField> partitionFields) {
+        List<SnapshotFile> files = new ArrayList<>();
         Map<Map<String, String>, Map<String, Literal>> constantsByText = new HashMap<>();
         try (CloseableIterator<FilteredColumnarBatch> batches =
                 snapshot.getScanBuilder().build().getScanFiles(engine)) {
@@ -127,23 +131,26 @@ final class DeltaTable {
                     Map<String, Literal> constants = constantsByText.computeIfAbsent(
                             InternalScanFileUtils.getPartitionValues(row),
                             texts -> parseConstants(texts, partitionFields));
-                    files.add(new ExternalFile(
+                    ExternalFile file = new ExternalFile(
                             new StoredObject(location, status.getSize(), ""),
                             Locations.getFileName(location),
                             new FileFormat.TableFile(
                                     fields,
                                     constants,
                                     vector == null ? List.of() : List.of(describeVector(vector, snapshot))),
-                            null));
+                            null);
+                    files.add(new SnapshotFile(file, Long.toString(status.getModificationTime())));
                 }
             }
         } catch (IOException | RuntimeException e) {
             throw translateFailure(e);
         }
         // The paths of a partition are consecutive only without column mapping.
-        files.sort(Comparator.comparing((ExternalFile file) ->
-                        ((FileFormat.TableFile) file.format()).constants().toString())
-                .thenComparing(file -> file.object().location()));
+        files.sort(Comparator.comparing((SnapshotFile each) -> ((FileFormat.TableFile)
+                                each.file().format())
+                        .constants()
+                        .toString())
+                .thenComparing(each -> each.file().object().location()));
         return files;
     }
 

@@ -13,10 +13,10 @@ import org.apache.iceberg.io.OutputFile;
 record IcebergFiles(ObjectStore store, String recordedRoot, String actualRoot) implements FileIO {
     /** Returns where the file is that the metadata calls {@code path}. A copy of a table reads its own files. */
     String locateFile(String path) {
-        String location = Locations.parseLocation(path);
+        String location = Locations.normalizeLocation(path);
         return !recordedRoot.isEmpty() && location.startsWith(Locations.resolvePath(recordedRoot, ""))
                 ? Locations.resolvePath(actualRoot, Locations.getRelativePath(recordedRoot, location))
-                : location;
+                : Locations.parseLocation(path);
     }
 
     @Override

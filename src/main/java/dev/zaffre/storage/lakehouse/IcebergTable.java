@@ -18,6 +18,7 @@ import dev.zaffre.plan.external.Deletion;
 import dev.zaffre.plan.external.ExternalFile;
 import dev.zaffre.plan.external.FileFormat;
 import dev.zaffre.plan.external.TableField;
+import dev.zaffre.storage.lakehouse.SourceSnapshot.SnapshotFile;
 import dev.zaffre.storage.object.Locations;
 import dev.zaffre.storage.object.ObjectSettings;
 import dev.zaffre.storage.object.ObjectStore;
@@ -40,7 +41,6 @@ import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.catalog.SessionCatalog;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.ForbiddenException;
@@ -78,17 +78,17 @@ final class IcebergTable {
         fields = metadata.schema().columns().stream().map(this::convertField).toList();
     }
 
-    static SourceSnapshot readFromFile(ObjectStore store, StoredObject metadataFile) {
-        String directory = Locations.getDirectory(metadataFile.location());
-        String name = "the Iceberg table of " + metadataFile.location();
+    static SourceSnapshot readFromFile(ObjectStore store, IcebergMetadata current) {
+        String directory = Locations.getDirectory(current.location());
+        String name = "the Iceberg table of " + current.location();
         try {
-            TableMetadata metadata = TableMetadataParser.read(new IcebergFiles(store, "", ""), metadataFile.location());
+            TableMetadata metadata = current.metadata();
             // A table may keep its metadata elsewhere, and cannot be a copy then.
             IcebergFiles files =
                     directory.endsWith("/metadata/") && !metadata.properties().containsKey("write.metadata.path")
                             ? new IcebergFiles(
                                     store,
-                                    Locations.parseLocation(metadata.location()),
+                                    Locations.normalizeLocation(metadata.location()),
                                     directory.substring(0, directory.lastIndexOf("metadata/")))
                             : new IcebergFiles(store, "", "");
             return new IcebergTable(name, metadata, files).describeSnapshot();
@@ -159,7 +159,13 @@ final class IcebergTable {
     }
 
     private SourceSnapshot describeSnapshot() {
+        String root =
+                files.actualRoot().isEmpty() ? Locations.normalizeLocation(metadata.location()) : files.actualRoot();
         return new SourceSnapshot(
+                // Format version 1 needs no UUID.
+                new SourceIdentity(requireNonNullElse(metadata.uuid(), ""), root),
+                id -> metadata.snapshots().stream()
+                        .anyMatch(snapshot -> id.equals(Long.toString(snapshot.snapshotId()))),
                 metadata.currentSnapshot() == null
                         ? "none"
                         : Long.toString(metadata.currentSnapshot().snapshotId()),
@@ -172,7 +178,7 @@ final class IcebergTable {
                 Suppliers.memoize(this::listFiles));
     }
 
-    private List<ExternalFile> listFiles() {
+    private List<SnapshotFile> listFiles() {
         try (CloseableIterable<FileScanTask> tasks = new BaseTable(
                         new StaticTableOperations(metadata, files), name, _ -> {})
                 .newScan()
@@ -181,7 +187,9 @@ final class IcebergTable {
                     .sorted(Comparator.comparing((FileScanTask task) ->
                                     requireNonNullElse(task.file().dataSequenceNumber(), 0L))
                             .thenComparing(task -> task.file().location()))
-                    .map(this::describeFile)
+                    .map(task -> new SnapshotFile(
+                            describeFile(task),
+                            task.file().dataSequenceNumber() + " " + task.file().recordCount()))
                     .toList();
         } catch (IOException | RuntimeException e) {
             throw Lakehouses.translateFailure(name, e);
@@ -256,10 +264,25 @@ final class IcebergTable {
                 field.name(),
                 type,
                 field.fieldId(),
-                mapped == null ? List.of() : mapped.names().stream().sorted().toList(),
+                mapped == null ? List.of() : sortByAge(mapped),
                 type == null || field.initialDefault() == null
                         ? null
                         : convertValue(field.type(), field.initialDefault()));
+    }
+
+    /**
+     * Returns the names of {@code field}, the oldest first. In a file with two of them, the later one is that of a column which was
+     * dropped before the rename. The mapping itself has no order, and a name that no schema has is from an expired one.
+     */
+    private List<String> sortByAge(MappedField field) {
+        List<String> schemaNames = metadata.schemas().stream()
+                .sorted(Comparator.comparingInt(Schema::schemaId))
+                .flatMap(schema -> Stream.ofNullable(schema.asStruct().field(field.id())))
+                .map(Types.NestedField::name)
+                .toList();
+        return field.names().stream()
+                .sorted(Comparator.<String>comparingInt(schemaNames::indexOf).thenComparing(Comparator.naturalOrder()))
+                .toList();
     }
 
     private static @Nullable Type convertType(org.apache.iceberg.types.Type type) {

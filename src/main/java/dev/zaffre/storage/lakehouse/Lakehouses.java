@@ -27,7 +27,8 @@ public record Lakehouses(ObjectStores store) {
         if (store.hasObjects(location) && store.hasObjects(Locations.resolvePath(location, DELTA_LOG))) {
             return Optional.of(new DeltaTable(store, location).readSnapshot());
         }
-        return IcebergMetadata.findCurrentFile(store, location).map(file -> IcebergTable.readFromFile(store, file));
+        return IcebergMetadata.findCurrentFile(store, location)
+                .map(current -> IcebergTable.readFromFile(store, current));
     }
 
     /** {@code tableName} is {@code NAMESPACE.TABLE} in the REST catalog. */
@@ -45,9 +46,8 @@ public record Lakehouses(ObjectStores store) {
         }
         String directory = location;
         while (!Locations.getKey(directory).isEmpty()) {
-            String child = CharMatcher.is('/').trimTrailingFrom(directory);
-            directory = Locations.getDirectory(child);
-            if (isTableRoot(directory, Locations.getFileName(child))) {
+            directory = Locations.getDirectory(CharMatcher.is('/').trimTrailingFrom(directory));
+            if (isTableRoot(directory)) {
                 throw createRefusal(directory);
             }
         }
@@ -81,12 +81,11 @@ public record Lakehouses(ObjectStores store) {
     }
 
     /** A policy may allow the listing of only the source's own prefix. */
-    private boolean isTableRoot(String directory, String childName) {
+    private boolean isTableRoot(String directory) {
         try {
             return store.hasObjects(directory + DELTA_LOG)
                     || store.hasObjects(directory + HUDI_DIRECTORY)
-                    || (childName.equals("data")
-                            && !IcebergMetadata.listFiles(store, directory).isEmpty());
+                    || store.getS3().hasChildObject(directory + "metadata", IcebergMetadata::isMetadataFile);
         } catch (ZaffreException e) {
             if (e.getCode() == ErrorCode.INVALID_REQUEST) {
                 return false;

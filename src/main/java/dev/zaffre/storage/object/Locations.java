@@ -50,6 +50,11 @@ public final class Locations {
         return S3_PREFIX + s3.group(1) + requireNonNullElse(s3.group(2), "/");
     }
 
+    /** Like {@link #parseLocation}, but returns the URL of an unsupported store as it is. */
+    public static String normalizeLocation(String text) {
+        return isUrl(text) && !text.matches("(?si)(file|s3[an]?):.*") ? text : parseLocation(text);
+    }
+
     public static String resolvePath(String directory, String relativePath) {
         return directory + (directory.endsWith("/") ? "" : "/") + relativePath;
     }

@@ -1,6 +1,5 @@
 package dev.zaffre.storage.object;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -133,7 +133,8 @@ final class S3Requests implements AutoCloseable {
                 || status == 408
                 || status == 429
                 || error.isThrottlingException()
-                || List.of("RequestTimeout", "BadDigest", "InternalError", "ServiceUnavailable", "OperationAborted").contains(getErrorCode(error));
+                || List.of("RequestTimeout", "BadDigest", "InternalError", "ServiceUnavailable", "OperationAborted")
+                        .contains(getErrorCode(error));
     }
 
     private static String describeResponse(AwsServiceException error) {

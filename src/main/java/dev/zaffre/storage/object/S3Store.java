@@ -1,14 +1,10 @@
 package dev.zaffre.storage.object;
 
-import software.amazon.awssdk.services.s3.model.MultipartUpload;
-import java.util.function.Predicate;
-import software.amazon.awssdk.services.s3.model.ListMultipartUploadsResponse;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
-import java.util.Objects;
-import software.amazon.awssdk.services.s3.model.S3Object;
-import java.util.stream.Stream;
 import static dev.zaffre.storage.object.S3Requests.requireField;
+
 import com.google.common.base.Strings;
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Streams;
 import com.google.common.io.Closeables;
 import dev.zaffre.common.StoredObject;
 import java.io.EOFException;
@@ -16,16 +12,23 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListMultipartUploadsResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** The objects of an S3 server. The version of one is its ETag. */
 public final class S3Store implements ObjectStore, AutoCloseable {
@@ -40,7 +43,11 @@ public final class S3Store implements ObjectStore, AutoCloseable {
     @Override
     public List<StoredObject> listObjects(String directory, String startAfter) {
         String prefix = Locations.getKey(Locations.resolvePath(directory, ""));
-        return streamKeys(directory, createListRequest(directory).startAfter(startAfter.isEmpty() ? null : prefix + startAfter).build())
+        return streamKeys(
+                        directory,
+                        createListRequest(directory)
+                                .startAfter(startAfter.isEmpty() ? null : prefix + startAfter)
+                                .build())
                 // A key that ends with a slash stands for an empty directory.
                 .filter(object -> !object.key().endsWith("/"))
                 .map(object -> new StoredObject(
@@ -74,7 +81,10 @@ public final class S3Store implements ObjectStore, AutoCloseable {
             try {
                 HeadObjectResponse object = client.headObject(
                         request -> request.bucket(Locations.getBucket(location)).key(Locations.getKey(location)));
-                return Optional.of(new StoredObject(location, requireField(object.contentLength(), "Content-Length"), parseVersion(requireField(object.eTag(), "ETag"))));
+                return Optional.of(new StoredObject(
+                        location,
+                        requireField(object.contentLength(), "Content-Length"),
+                        parseVersion(requireField(object.eTag(), "ETag"))));
             } catch (NoSuchKeyException _) {
                 return Optional.empty();
             }
@@ -101,7 +111,8 @@ public final class S3Store implements ObjectStore, AutoCloseable {
         String bucket = Locations.getBucket(prefix);
         return requests.repeatRequest("abort the uploads of", prefix, client -> {
             List<MultipartUpload> uploads = new ArrayList<>();
-            for (ListMultipartUploadsResponse page : client.listMultipartUploadsPaginator(request -> request.bucket(bucket).prefix(Locations.getKey(prefix)))) {
+            for (ListMultipartUploadsResponse page : client.listMultipartUploadsPaginator(
+                    request -> request.bucket(bucket).prefix(Locations.getKey(prefix)))) {
                 var _ = requireField(page.isTruncated(), "IsTruncated");
                 uploads.addAll(page.uploads());
             }
@@ -138,20 +149,30 @@ public final class S3Store implements ObjectStore, AutoCloseable {
 
     /** Requests each page when the stream reaches it. Any page may be empty; only {@code IsTruncated=false} ends a listing. */
     private Stream<S3Object> streamKeys(String directory, ListObjectsV2Request request) {
-        return Stream.iterate(
-                        listPage(directory, request),
-                        Objects::nonNull,
-                        page -> page.isTruncated()
-                                ? listPage(directory, request.copy(next -> next.continuationToken(page.nextContinuationToken())))
-                                : null)
-                .flatMap(page -> page.contents().stream());
+        Iterator<ListObjectsV2Response> pages = new AbstractIterator<>() {
+            private @Nullable ListObjectsV2Request nextRequest = request;
+
+            @Override
+            protected @Nullable ListObjectsV2Response computeNext() {
+                if (nextRequest == null) {
+                    return endOfData();
+                }
+                ListObjectsV2Response page = listPage(directory, nextRequest);
+                nextRequest = page.isTruncated()
+                        ? request.copy(next -> next.continuationToken(page.nextContinuationToken()))
+                        : null;
+                return page;
+            }
+        };
+        return Streams.stream(pages).flatMap(page -> page.contents().stream());
     }
 
     private ListObjectsV2Response listPage(String directory, ListObjectsV2Request request) {
         return requests.repeatRequest("list", directory, client -> {
             ListObjectsV2Response page = client.listObjectsV2(request);
             if (requireField(page.isTruncated(), "IsTruncated")
-                    && requireField(page.nextContinuationToken(), "NextContinuationToken").equals(request.continuationToken())) {
+                    && requireField(page.nextContinuationToken(), "NextContinuationToken")
+                            .equals(request.continuationToken())) {
                 throw new IOException("the response repeats the continuation token of its request");
             }
             for (S3Object object : page.contents()) {

@@ -75,9 +75,14 @@ public final class S3Upload extends ObjectUpload {
         String entityTag = requests.repeatRequest(
                 "write",
                 location,
-                client -> requireField(client.putObject(
-                                request -> request.bucket(bucket).key(key).contentMD5(digest), createBody()).eTag(), "ETag"));
- return new StoredObject(location, size, S3Store.parseVersion(entityTag));
+                client -> requireField(
+                        client.putObject(
+                                        request ->
+                                                request.bucket(bucket).key(key).contentMD5(digest),
+                                        createBody())
+                                .eTag(),
+                        "ETag"));
+        return new StoredObject(location, size, S3Store.parseVersion(entityTag));
     }
 
     /** Ends the upload instead of {@link #commit}, and leaves the decision to {@link S3Store#completeUpload}. */
@@ -115,10 +120,13 @@ public final class S3Upload extends ObjectUpload {
                 .toList();
         String entityTag = requests.repeatRequest("write", pending.location(), client -> {
             try {
-                return requireField(client.completeMultipartUpload(request -> request.bucket(bucket)
-                                .key(key)
-                                .uploadId(pending.uploadId())
-                                .multipartUpload(upload -> upload.parts(parts))).eTag(), "ETag");
+                return requireField(
+                        client.completeMultipartUpload(request -> request.bucket(bucket)
+                                        .key(key)
+                                        .uploadId(pending.uploadId())
+                                        .multipartUpload(upload -> upload.parts(parts)))
+                                .eTag(),
+                        "ETag");
             } catch (NoSuchUploadException e) {
                 // An earlier attempt may have lost only its response.
                 var object = client.headObject(request -> request.bucket(bucket).key(key));
@@ -136,24 +144,28 @@ public final class S3Upload extends ObjectUpload {
             uploadId = requests.repeatRequest(
                     "write",
                     location,
-                    client -> requireField(client.createMultipartUpload(
-                                    request -> request.bucket(bucket).key(key))
-                            .uploadId(), "UploadId"));
-}
-int partNumber = partTags.size() + 1;
+                    client -> requireField(
+                            client.createMultipartUpload(
+                                            request -> request.bucket(bucket).key(key))
+                                    .uploadId(),
+                            "UploadId"));
+        }
+        int partNumber = partTags.size() + 1;
         String digest = computeDigest();
         String entityTag = requests.repeatRequest(
                 "write",
                 location,
-                client -> requireField(client.uploadPart(
-                                request -> request.bucket(bucket)
-                                        .key(key)
-                                        .uploadId(uploadId)
-                                        .partNumber(partNumber)
-                                        .contentMD5(digest),
-                                createBody())
-                        .eTag(), "ETag"));
- partTags.add(entityTag);
+                client -> requireField(
+                        client.uploadPart(
+                                        request -> request.bucket(bucket)
+                                                .key(key)
+                                                .uploadId(uploadId)
+                                                .partNumber(partNumber)
+                                                .contentMD5(digest),
+                                        createBody())
+                                .eTag(),
+                        "ETag"));
+        partTags.add(entityTag);
         bufferedSize = 0;
     }
 

@@ -10,12 +10,14 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.storage.file.ContentHash;
 import dev.zaffre.storage.parquet.ParquetLayout.SplitLayout;
 import dev.zaffre.storage.parquet.SchemaConverter.Field;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,6 +39,9 @@ import org.apache.parquet.format.RowGroup;
  */
 @SuppressWarnings("NullAway") // Every Thrift getter is nullable; a missing field is reported as a corrupt file.
 public record ParquetFile(List<String> columnNames, ParquetLayout layout, Map<String, String> durationUnits) {
+    /** The last bytes of a file, which usually have its whole footer. */
+    public static final int TAIL_SIZE = 64 << 10;
+
     /** "PAR1". */
     private static final int MAGIC = 0x31524150;
 
@@ -222,5 +227,14 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, Map<St
                             .toList()));
         }
         return splits;
+    }
+
+    /**
+     * Returns a hash of the size of {@code file} and of its last {@link #TAIL_SIZE} bytes. Those have the sizes and the bounds of its
+     * chunks, so files with the same hash are almost certainly identical. Tables store it.
+     */
+    public static String hashTail(MemorySegment file) {
+        MemorySegment tail = file.asSlice(Math.max(0, file.byteSize() - TAIL_SIZE));
+        return file.byteSize() + " " + ContentHash.compute(tail.toArray(ValueLayout.JAVA_BYTE));
     }
 }

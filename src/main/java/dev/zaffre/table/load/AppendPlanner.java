@@ -1,5 +1,6 @@
 package dev.zaffre.table.load;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
@@ -24,6 +25,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 final class AppendPlanner {
     /** A request id of which the table has no rows may be used again this long after its append. */
     private static final Duration REQUEST_ID_RETENTION = Duration.ofDays(7);
-
-    private static final HistoryIndex<AppendedSnapshot> SNAPSHOTS =
-            new HistoryIndex<>("snapshot", AppendedSnapshot.class);
 
     private static final Plan REPEATED_REQUEST = new Plan(FileSelection.of(List.of()), 0, 0, "");
 
@@ -48,9 +47,6 @@ final class AppendPlanner {
             return files.getFileCount() == 0;
         }
     }
-
-    /** The number of data files that an Iceberg or Delta table had when it was appended. */
-    private record AppendedSnapshot(int fileCount) {}
 
     /** Equal for the copies of one file on several workers. */
     private record NamedRows(String name, long rowsHash) {}
@@ -90,34 +86,67 @@ final class AppendPlanner {
             return new Plan(FileSelection.of(files), 0, 0, hashArguments(listDistinctFiles(Map.of(), files)));
         }
         LoadedFiles history = new LoadedFiles(table, blobs);
-        Map<ListedFile, Long> unchanged = history.findUnchangedFiles(source.listFiles());
+        Map<ListedFile, Long> unchanged = history.findUnchangedFiles(source.listFiles(), source.computeEarlierKeys());
         List<DescribedFile> files = source.describeFiles(source.listFiles().stream()
                 .filter(file -> !unchanged.containsKey(file))
                 .toList());
         Map<DescribedFile, FileStatus> statuses = new LinkedHashMap<>();
         Streams.forEachPair(files.stream(), history.classifyFiles(files).stream(), statuses::put);
+        List<NamedRows> allFiles = listDistinctFiles(unchanged, files);
+        boolean isRewritten =
+                isRewrittenSnapshot(table, allFiles.size() - countFiles(statuses, FileStatus.New.class::isInstance));
+        statuses.putAll(history.classifySimilarFiles(selectFiles(statuses, AppendPlanner::isAbsent)));
         // Earlier releases loaded only plain Parquet files from the machines of the nodes.
         if (Iterables.all(files, file -> file.file().external() == null)) {
-            statuses.putAll(earlierLoads.classifyFiles(table, selectFiles(statuses, FileStatus.New.class::isInstance)));
+            statuses.putAll(earlierLoads.classifyFiles(table, selectFiles(statuses, AppendPlanner::isAbsent)));
         }
-        FileSelection newFiles = FileSelection.of(selectFiles(statuses, FileStatus.New.class::isInstance));
-        List<NamedRows> allFiles = listDistinctFiles(unchanged, files);
-        if (request.requestId() == null && source.findSnapshot().isPresent()) {
-            refuseRewrittenSnapshot(table, allFiles.size() - newFiles.getFileCount());
-        }
-        FileSelection selection = newFiles;
-        if (!request.loadsOnlyNewFiles() && request.requestId() == null) {
-            refuseAmbiguousFiles(statuses);
-        } else if (!request.loadsOnlyNewFiles()) {
+        if (request.requestId() != null && !request.loadsOnlyNewFiles()) {
             // A new request id states that the append is not a repeat, so it always loads something.
             List<DescribedFile> unloaded = selectFiles(statuses, status -> !(status instanceof FileStatus.Loaded));
-            selection = FileSelection.of(unloaded.isEmpty() ? source.describeFiles(source.listFiles()) : unloaded);
+            FileSelection selection =
+                    FileSelection.of(unloaded.isEmpty() ? source.describeFiles(source.listFiles()) : unloaded);
+            return new Plan(
+                    selection,
+                    allFiles.size() - selection.getFileCount(),
+                    selection.getFileCount() - (isRewritten ? 0 : countFiles(statuses, AppendPlanner::isAbsent)),
+                    hashArguments(allFiles));
         }
-        return new Plan(
-                selection,
-                allFiles.size() - selection.getFileCount(),
-                selection.getFileCount() - newFiles.getFileCount(),
-                hashArguments(allFiles));
+        if (isRewritten) {
+            throw createAmbiguityError(
+                    "the table has loaded %s before, and its new files may repeat those rows"
+                            .formatted(describeSnapshotSource()),
+                    "`table sync` follows a source that `table add` or `table replace` has loaded, and a new --request-id without --new-files-only appends the new files anyway");
+        }
+        FileSelection selection = FileSelection.of(selectCertainFiles(statuses, history));
+        return new Plan(selection, allFiles.size() - selection.getFileCount(), 0, hashArguments(allFiles));
+    }
+
+    /** Returns the files that are certain to be no repeat, and throws unless all others are loaded or may be skipped. */
+    private List<DescribedFile> selectCertainFiles(Map<DescribedFile, FileStatus> statuses, LoadedFiles history) {
+        refuseFiles(
+                statuses,
+                status -> status instanceof FileStatus.Unverified(String reason) ? reason : null,
+                "To load such a file, append it by its own path with a new --request-id. Otherwise remove it from the source, because --new-files-only does not skip it");
+        if (request.loadsOnlyNewFiles()) {
+            return selectFiles(statuses, FileStatus.New.class::isInstance);
+        }
+        // Beside loaded files, a deleted one is more often a remnant than a reload.
+        boolean refusesDeletedFiles = Iterables.any(statuses.values(), FileStatus.Deleted.class::isInstance)
+                && (history.hasListedRows()
+                        || Iterables.any(
+                                selectFiles(statuses, FileStatus.Loaded.class::isInstance),
+                                file -> file.content().rowCount() > 0));
+        refuseFiles(
+                statuses,
+                status -> switch (status) {
+                    case FileStatus.Ambiguous(String reason) -> reason;
+                    case FileStatus.Deleted _
+                    when refusesDeletedFiles ->
+                        "was loaded before and its rows were deleted, but other files of the source are still loaded";
+                    default -> null;
+                },
+                "A new --request-id loads such files, and --new-files-only skips them. With --replace-where, all files replace the rows that match");
+        return selectFiles(statuses, AppendPlanner::isAbsent);
     }
 
     /** Returns {@code history} after the commit of the last plan. */
@@ -128,32 +157,17 @@ final class AppendPlanner {
                 ? List.of()
                 : List.of(LoadedRequest.INDEX.createItem(LoadedRequest.computeKey(request.requestId()), loaded));
         LoadHistory next = LoadedFiles.recordLoad(history, plan.files(), requests, blobs);
-        return source.findSnapshot().isEmpty()
-                ? next
-                : LoadedFiles.replaceFiles(
-                        next,
-                        next.files()
-                                .addItems(
-                                        List.of(SNAPSHOTS.createItem(
-                                                describeSnapshotSource(),
-                                                new AppendedSnapshot(
-                                                        source.listFiles().size()))),
-                                        blobs));
+        List<BlobTrie.Item> snapshots = source.findSnapshot()
+                .map(snapshot -> LoadedSnapshot.createItems(snapshot, describeSnapshotSource()))
+                .orElse(List.of());
+        return LoadedFiles.replaceFiles(next, next.files().addItems(snapshots, blobs));
     }
 
-    /** A compaction or a delete in an Iceberg or Delta table gives new files with rows that were loaded before. */
-    private void refuseRewrittenSnapshot(Manifest table, int knownFileCount) throws IOException {
-        String name = describeSnapshotSource();
-        if (SyncState.readState(table, blobs)
-                        .filter(sync -> sync.describeSource().equals(name))
-                        .isPresent()
-                || SNAPSHOTS.findValues(table.loadHistory().files(), List.of(name), blobs).values().stream()
-                        .anyMatch(snapshot -> snapshot.fileCount() > knownFileCount)) {
-            throw new ZaffreException(
-                    ErrorCode.INVALID_REQUEST,
-                    "The append to %s %s: the table has loaded %s before, and its new files may repeat those rows. No table was changed. `table sync` follows a source that `table add` or `table replace` has loaded"
-                            .formatted(request.tableName(), TableAdministration.AMBIGUOUS_APPEND_REASON, name));
-        }
+    private boolean isRewrittenSnapshot(Manifest table, int knownFileCount) throws IOException {
+        return source.findSnapshot().isPresent()
+                && table.schema().rowCount() > 0
+                && LoadedSnapshot.hasOtherFiles(
+                        table, source.findSnapshot().get(), describeSnapshotSource(), knownFileCount, blobs);
     }
 
     private String describeSnapshotSource() {
@@ -216,20 +230,27 @@ final class AppendPlanner {
                         || (isComplete && new LoadedFiles(table, blobs).areAllAmong(files, earlier.sources())));
     }
 
-    private void refuseAmbiguousFiles(Map<DescribedFile, FileStatus> statuses) {
-        List<DescribedFile> files = selectFiles(statuses, FileStatus.Ambiguous.class::isInstance);
-        if (!files.isEmpty() && statuses.get(files.getFirst()) instanceof FileStatus.Ambiguous(String reason)) {
+    /** Throws if {@code findReason} returns one for any file. */
+    private void refuseFiles(
+            Map<DescribedFile, FileStatus> statuses, Function<FileStatus, @Nullable String> findReason, String advice) {
+        List<DescribedFile> files = selectFiles(statuses, status -> findReason.apply(status) != null);
+        if (!files.isEmpty()) {
             int fileCount = FileSelection.of(files).getFileCount();
-            throw new ZaffreException(
-                    ErrorCode.INVALID_REQUEST,
-                    "The append to %s %s: %s %s%s. No table was changed. A new --request-id loads such files, and --new-files-only skips them"
+            throw createAmbiguityError(
+                    "%s %s%s"
                             .formatted(
-                                    request.tableName(),
-                                    TableAdministration.AMBIGUOUS_APPEND_REASON,
                                     files.getFirst().file().path(),
-                                    reason,
-                                    fileCount == 1 ? "" : " (the first of " + fileCount + " ambiguous files)"));
+                                    findReason.apply(requireNonNull(statuses.get(files.getFirst()))),
+                                    fileCount == 1 ? "" : " (the first of " + fileCount + " ambiguous files)"),
+                    advice);
         }
+    }
+
+    private ZaffreException createAmbiguityError(String reason, String advice) {
+        return new ZaffreException(
+                ErrorCode.INVALID_REQUEST,
+                "The append to %s %s: %s. No table was changed. %s"
+                        .formatted(request.tableName(), TableAdministration.AMBIGUOUS_APPEND_REASON, reason, advice));
     }
 
     private ZaffreException createReuseError(String reason) {
@@ -242,6 +263,15 @@ final class AppendPlanner {
     private LoadedRequest.Command describeCommand() {
         return new LoadedRequest.Command(
                 request.source().directory(), ContentHash.compute(requireNonNullElse(request.predicate(), "")));
+    }
+
+    /** Returns whether the table has no row of a file with {@code status}. */
+    private static boolean isAbsent(FileStatus status) {
+        return status instanceof FileStatus.New || status instanceof FileStatus.Deleted;
+    }
+
+    private static int countFiles(Map<DescribedFile, FileStatus> statuses, Predicate<FileStatus> isSelected) {
+        return FileSelection.of(selectFiles(statuses, isSelected)).getFileCount();
     }
 
     private static List<DescribedFile> selectFiles(

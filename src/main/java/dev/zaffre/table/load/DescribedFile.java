@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import dev.zaffre.storage.external.FileSummary;
 import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.storage.file.Partitions;
+import dev.zaffre.transport.codec.Ignorable;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -12,17 +13,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A source file whose content has been read. */
 public record DescribedFile(ListedFile file, Content content) {
-    /** The size, the hash and the footer's summary of a file; {@code summary} is that of a {@link ListedFile#external} one. */
+    /**
+     * The size, the hash and the footer's summary of a file.
+     *
+     * @param hash of the bytes, or for a Parquet object in S3 of its ETag
+     * @param summary that of a {@link ListedFile#external} file
+     * @param tailHash see {@link FileSummary}
+     */
     public record Content(
             long size,
             String hash,
             long rowCount,
             List<String> columnNames,
-            @Nullable FileSummary summary) {
-        public Content(long size, String hash, long rowCount, List<String> columnNames) {
-            this(size, hash, rowCount, columnNames, null);
-        }
-    }
+            @Nullable FileSummary summary,
+            @Ignorable @Nullable String tailHash) {}
 
     /** Returns the normalized values of the partition directories that no stored column hides, by lower-case column name. */
     Map<String, @Nullable String> getPartitionValues() {

@@ -79,7 +79,7 @@ public final class FileAppender {
                 tables.getState(),
                 name,
                 request.source(),
-                Lists.transform(layout.partitionColumns(), Column::name),
+                layout.partitionColumns(),
                 Lists.transform(layout.columns(), Column::name));
         AppendPlanner planner = new AppendPlanner(
                 request,

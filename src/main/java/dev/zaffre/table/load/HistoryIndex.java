@@ -1,5 +1,6 @@
 package dev.zaffre.table.load;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.hash.Hashing;
@@ -14,6 +15,8 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -49,6 +52,21 @@ public record HistoryIndex<T>(String name, Class<T> valueClass) {
             }
         }
         return values;
+    }
+
+    /** Reads all of {@code trie}. An item does not store the name of its index, so {@code isOwnValue} must tell its values from all others. */
+    void forEachValue(BlobTrie trie, Predicate<JsonNode> isOwnValue, BlobReader reader, Consumer<T> consumer)
+            throws IOException {
+        trie.forEachValue(reader, item -> {
+            try {
+                JsonNode value = Json.BINARY.readTree(item, Long.BYTES, item.length - Long.BYTES);
+                if (isOwnValue.test(value)) {
+                    consumer.accept(Json.BINARY.treeToValue(value, valueClass));
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
     }
 
     private HashedKey hashKey(String key) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param path absolute, below the source as the command names it
  * @param realPath {@code path} without symbolic links
  * @param name the table's name, the file's other partition directories, and {@code relativePath}
+ * @param modifiedMillis the time of its last modification, or of its creation if that is earlier
  * @param statusHash a hash of the paths and of the inode's status, which changes with the content; absent if the file changed so
  *     recently that another change could leave its status equal
  * @param external absent for a plain Parquet file on a node's machine

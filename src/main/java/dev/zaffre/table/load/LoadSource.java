@@ -21,6 +21,7 @@ import dev.zaffre.storage.external.FileSummary;
 import dev.zaffre.storage.lakehouse.Lakehouses;
 import dev.zaffre.storage.lakehouse.SourceSnapshot;
 import dev.zaffre.storage.object.Locations;
+import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.table.load.DescribedFile.Content;
 import dev.zaffre.table.load.SourceScanner.Contents;
 import dev.zaffre.table.load.SourceScanner.FileList;
@@ -102,6 +103,25 @@ public final class LoadSource {
         return listing.get();
     }
 
+    /** Returns the result of {@link SnapshotKeys#listEarlierKeys} for each of {@link #listFiles}; nothing unless the source is a snapshot. */
+    Map<ListedFile, String> computeEarlierKeys() {
+        Map<ListedFile, String> keys = new HashMap<>();
+        findSnapshot()
+                .ifPresent(current -> Streams.forEachPair(
+                        listFiles().stream(), SnapshotKeys.listEarlierKeys(current).stream(), keys::put));
+        return keys;
+    }
+
+    /** Returns those {@code files} of a snapshot that have only NULLs in {@code columns}. */
+    Set<ListedFile> selectFilesWithoutValues(List<ListedFile> files, List<Column> columns) {
+        return columns.isEmpty()
+                ? Set.copyOf(files)
+                : Maps.filterValues(
+                                summarizeFiles(files, columns),
+                                summary -> summary.bounds().stream().noneMatch(ChunkStatistics::mayHaveValues))
+                        .keySet();
+    }
+
     List<DescribedFile> describeFiles(List<ListedFile> files) {
         List<ListedFile> unread =
                 files.stream().filter(file -> !descriptions.containsKey(file)).toList();
@@ -112,7 +132,7 @@ public final class LoadSource {
                         FileList::new,
                         SourceScanner::describeFiles,
                         this::internColumnNames)
-                : Maps.transformEntries(summarizeFiles(unread), LoadSource::createContent);
+                : Maps.transformEntries(summarizeFiles(unread, boundedColumns), LoadSource::createContent);
         contents.forEach((file, content) -> descriptions.put(file, new DescribedFile(file, content)));
         return files.stream()
                 .map(file -> requireNonNull(descriptions.get(file)))
@@ -189,7 +209,7 @@ public final class LoadSource {
     }
 
     /** The node that has a CSV file reads it. Any worker can read all other external files. */
-    private Map<ListedFile, FileSummary> summarizeFiles(List<ListedFile> files) {
+    private Map<ListedFile, FileSummary> summarizeFiles(List<ListedFile> files, List<Column> columnsToBound) {
         Function<List<ListedFile>, List<ExternalFile>> listExternal = list ->
                 list.stream().map(file -> requireNonNull(file.external())).toList();
         if (!Locations.isUrl(source.directory()) && findSnapshot().isEmpty()) {
@@ -204,7 +224,7 @@ public final class LoadSource {
         Streams.forEachPair(
                 files.stream(),
                 new FileDescriber(workerCalls, state.drainedWorkerIds())
-                        .describeFiles(listExternal.apply(files), boundedColumns).stream(),
+                        .describeFiles(listExternal.apply(files), columnsToBound).stream(),
                 summaries::put);
         return summaries;
     }
@@ -216,13 +236,15 @@ public final class LoadSource {
                         requireNonNull(file.statusHash()),
                         summary.countRows(),
                         Lists.transform(table.fields(), TableField::name),
-                        summary)
+                        summary,
+                        null)
                 : new Content(
                         summary.object().size(),
                         summary.contentHash(),
                         summary.countRows(),
                         summary.schema().names(),
-                        summary);
+                        summary,
+                        summary.tailHash());
     }
 
     private @Nullable List<TableField> listFields() {
@@ -299,7 +321,9 @@ public final class LoadSource {
                         content.size(),
                         content.hash(),
                         content.rowCount(),
-                        columnNameLists.intern(content.columnNames())))
+                        columnNameLists.intern(content.columnNames()),
+                        null,
+                        content.tailHash()))
                 .toList();
     }
 }

@@ -2,8 +2,13 @@ package dev.zaffre.table.load;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.MapDifference;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multisets;
 import dev.zaffre.storage.file.Partitions;
 import dev.zaffre.table.load.SourceStates.State;
 import dev.zaffre.table.metadata.BlobTrie;
@@ -14,11 +19,13 @@ import dev.zaffre.table.metadata.ManifestCodec.BlobReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,16 +50,21 @@ final class LoadedFiles {
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     private record UnchangedFile(long number, long rowsHash) {}
 
-    /** The content key of a file with one of its paths, or with its partition values. */
+    /** The content key of a file with one of its paths, or with the multiset of its partition values. */
     private record MatchKey(String contentKey, @Nullable Object attribute) {}
 
+    /** The loads of the files that {@link #findUnchangedFiles} and {@link #classifyFiles} have recognized. */
+    private final Set<Long> listedNumbers = new HashSet<>();
+
     private final BlobTrie trie;
+    private final SimilarFiles similarFiles;
     private final SourceStates states;
     private final BlobReader blobs;
 
     LoadedFiles(Manifest table, BlobReader blobs) {
         this.blobs = blobs;
         trie = table.loadHistory().files();
+        similarFiles = new SimilarFiles(table.loadHistory(), blobs);
         states = new SourceStates(table);
     }
 
@@ -60,7 +72,7 @@ final class LoadedFiles {
     static LoadHistory recordLoad(
             LoadHistory history, FileSelection files, List<BlobTrie.Item> requests, BlobReader blobs)
             throws IOException {
-        List<BlobTrie.Item> items = new ArrayList<>();
+        List<BlobTrie.Item> items = new ArrayList<>(new SimilarFiles(history, blobs).createItems(files));
         Set<String> partitionColumns = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         partitionColumns.addAll(history.partitionColumns());
         long sourceCount = history.sourceCount();
@@ -105,31 +117,89 @@ final class LoadedFiles {
                 history.upgrade());
     }
 
-    /** Returns the {@link DescribedFile#hashRows} of those {@code files} that are unchanged since a load, and have all their rows. */
-    Map<ListedFile, Long> findUnchangedFiles(List<ListedFile> files) throws IOException {
-        ListMultimap<String, UnchangedFile> loads = BY_STATUS.findValues(
-                trie,
-                files.stream()
-                        .map(ListedFile::statusHash)
-                        .filter(Objects::nonNull)
-                        .toList(),
-                blobs);
+    /** Returns the source numbers of all loads by real path. It reads the whole of {@code files}. */
+    static ListMultimap<String, Long> readAllPaths(BlobTrie files, BlobReader blobs) throws IOException {
+        ListMultimap<String, Long> numbers = ArrayListMultimap.create();
+        BY_CONTENT.forEachValue(
+                files,
+                value -> value.path(1).isTextual() && value.path(3).isObject(),
+                blobs,
+                load -> numbers.put(load.realPath(), load.number()));
+        return numbers;
+    }
+
+    /**
+     * Returns the {@link DescribedFile#hashRows} of those {@code files} that are unchanged since a load, and have all their rows.
+     *
+     * @param earlierKeys see {@link LoadSource#computeEarlierKeys}
+     */
+    Map<ListedFile, Long> findUnchangedFiles(List<ListedFile> files, Map<ListedFile, String> earlierKeys)
+            throws IOException {
+        Function<ListedFile, Stream<String>> streamKeys =
+                file -> Stream.of(file.statusHash(), earlierKeys.get(file)).filter(Objects::nonNull);
+        ListMultimap<String, UnchangedFile> loads =
+                BY_STATUS.findValues(trie, files.stream().flatMap(streamKeys).toList(), blobs);
         Map<ListedFile, Long> hashes = new HashMap<>();
         for (ListedFile file : files) {
-            Stream.ofNullable(file.statusHash())
+            streamKeys
+                    .apply(file)
                     .flatMap(hash -> loads.get(hash).stream())
-                    .filter(load -> states.getState(Lineage.of(load.number())) == State.INTACT)
-                    .forEach(load -> hashes.put(file, load.rowsHash()));
+                    .filter(load -> getState(load.number()) == State.INTACT)
+                    .forEach(load -> {
+                        hashes.put(file, load.rowsHash());
+                        listedNumbers.add(load.number());
+                    });
         }
         return hashes;
     }
 
-    /** Returns the status of each of {@code files}. */
+    /** Returns the status of each of {@code files}, by the loads of the same content. */
     List<FileStatus> classifyFiles(List<DescribedFile> files) throws IOException {
         ListMultimap<MatchKey, LoadedFile> loads = findLoads(files);
-        return files.stream()
-                .map(file -> classifyFile(file, listMatches(file, loads)))
-                .toList();
+        List<FileStatus> statuses = new ArrayList<>();
+        for (DescribedFile file : files) {
+            List<LoadedFile> matches = listMatches(file, loads);
+            // Through a link, an unchanged file may have other partition values.
+            Iterables.concat(
+                            matches,
+                            loads.get(new MatchKey(
+                                    getContentKey(file), file.file().realPath())))
+                    .forEach(load -> listedNumbers.add(load.number()));
+            statuses.add(classifyFile(file, matches));
+        }
+        return statuses;
+    }
+
+    /** Returns the status of those {@code files} that may repeat a load with another content hash. Classify the whole source first. */
+    Map<DescribedFile, FileStatus> classifySimilarFiles(List<DescribedFile> files) throws IOException {
+        List<DescribedFile> filesWithRows =
+                files.stream().filter(file -> file.content().rowCount() > 0).toList();
+        Map<DescribedFile, FileStatus> statuses = new HashMap<>();
+        similarFiles.findByTail(filesWithRows).forEach((file, number) -> {
+            if (getState(number) == State.DELETED) {
+                statuses.putIfAbsent(file, new FileStatus.Deleted());
+            } else {
+                statuses.put(
+                        file,
+                        new FileStatus.Ambiguous(
+                                "has the size and the last bytes of a loaded file, so it is probably a copy"));
+            }
+        });
+        similarFiles.findByPath(filesWithRows).forEach((file, number) -> {
+            // Several workers may have different files at one path.
+            if (!listedNumbers.contains(number) && getState(number) != State.DELETED) {
+                statuses.put(
+                        file,
+                        new FileStatus.Ambiguous(
+                                "was changed or uploaded again since it was loaded, and the table has its earlier rows"));
+            }
+        });
+        return statuses;
+    }
+
+    /** Returns whether the table may have rows of a file that it has recognized. */
+    boolean hasListedRows() {
+        return listedNumbers.stream().anyMatch(number -> states.mayHaveRows(Lineage.of(number)));
     }
 
     /** Returns whether each of {@code files} was loaded as one of {@code sources}. */
@@ -142,7 +212,7 @@ final class LoadedFiles {
     private FileStatus classifyFile(DescribedFile file, List<LoadedFile> matches) {
         FileStatus status = new FileStatus.New();
         for (LoadedFile load : matches) {
-            State state = file.content().rowCount() == 0 ? State.INTACT : states.getState(Lineage.of(load.number()));
+            State state = file.content().rowCount() == 0 ? State.INTACT : getState(load.number());
             boolean hasSamePath = load.realPath().equals(file.file().realPath());
             if (state == State.INTACT && hasSamePath) {
                 return new FileStatus.Loaded();
@@ -152,9 +222,15 @@ final class LoadedFiles {
                         hasSamePath
                                 ? "was loaded before, and a delete may have removed some of its rows since"
                                 : describeCopy(file.file(), load));
+            } else if (status instanceof FileStatus.New) {
+                status = new FileStatus.Deleted();
             }
         }
         return status;
+    }
+
+    private State getState(long number) {
+        return states.getState(Lineage.of(number));
     }
 
     private static String describeCopy(ListedFile file, LoadedFile load) {
@@ -166,23 +242,35 @@ final class LoadedFiles {
         ListMultimap<MatchKey, LoadedFile> loads = ArrayListMultimap.create();
         BY_CONTENT
                 .findValues(trie, Lists.transform(files, LoadedFiles::getContentKey), blobs)
-                .forEach((key, load) -> Stream.of(load.realPath(), load.linkedPath(), load.partitionValues())
+                .forEach((key, load) -> Stream.of(
+                                load.realPath(),
+                                load.linkedPath(),
+                                HashMultiset.create(load.partitionValues().values()))
                         .forEach(attribute -> loads.put(new MatchKey(key, attribute), load)));
         return loads;
     }
 
     /**
      * Returns the loads of the same content with the same partition values. At one of the file's paths, they may have fewer or
-     * more values, because those depend on symbolic links and on the table's partition columns at the time.
+     * more values, because those depend on symbolic links and on the table's partition columns at the time. A value may
+     * have another column name, because columns and directories are renamed.
      */
     private static List<LoadedFile> listMatches(DescribedFile file, ListMultimap<MatchKey, LoadedFile> loads) {
         Map<String, @Nullable String> values = file.getPartitionValues();
-        return Stream.of(file.file().realPath(), file.file().path(), values)
+        return Stream.of(file.file().realPath(), file.file().path(), HashMultiset.create(values.values()))
                 .flatMap(attribute -> loads.get(new MatchKey(getContentKey(file), attribute)).stream())
                 .filter(load ->
-                        values.entrySet().containsAll(load.partitionValues().entrySet())
-                                || load.partitionValues().entrySet().containsAll(values.entrySet()))
+                        hasAllValues(values, load.partitionValues()) || hasAllValues(load.partitionValues(), values))
                 .toList();
+    }
+
+    /** Returns whether {@code values} has each of {@code others}: under its name or, if it lacks that, under a name that they lack. */
+    private static boolean hasAllValues(Map<String, @Nullable String> values, Map<String, @Nullable String> others) {
+        MapDifference<String, @Nullable String> difference = Maps.difference(values, others);
+        return difference.entriesDiffering().isEmpty()
+                && Multisets.containsOccurrences(
+                        HashMultiset.create(difference.entriesOnlyOnLeft().values()),
+                        HashMultiset.create(difference.entriesOnlyOnRight().values()));
     }
 
     /** All files without rows of one writer are identical, and a copy of one duplicates nothing. */

@@ -1,11 +1,9 @@
 package dev.zaffre.table.load;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import com.google.common.io.ByteSource;
 import dev.zaffre.common.StoredObject;
-import dev.zaffre.plan.external.Deletion;
 import dev.zaffre.plan.external.ExternalFile;
 import dev.zaffre.plan.external.FileFormat;
 import dev.zaffre.storage.external.ExternalFiles;
@@ -15,7 +13,6 @@ import dev.zaffre.storage.lakehouse.SourceSnapshot;
 import dev.zaffre.storage.object.Locations;
 import dev.zaffre.storage.object.ObjectStore;
 import java.util.List;
-import java.util.TreeMap;
 
 /** Lists the sources that any worker can read, in S3 or in a table format, and gives local CSV files their format. Its methods block. */
 record ObjectListing(
@@ -68,49 +65,21 @@ record ObjectListing(
                         .toList();
     }
 
-    /** The {@link ListedFile#statusHash} of each file changes with its deleted rows. */
+    /** The {@link ListedFile#statusHash} of each file is from {@link SnapshotKeys#listKeys}. */
     List<ListedFile> listSnapshotFiles(SourceSnapshot snapshot) {
         var _ = options.isCsv(List.of());
-        Multiset<String> keys = HashMultiset.create();
-        return snapshot.files().get().stream()
-                .map(file -> {
-                    String key = computeKey(file);
-                    // A table may have added one file twice, and then has its rows twice.
-                    String distinctKey = ContentHash.compute(key + keys.add(key, 1));
-                    return describeObject(
-                            new ExternalFile(
-                                    file.object(),
-                                    tableName + "/" + file.name(),
-                                    file.format(),
-                                    externalFiles.getAddress()),
-                            file.name(),
-                            distinctKey);
-                })
+        return Streams.zip(
+                        snapshot.files().get().stream().map(SourceSnapshot.SnapshotFile::file),
+                        SnapshotKeys.listKeys(snapshot).stream(),
+                        (file, key) -> describeObject(
+                                new ExternalFile(
+                                        file.object(),
+                                        tableName + "/" + file.name(),
+                                        file.format(),
+                                        externalFiles.getAddress()),
+                                file.name(),
+                                key))
                 .toList();
-    }
-
-    /** The keys of a table are stored, so this text must stay as it is. */
-    private static String computeKey(ExternalFile file) {
-        FileFormat.TableFile format = (FileFormat.TableFile) file.format();
-        StringBuilder key = new StringBuilder(file.object().location())
-                .append('\0')
-                .append(file.object().size());
-        new TreeMap<>(format.constants())
-                .values()
-                .forEach(value -> key.append('\0').append(value.text()));
-        for (Deletion deletion : format.deletions()) {
-            key.append('\0')
-                    .append(
-                            switch (deletion) {
-                                case Deletion.Positions positions ->
-                                    positions.object().location();
-                                case Deletion.Keys keys -> keys.object().location();
-                                case Deletion.StoredVector vector ->
-                                    vector.object().location() + '\0' + vector.offset();
-                                case Deletion.InlineVector vector -> vector.content();
-                            });
-        }
-        return key.toString();
     }
 
     private FileFormat chooseFormat(List<String> locations) {

@@ -11,6 +11,7 @@ import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.storage.file.Partitions;
 import dev.zaffre.storage.object.Locations;
 import dev.zaffre.table.metadata.Manifest;
+import dev.zaffre.table.metadata.TableProperties;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Finds the {@code column=value} directories of the files of one source. The first value of a column counts, in this order:
@@ -48,13 +50,20 @@ public final class PartitionPaths {
         sourcePartitions = listTrailingPartitions(resolvePartitionLinks(this.directory));
     }
 
-    /** Returns those of {@code columns} for which {@code table} has had a file below a partition directory; all if it is empty. */
-    public static List<Column> listPartitionColumns(List<Column> columns, Manifest table) {
-        List<String> names = table.loadHistory().partitionColumns();
-        return columns.stream()
-                .filter(column -> table.schema().rowCount() == 0
-                        || ColumnNames.findName(names, column.name()).isPresent())
-                .toList();
+    /**
+     * Returns the names for which {@code table} has had a file below a partition directory, and the column of its {@code partition_by};
+     * all of its columns if it is empty. The former name of a renamed column stays, so that its directories are not ignored.
+     */
+    public static List<String> listPartitionColumns(Manifest table) {
+        TableProperties.Partitioning partitioning = table.properties().partitioning();
+        Set<String> columnNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        columnNames.addAll(table.loadHistory().partitionColumns());
+        Manifest.listStoredColumns(table.schema().columns()).stream()
+                .map(Column::name)
+                .filter(name -> table.schema().rowCount() == 0
+                        || (partitioning != null && partitioning.column().equals(name)))
+                .forEach(columnNames::add);
+        return List.copyOf(columnNames);
     }
 
     /** Returns {@code relativePath}, which is below the source, preceded by the file's other partition directories. */

@@ -103,7 +103,9 @@ public final class SourceScanner {
                     content.byteSize(),
                     SourceFile.formatHash(SourceFile.hashContent(content)),
                     summary.rowCount(),
-                    summary.columnNames());
+                    summary.columnNames(),
+                    null,
+                    ParquetFile.hashTail(content));
         } catch (IOException | RuntimeException | InternalError e) {
             throw DataFile.createReadError(file.name(), e);
         }
@@ -113,7 +115,9 @@ public final class SourceScanner {
             throws IOException {
         Path realPath = path.toRealPath();
         Map<String, Object> status =
-                new TreeMap<>(Files.readAttributes(realPath, "unix:ino,size,ctime,lastModifiedTime"));
+                new TreeMap<>(Files.readAttributes(realPath, "unix:ino,size,ctime,lastModifiedTime,creationTime"));
+        // The hash of the status is stored, and has no creation time.
+        FileTime creationTime = (FileTime) requireNonNull(status.remove("creationTime"));
         Instant changeTime = ((FileTime) requireNonNull(status.get("ctime"))).toInstant();
         Duration resolution = changeTime.equals(changeTime.truncatedTo(ChronoUnit.SECONDS))
                 ? COARSE_TIME_RESOLUTION
@@ -124,7 +128,9 @@ public final class SourceScanner {
                 SourceLocation.formatPath(realPath),
                 relativePath.toString(),
                 request.tableName() + "/" + name,
-                ((FileTime) requireNonNull(status.get("lastModifiedTime"))).toMillis(),
+                Math.min(
+                        ((FileTime) requireNonNull(status.get("lastModifiedTime"))).toMillis(),
+                        creationTime.toMillis()),
                 changeTime.plus(resolution).isBefore(now)
                         ? ContentHash.compute(realPath + "\0" + name + "\0" + status)
                         : null);

@@ -30,11 +30,15 @@ public final class SourceStates {
         if (!sources.isEmpty() && !table.loadHistory().deletedSources().intersects(sources)) {
             return State.INTACT;
         }
-        boolean mayHaveRows = table.parts().stream()
+        return mayHaveRows(sources) ? State.UNCERTAIN : State.DELETED;
+    }
+
+    /** Returns whether the lineage of any data file has one of {@code sources}. */
+    boolean mayHaveRows(Lineage sources) {
+        return table.parts().stream()
                 .filter(part -> part.lineage().intersects(sources))
                 .flatMap(part -> lineagesByPart.computeIfAbsent(part, SourceStates::listLineages).stream())
                 .anyMatch(sources::intersects);
-        return mayHaveRows ? State.UNCERTAIN : State.DELETED;
     }
 
     private static List<Lineage> listLineages(ManifestPart part) {

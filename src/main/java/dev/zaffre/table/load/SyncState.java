@@ -90,11 +90,18 @@ record SyncState(
                         "\0",
                         field.name(),
                         field.type() == null ? "" : field.type().getCastName(),
-                        field.id() == TableField.NO_ID ? field.storedNames().getFirst() : Integer.toString(field.id()),
+                        describeStorage(field),
                         field.missingValue() == null
                                 ? ""
                                 : "=" + field.missingValue().text()))
                 .toList();
+    }
+
+    /** Returns how {@code field} is found in a file, which for one without field ids depends on the name mapping. */
+    private static String describeStorage(TableField field) {
+        return field.id() == TableField.NO_ID
+                ? field.storedNames().getFirst()
+                : field.id() + (field.storedNames().isEmpty() ? "" : " " + field.storedNames());
     }
 
     /** Returns {@code files}, with source numbers from {@code firstNumber} on. */
@@ -162,10 +169,16 @@ record SyncState(
     /**
      * Returns {@code table}, which has exactly the rows of {@code files}, with a history that records this state.
      *
+     * @param snapshot the version of the source that has {@code files}
      * @param previous the history to continue; its deleted sources are those from before the table's first snapshot
      */
     Manifest recordState(
-            Manifest table, LoadHistory previous, int newSourceCount, List<SyncedFile> files, BlobReader blobs)
+            Manifest table,
+            LoadHistory previous,
+            int newSourceCount,
+            SourceSnapshot snapshot,
+            List<SyncedFile> files,
+            BlobReader blobs)
             throws IOException {
         Manifest next = table.withLoadHistory(new LoadHistory(
                 previous.sourceCount() + newSourceCount,
@@ -186,7 +199,7 @@ record SyncState(
                         indexes,
                         schedule,
                         0)
-                .storeItems(next, files, blobs);
+                .storeItems(next, snapshot, files, blobs);
     }
 
     /** Returns {@code table} with this state, whose {@code revision} hides the stored one: a trie cannot remove an item. */
@@ -194,8 +207,10 @@ record SyncState(
         return withFiles(table, table.loadHistory().files().addItems(List.of(STATE.createItem("", this)), blobs));
     }
 
-    private Manifest storeItems(Manifest table, List<SyncedFile> files, BlobReader blobs) throws IOException {
+    private Manifest storeItems(Manifest table, SourceSnapshot snapshot, List<SyncedFile> files, BlobReader blobs)
+            throws IOException {
         List<BlobTrie.Item> items = new ArrayList<>(List.of(STATE.createItem("", this)));
+        items.addAll(LoadedSnapshot.createItems(snapshot, describeSource()));
         Multimaps.asMap(Multimaps.index(files, SyncState::getGroupIndex))
                 .forEach((index, group) -> items.add(GROUPS.createItem(index.toString(), new FileGroup(group))));
         return withFiles(table, BlobTrie.EMPTY.addItems(items, blobs));

@@ -9,6 +9,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.access.Securable;
+import dev.zaffre.storage.lakehouse.SourceSnapshot;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.Source;
 import dev.zaffre.table.load.TableAdministration.TableChange;
@@ -39,11 +40,12 @@ public final class TableLoader {
     private final WorkerCalls workerCalls;
     private final BlobReader blobs;
 
-    /** {@code sync} is present for an Iceberg or Delta source. */
+    /** {@code sync} and {@code snapshot} are present for an Iceberg or Delta source. */
     private record WrittenTable(
             FileSelection sources,
             Manifest manifest,
-            @Nullable SyncState sync) {}
+            @Nullable SyncState sync,
+            Optional<SourceSnapshot> snapshot) {}
 
     public TableLoader(SourceWriter writer, LoadServices services) {
         this.writer = writer;
@@ -132,7 +134,7 @@ public final class TableLoader {
                 request.getPropertyValues(),
                 tables.findTable(name).orElse(null),
                 /* isAppend= */ false);
-        return new WrittenTable(files, source.writeFiles(writer, target, files, null), sync);
+        return new WrittenTable(files, source.writeFiles(writer, target, files, null), sync, source.findSnapshot());
     }
 
     /** Returns the manifest to commit on {@code base}. Its history continues that of the version that it replaces. */
@@ -151,6 +153,7 @@ public final class TableLoader {
                                 manifest,
                                 history,
                                 sources.getFileCount(),
+                                table.snapshot().orElseThrow(),
                                 SyncState.numberFiles(sources, history.sourceCount()),
                                 blobs);
     }

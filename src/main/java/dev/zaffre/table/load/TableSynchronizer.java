@@ -27,6 +27,7 @@ import dev.zaffre.table.transaction.CatalogUpdate;
 import dev.zaffre.table.transaction.RevisionCommitter;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -98,21 +99,23 @@ public record TableSynchronizer(LoadServices services, SourceWriter writer, Revi
         SyncState state = requireState(manifest);
         requireOnlySyncedRows(state, manifest);
         // Before the slow steps, because the blobs of a superseded history are deleted.
-        List<SyncedFile> syncedFiles = state.readFiles(manifest, services.blobs());
+        List<SyncedFile> storedFiles = state.readFiles(manifest, services.blobs());
         LoadSource source = createSource(services, tables, name, state);
         SourceSnapshot snapshot = readSnapshot(source, state);
         if (state.equals(state.withSnapshot(snapshot))) {
             var _ = updateSchedule(name, change, reschedule);
             return Optional.of(new SyncResult(snapshot.id(), false, 0, 0, 0));
         }
-        boolean isIncremental = onlyAddsEmptyColumns(state, snapshot);
+        List<SyncedFile> syncedFiles = snapshot.isOwnSnapshot().test(state.snapshotId())
+                ? replaceEarlierKeys(storedFiles, source)
+                : storedFiles;
+        boolean isIncremental = onlyAddsColumns(state, snapshot);
         List<Column> boundedColumns = isIncremental
                 ? selectColumns(snapshot, state.boundedColumnNames())
                 : chooseBoundedColumns(snapshot, manifest.properties(), Map.of());
         Set<String> keptKeys = new HashSet<>();
         if (isIncremental) {
-            Set<String> currentKeys =
-                    source.listFiles().stream().map(ListedFile::statusHash).collect(Collectors.toSet());
+            Set<String> currentKeys = findUnchangedKeys(source, syncedFiles, listAddedColumns(state, snapshot));
             SyncPlan.createPlan(manifest, syncedFiles, boundedColumns, file -> currentKeys.contains(file.key()))
                     .keptFiles()
                     .forEach(file -> keptKeys.add(file.key()));
@@ -161,6 +164,7 @@ public record TableSynchronizer(LoadServices services, SourceWriter writer, Revi
                             isIncremental ? reviseTable(current, plan, files) : files,
                             history,
                             loaded.getFileCount(),
+                            snapshot,
                             ImmutableList.copyOf(Iterables.concat(
                                     plan.keptFiles(), SyncState.numberFiles(loaded, history.sourceCount()))),
                             services.blobs());
@@ -210,7 +214,37 @@ public record TableSynchronizer(LoadServices services, SourceWriter writer, Revi
         return revision.createManifest();
     }
 
-    private static boolean onlyAddsEmptyColumns(SyncState state, SourceSnapshot snapshot) {
+    /** Returns {@code files} with the current key of each that has one of {@link SnapshotKeys#listEarlierKeys}. */
+    private static List<SyncedFile> replaceEarlierKeys(List<SyncedFile> files, LoadSource source) {
+        Map<String, String> keys = new HashMap<>();
+        source.computeEarlierKeys().forEach((file, key) -> keys.put(key, requireNonNull(file.statusHash())));
+        return files.stream()
+                .map(file -> new SyncedFile(
+                        keys.getOrDefault(file.key(), file.key()), file.number(), file.rowCount(), file.bounds()))
+                .toList();
+    }
+
+    /** Returns the keys of those {@code syncedFiles} that the source still has, unless they store values of {@code addedColumns}. */
+    private static Set<String> findUnchangedKeys(
+            LoadSource source, List<SyncedFile> syncedFiles, List<Column> addedColumns) {
+        Set<String> syncedKeys = syncedFiles.stream().map(SyncedFile::key).collect(Collectors.toSet());
+        List<ListedFile> files = source.listFiles().stream()
+                .filter(file -> syncedKeys.contains(file.statusHash()))
+                .toList();
+        return source.selectFilesWithoutValues(files, addedColumns).stream()
+                .map(ListedFile::statusHash)
+                .collect(Collectors.toSet());
+    }
+
+    private static List<Column> listAddedColumns(SyncState state, SourceSnapshot snapshot) {
+        return snapshot.fields().stream()
+                .skip(state.fieldKeys().size())
+                .filter(field -> field.type() != null)
+                .map(TableField::toColumn)
+                .toList();
+    }
+
+    private static boolean onlyAddsColumns(SyncState state, SourceSnapshot snapshot) {
         List<String> keys = SyncState.listFieldKeys(snapshot);
         int count = state.fieldKeys().size();
         return keys.size() >= count

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
@@ -53,6 +54,13 @@ public record BlobTrie(
         ListMultimap<Long, byte[]> values = ArrayListMultimap.create();
         collectValues("", keys, reader, values);
         return values;
+    }
+
+    /** Reads every blob, and applies {@code consumer} to each item's value. */
+    public void forEachValue(BlobReader reader, Consumer<byte[]> consumer) throws IOException {
+        for (String prefix : blobIdsByPrefix.keySet()) {
+            readNode(prefix, _ -> true, reader).forEach(item -> consumer.accept(item.value()));
+        }
     }
 
     public BlobTrie addItems(List<Item> items, BlobReader reader) throws IOException {

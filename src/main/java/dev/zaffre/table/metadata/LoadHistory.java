@@ -54,6 +54,15 @@ public record LoadHistory(
         return new LoadHistory(sourceCount, Lineage.ofRange(0, sourceCount), BlobTrie.EMPTY, requests, List.of(), null);
     }
 
+    /** Returns this history with {@code newName} among its partition columns if {@code oldName} is one. */
+    public LoadHistory recordRenaming(String oldName, String newName) {
+        List<String> names = partitionColumns.stream()
+                .flatMap(name -> name.equalsIgnoreCase(oldName) ? Stream.of(name, newName) : Stream.of(name))
+                .distinct()
+                .toList();
+        return new LoadHistory(sourceCount, deletedSources, files, requests, names, upgrade);
+    }
+
     public List<String> listBlobIds() {
         return Stream.of(files, requests)
                 .flatMap(trie -> trie.blobIdsByPrefix().values().stream())

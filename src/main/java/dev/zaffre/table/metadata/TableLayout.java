@@ -7,7 +7,7 @@ import java.util.List;
 /** The properties of a table that decide how its new files are written. Files for one layout must not be committed to another. */
 public record TableLayout(
         List<Column> columns,
-        List<Column> partitionColumns,
+        List<String> partitionColumns,
         List<String> clusteringKey,
         int layoutId,
         int replicaCount) {
@@ -15,7 +15,7 @@ public record TableLayout(
         List<Column> columns = Manifest.listStoredColumns(table.schema().columns());
         return new TableLayout(
                 columns,
-                PartitionPaths.listPartitionColumns(columns, table),
+                PartitionPaths.listPartitionColumns(table),
                 table.clusteringKey(),
                 table.properties().layoutId(),
                 table.replicaCount());

@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -44,6 +45,9 @@ import java.util.stream.Stream;
 public final class EarlierLoads {
     private static final FileStatus AMBIGUOUS = new FileStatus.Ambiguous(
             "may have been loaded by an earlier release, which did not record its source files");
+
+    private static final FileStatus UNVERIFIED = new FileStatus.Unverified(
+            "resembles the rows that an earlier release loaded, but the table has none of its sampled rows, so it was deleted or never loaded");
 
     private final Map<ListedFile, Inspected> fileIds = new HashMap<>();
     private final Map<ListedFile, Inspected> fileBounds = new HashMap<>();
@@ -79,9 +83,10 @@ public final class EarlierLoads {
             statuses.putAll(findAppendedFiles(table, files));
         }
         List<DescribedFile> otherFiles = files.stream()
-                .filter(file -> file.content().rowCount() > 0 && !statuses.containsKey(file))
+                .filter(file -> file.content().rowCount() > 0
+                        && (!statuses.containsKey(file) || statuses.get(file) instanceof FileStatus.Deleted))
                 .toList();
-        findSimilarFiles(table, upgrade, otherFiles).forEach(file -> statuses.put(file, AMBIGUOUS));
+        statuses.putAll(classifySimilarFiles(table, upgrade, otherFiles));
         return statuses;
     }
 
@@ -105,9 +110,10 @@ public final class EarlierLoads {
         return Maps.filterValues(
                 Maps.toMap(
                         files,
-                        file -> commonStatus instanceof FileStatus.New
-                                ? classifyAppend(readFileIds(table, List.of(file)), appends, states)
-                                : commonStatus),
+                        file -> commonStatus instanceof FileStatus.Loaded
+                                        || commonStatus instanceof FileStatus.Ambiguous
+                                ? commonStatus
+                                : classifyAppend(readFileIds(table, List.of(file)), appends, states)),
                 status -> !(status instanceof FileStatus.New));
     }
 
@@ -127,17 +133,17 @@ public final class EarlierLoads {
                     && append.details().contains(computeSourceHash(ids))) {
                 return new FileStatus.Loaded();
             }
-            status = state == State.DELETED ? status : AMBIGUOUS;
+            status = state == State.DELETED && !status.equals(AMBIGUOUS) ? new FileStatus.Deleted() : AMBIGUOUS;
         }
         return status;
     }
 
     /**
-     * Returns the files that have the row count and the bounds of a data file. Others are returned if their bounds overlap those of
-     * an appended file, or of one with their name, and they are older than the upgrade or that file has one of their sampled rows.
+     * Returns the status of the files that have the row count and the bounds of a data file, and of those whose bounds overlap those of
+     * an appended file, or of one with their name. An overlap alone does not count for a file that was created after the upgrade.
      */
-    private List<DescribedFile> findSimilarFiles(Manifest table, Upgrade upgrade, List<DescribedFile> files)
-            throws IOException {
+    private Map<DescribedFile, FileStatus> classifySimilarFiles(
+            Manifest table, Upgrade upgrade, List<DescribedFile> files) throws IOException {
         BlobTrie trie = table.loadHistory().files();
         ListMultimap<String, Long> numbersByName = LoadHistoryMigration.FILE_NAMES.findValues(
                 trie, Lists.transform(files, EarlierLoads::getFileName), blobs);
@@ -149,7 +155,7 @@ public final class EarlierLoads {
                         Stream.of(upgrade.appendedSources()),
                         numbersByName.get(getFileName(file)).stream().map(Lineage::of))
                 .toList());
-        List<DescribedFile> similarFiles = new ArrayList<>();
+        Map<DescribedFile, FileStatus> statuses = new HashMap<>();
         List<DescribedFile> candidates = files.stream()
                 .filter(file -> !getEqualCandidates.apply(file).isEmpty()
                         || !getOverlapCandidates.apply(file).isEmpty())
@@ -158,22 +164,23 @@ public final class EarlierLoads {
         inspectFiles(table, candidates, columns, fileBounds);
         for (DescribedFile file : candidates) {
             Inspected inspected = requireNonNull(fileBounds.get(file.file()));
+            List<Manifest.Entry> equalFiles = streamOverlappingFiles(table, getEqualCandidates.apply(file), inspected)
+                    .filter(inspected::hasBoundsOf)
+                    .toList();
             List<Manifest.Entry> overlapping = streamOverlappingFiles(
                             table, getOverlapCandidates.apply(file), inspected)
                     .toList();
-            if (streamOverlappingFiles(table, getEqualCandidates.apply(file), inspected)
-                            .anyMatch(inspected::hasBoundsOf)
-                    || (!overlapping.isEmpty()
-                            && (file.file().modifiedMillis() <= upgrade.epochMillis()
-                                    || hasStoredRows.computeIfAbsent(
-                                            file.file(),
-                                            _ -> rowSearch.hasMatchingRow(
-                                                    overlapping,
-                                                    inspected.sample().createScan(table.schema())))))) {
-                similarFiles.add(file);
+            Predicate<List<Manifest.Entry>> hasSampledRow = entries -> !entries.isEmpty()
+                    && rowSearch.hasMatchingRow(entries, inspected.sample().createScan(table.schema()));
+            if (hasStoredRows.computeIfAbsent(
+                    file.file(), _ -> hasSampledRow.test(equalFiles) || hasSampledRow.test(overlapping))) {
+                statuses.put(file, AMBIGUOUS);
+            } else if (!equalFiles.isEmpty()
+                    || (!overlapping.isEmpty() && file.file().modifiedMillis() <= upgrade.epochMillis())) {
+                statuses.put(file, UNVERIFIED);
             }
         }
-        return similarFiles;
+        return statuses;
     }
 
     private static Stream<Manifest.Entry> streamOverlappingFiles(Manifest table, Lineage sources, Inspected file) {

@@ -132,7 +132,7 @@ final class ColumnRenaming {
                 table.durationUnits().stream()
                         .map(unit -> new ColumnUnit(mapName(unit.columnName()), unit.unit(), unit.fileName()))
                         .toList(),
-                table.loadHistory());
+                table.loadHistory().recordRenaming(plan.oldName(), plan.newName()));
     }
 
     private String mapName(String columnName) {

@@ -99,7 +99,7 @@ final class QueryExporter {
                 export.rows().query(),
                 export.rows().values(),
                 export.rows().query().ordered() ? Long.MAX_VALUE : MIN_PARALLEL_ROW_COUNT,
- rows -> new PlanNode.Export(rows, spec));
+                rows -> new PlanNode.Export(rows, spec));
         List<ExportFile.Result> files = job.runPlan(plan).stream()
                 .flatMap(row -> RecordCodec.decodeValue(
                         (byte[]) requireNonNull(row.getFirst()), ExternalFiles.ExportedFiles.class)
@@ -126,7 +126,8 @@ final class QueryExporter {
             ZaffreException failure = ZaffreException.from(e);
             throw new ZaffreException(
                     failure.getCode(),
-                    "%s. %s marks the export as incomplete; empty the prefix, or name another one".formatted(failure.getMessage(), marker),
+                    "%s. %s marks the export as incomplete; empty the prefix, or name another one"
+                            .formatted(failure.getMessage(), marker),
                     e);
         }
     }

@@ -34,7 +34,8 @@ class S3ResponseTest {
 
     @BeforeEach
     void startServer() throws IOException {
-        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), NodeEndpoints.findFreePort()), 0);
+        server = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), NodeEndpoints.findFreePort()), 0);
         server.createContext("/", exchange -> {
             try (exchange) {
                 exchange.getRequestBody().readAllBytes();
@@ -58,24 +59,29 @@ class S3ResponseTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "",
-        "<ListBucketResult></ListBucketResult>",
-        "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>sa",
-        "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
-        "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>a</NextContinuationToken></ListBucketResult>",
-        "<Error><Code>ServiceUnavailable</Code></Error>"
-    })
+    @ValueSource(
+            strings = {
+                "",
+                "<ListBucketResult></ListBucketResult>",
+                "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>sa",
+                "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+                "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>a</NextContinuationToken></ListBucketResult>",
+                "<Error><Code>ServiceUnavailable</Code></Error>"
+            })
     void anInvalidPageIsRequestedAgain(String body) {
         responses.addAll(List.of(createPage("a", true), new Response(body, ""), createPage("b", false)));
 
-        assertThat(store.listObjects(DIRECTORY)).map(StoredObject::location).containsExactly(DIRECTORY + "/a", DIRECTORY + "/b");
+        assertThat(store.listObjects(DIRECTORY))
+                .map(StoredObject::location)
+                .containsExactly(DIRECTORY + "/a", DIRECTORY + "/b");
     }
 
     @Test
     void aPageWithoutKeysDoesNotEndAListing() {
         responses.addAll(List.of(
-                new Response("<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>a</NextContinuationToken></ListBucketResult>", ""),
+                new Response(
+                        "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>a</NextContinuationToken></ListBucketResult>",
+                        ""),
                 createPage("b", false)));
 
         assertThat(store.hasObjects(DIRECTORY)).isTrue();
@@ -85,7 +91,8 @@ class S3ResponseTest {
     void eachStepOfAnUploadIsRepeatedUntilItsResponseConfirmsIt() {
         responses.addAll(List.of(
                 EMPTY,
-                new Response("<InitiateMultipartUploadResult><UploadId>id</UploadId></InitiateMultipartUploadResult>", ""),
+                new Response(
+                        "<InitiateMultipartUploadResult><UploadId>id</UploadId></InitiateMultipartUploadResult>", ""),
                 EMPTY,
                 new Response("", "part"),
                 EMPTY,
@@ -102,7 +109,9 @@ class S3ResponseTest {
     void anEmptyResponseToAReadIsRepeated() {
         responses.addAll(List.of(EMPTY, new Response("abc", "tag")));
 
-        assertThat(store.readRange(new StoredObject(DIRECTORY + "/a", 3, "tag"), 0, 3)).asString(UTF_8).isEqualTo("abc");
+        assertThat(store.readRange(new StoredObject(DIRECTORY + "/a", 3, "tag"), 0, 3))
+                .asString(UTF_8)
+                .isEqualTo("abc");
     }
 
     @Test
@@ -121,9 +130,12 @@ class S3ResponseTest {
 
     private ObjectStores createStore(String retryTimeout) {
         return new ObjectStores(new Configuration(Map.of(
-                "s3.endpoint", "http://127.0.0.1:" + server.getAddress().getPort(),
-                "s3.credentials", "anonymous",
-                "s3.retry_timeout", retryTimeout)));
+                "s3.endpoint",
+                "http://127.0.0.1:" + server.getAddress().getPort(),
+                "s3.credentials",
+                "anonymous",
+                "s3.retry_timeout",
+                retryTimeout)));
     }
 
     /** The continuation token of a truncated page is {@code name}. */

@@ -63,8 +63,9 @@ public final class LoadHistoryBenchmark {
     private void appendFiles(List<DescribedFile> files) throws IOException {
         LoadedFiles loaded = new LoadedFiles(Manifest.ofFailure("sales", "").withLoadHistory(history), this::readBlob);
         var _ = loaded.findUnchangedFiles(
-                files.stream().map(DescribedFile::file).toList());
+                files.stream().map(DescribedFile::file).toList(), Map.of());
         var _ = loaded.classifyFiles(files);
+        var _ = loaded.classifySimilarFiles(files);
         LoadHistory next = LoadedFiles.recordLoad(history, FileSelection.of(files), List.of(), this::readBlob);
         next.getNewBlobs().values().forEach(blob -> writtenBytes += blob.length);
         blobs.putAll(next.getNewBlobs());
@@ -80,7 +81,13 @@ public final class LoadHistoryBenchmark {
                 "sales/sale_date=2026-11-27/part-00000-" + new UUID(random.nextLong(), random.nextLong()) + ".parquet";
         return new DescribedFile(
                 new ListedFile(null, "/exports/" + name, "/exports/" + name, name, name, 0, ContentHash.compute(name)),
-                new DescribedFile.Content(1, HexFormat.of().toHexDigits(random.nextLong()), 1, List.of("id")));
+                new DescribedFile.Content(
+                        1,
+                        HexFormat.of().toHexDigits(random.nextLong()),
+                        1,
+                        List.of("id"),
+                        null,
+                        Long.toString(random.nextLong())));
     }
 
     /** Verifies the blob, as a node does. */

@@ -59,14 +59,18 @@ class LoadHistoryTest {
     }
 
     @Test
-    void anAppendLoadsOnlyTheNewAndTheChangedFilesOfADirectory() {
+    void anAppendLoadsOnlyTheNewFilesOfADirectory() {
         assertThat(table.appendFiles("base")).isEqualTo(new RowCounts(0, 0, true, 1, 0));
         table.writeIds("base/b.parquet", 2, 3);
         table.writeIds("base/c.parquet._COPYING_", 9, 10);
         assertThat(table.appendFiles("base")).isEqualTo(new RowCounts(1, 0, false, 1, 0));
         assertThat(table.appendFiles("base/b.parquet").isRepeat()).isTrue();
         table.writeIds("base/b.parquet", 3, 4);
-        assertThat(table.appendFiles("base").appendedRowCount()).isEqualTo(1);
+        assertThatThrownBy(() -> table.appendFiles("base"))
+                .hasMessageContainingAll("base/b.parquet was changed", "--request-id", "--new-files-only");
+        assertThat(table.appendNewFiles("base", null).isRepeat()).isTrue();
+        assertThat(table.appendFiles("base", null, "id")).isEqualTo(new RowCounts(1, 0, false, 1, 1));
+        assertThat(table.appendFiles("base").isRepeat()).isTrue();
         assertThat(table.readIds()).containsExactly(0L, 1L, 2L, 3L);
     }
 
@@ -87,7 +91,37 @@ class LoadHistoryTest {
         table.writeIds("inbox/b.parquet", 20, 22);
         table.appendFiles("inbox");
         table.deleteRows("id >= 20 OR id % 100 = 99");
-        assertThat(table.appendFiles("inbox")).isEqualTo(new RowCounts(2, 0, false, 1, 0));
+        assertThat(table.appendFiles("inbox/a.parquet").isRepeat()).isTrue();
+        assertThatThrownBy(() -> table.appendFiles("inbox"))
+                .hasMessageContainingAll(
+                        "inbox/b.parquet", "its rows were deleted", "--request-id", "--new-files-only");
+        assertThat(table.appendNewFiles("inbox", null).isRepeat()).isTrue();
+        assertThat(table.appendFiles("inbox", null, "id")).isEqualTo(new RowCounts(2, 0, false, 1, 0));
+    }
+
+    @Test
+    void aSourceOfOnlyDeletedFilesIsLoadedAgainUnlessOnlyNewFilesCount() {
+        table.writeIds("inbox/a.parquet", 10, 12);
+        table.writeIds("inbox/b.parquet", 20, 22);
+        table.writeIds("inbox/empty.parquet", 0, 0);
+        table.appendFiles("inbox");
+        table.deleteRows("id >= 10");
+        assertThat(table.appendNewFiles("inbox", null).isRepeat()).isTrue();
+
+        table.writeIds("inbox/b.parquet", 20, 23);
+        table.writeIds("inbox/empty.parquet", 0, 0);
+        table.appendFiles("inbox");
+
+        assertThat(table.readIds()).containsExactly(0L, 1L, 10L, 11L, 20L, 21L, 22L);
+    }
+
+    @Test
+    void aFileWithoutRowsMayGetSome() {
+        table.writeIds("base/b.parquet", 0, 0);
+        table.appendFiles("base");
+        table.writeIds("base/b.parquet", 2, 3);
+
+        assertThat(table.appendFiles("base")).isEqualTo(new RowCounts(1, 0, false, 1, 0));
     }
 
     @ParameterizedTest

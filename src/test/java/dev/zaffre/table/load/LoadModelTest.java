@@ -117,13 +117,17 @@ class LoadModelTest {
             counts = table.appendFiles(directory);
         } catch (ZaffreException e) {
             assertThat(e).hasMessageContaining(TableAdministration.AMBIGUOUS_APPEND_REASON);
-            assertThat(listFiles(directory, file -> (!isLoaded(file) && hasRows(file)) || mayShareDeletedFile(file)))
+            assertThat(listFiles(
+                            directory,
+                            file -> (!isLoaded(file) && hasRows(file))
+                                    || mayShareDeletedFile(file)
+                                    || isDeletedBesideLoadedFile(file)))
                     .as("step %d: %s", step, e)
                     .isNotEmpty();
             outcomes.add("refused");
             return;
         }
-        assertThat(unloaded).as("step %d", step).noneMatch(this::hasRows);
+        assertThat(unloaded).as("step %d", step).noneMatch(this::hasRows).noneMatch(this::isDeletedBesideLoadedFile);
         assertThat(counts.skippedFileCount())
                 .isEqualTo(listFiles(directory, this::isLoaded).size());
         outcomes.add("skipped", counts.skippedFileCount());
@@ -193,6 +197,12 @@ class LoadModelTest {
                 .filter(load -> load.file().firstId() == file.firstId() && stepsWithDeletedRows.contains(load.step()))
                 .anyMatch(load -> loads.stream()
                         .anyMatch(other -> !other.ids().isEmpty() && (compacts || other.step() == load.step())));
+    }
+
+    private boolean isDeletedBesideLoadedFile(ModelFile file) {
+        return !hasRows(file)
+                && loads.stream().anyMatch(load -> load.file().firstId() == file.firstId())
+                && !listFiles(file.directory(), this::isLoaded).isEmpty();
     }
 
     private boolean isLoaded(ModelFile file) {

@@ -8,6 +8,7 @@ import dev.zaffre.storage.object.FaultyProxy;
 import dev.zaffre.storage.object.FaultyProxy.Fault;
 import dev.zaffre.storage.object.Locations;
 import dev.zaffre.storage.object.S3Server;
+import dev.zaffre.storage.object.S3Upload;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.RowCounts;
 import dev.zaffre.testing.QueryRows;
@@ -92,6 +93,49 @@ class S3LoadTest {
     }
 
     @Test
+    void anObjectThatIsUploadedAgainWithAnotherEntityTagIsAmbiguous() throws Exception {
+        Path file = writeRows("SELECT 1 AS id");
+        server.uploadFiles(file, prefix + "/a.parquet");
+        cluster.addTable(table, prefix);
+
+        uploadInParts(file, prefix + "/a.parquet");
+
+        assertThatThrownBy(() -> cluster.appendFiles(table, prefix))
+                .hasMessageContaining("a.parquet was changed or uploaded again");
+    }
+
+    @Test
+    void anEarlierDirectoryGivesTheValueOfADeclaredPartitionColumn() throws Exception {
+        cluster.fetchRows("CREATE TABLE " + table + " (id INTEGER, day BIGINT) WITH (partition_by = 'day')");
+        cluster.fetchRows("INSERT INTO " + table + " VALUES (1, 1)");
+        uploadRows("day=2/batch/a.parquet", "SELECT 2 AS id");
+
+        cluster.appendFiles(table, prefix + "/day=2/batch");
+
+        assertThat(cluster.fetchRows("SELECT day FROM " + table + " ORDER BY id"))
+                .containsExactly("[1]", "[2]");
+    }
+
+    @Test
+    void theLoadHistoryFollowsARenamedPartitionColumn() throws Exception {
+        uploadRows("old/day=1/a.parquet", "SELECT 1 AS id");
+        uploadRows("renamed/sale_day=1/a.parquet", "SELECT 1 AS id");
+        uploadRows("sale_day=2/batch/a.parquet", "SELECT 2 AS id");
+        uploadRows("day=3/batch/a.parquet", "SELECT 3 AS id");
+        cluster.addTable(table, prefix + "/old");
+        cluster.fetchRows("ALTER TABLE " + table + " RENAME day TO sale_day");
+
+        assertThat(cluster.appendFiles(table, prefix + "/old").isRepeat()).isTrue();
+        assertThatThrownBy(() -> cluster.appendFiles(table, prefix + "/renamed"))
+                .hasMessageContaining("is identical");
+        assertThatThrownBy(() -> cluster.appendFiles(table, prefix + "/day=3/batch"))
+                .hasMessageContaining("lacks the columns [sale_day]");
+        cluster.appendFiles(table, prefix + "/sale_day=2/batch");
+
+        assertThat(cluster.fetchRows("SELECT * FROM " + table + " ORDER BY id")).containsExactly("[1,1]", "[2,2]");
+    }
+
+    @Test
     void aLayoutIsCompleteDespiteThrottlingAndBrokenResponses() throws Exception {
         uploadParts(3);
         Set<String> seenRequests = ConcurrentHashMap.newKeySet();
@@ -172,6 +216,8 @@ class S3LoadTest {
     void sourcesWithoutPlainParquetFilesAreRefused() throws Exception {
         uploadRows("lake/day=1/a.parquet", "SELECT 1 AS id");
         server.getStore().writeObject(prefix + "/lake/.hoodie/hoodie.properties", new byte[1]);
+        uploadRows("iceberg/day=1/a.parquet", "SELECT 1 AS id");
+        server.getStore().writeObject(prefix + "/iceberg/metadata/v1.metadata.json", new byte[1]);
         server.getStore().writeObject(prefix + "/text/a.parquet", new byte[100]);
         server.getStore().writeObject(prefix + "/empty/a.parquet", new byte[0]);
 
@@ -179,6 +225,8 @@ class S3LoadTest {
                         prefix + "/lake",
                         "include deleted and superseded rows",
                         prefix + "/lake/day=1",
+                        "include deleted and superseded rows",
+                        prefix + "/iceberg/day=1",
                         "include deleted and superseded rows",
                         prefix + "/text",
                         "text/a.parquet: it is not a Parquet file",
@@ -208,6 +256,14 @@ class S3LoadTest {
         assertThat(cluster.fetchRows(
                         "SELECT count(*), sum(id)::BIGINT, count(DISTINCT text) FROM " + table + " GROUP BY part"))
                 .isEqualTo(Collections.nCopies(count, "[5000,12497500,5000]"));
+    }
+
+    /** The ETag of a multipart upload differs from that of a single request. */
+    private static void uploadInParts(Path file, String location) throws IOException {
+        try (S3Upload upload = server.getStore().getS3().createUpload(location)) {
+            upload.write(Files.readAllBytes(file));
+            server.getStore().getS3().completeUpload(upload.prepare());
+        }
     }
 
     private void uploadRows(String name, String query) throws Exception {

@@ -11,6 +11,7 @@ import dev.zaffre.storage.external.ExportManifest;
 import dev.zaffre.table.load.SourceScanner.ListRequest;
 import dev.zaffre.table.load.TableAdministration.Append;
 import dev.zaffre.table.load.TableAdministration.Source;
+import dev.zaffre.table.metadata.BlobTrie;
 import dev.zaffre.table.metadata.Lineage;
 import dev.zaffre.table.metadata.LoadHistory;
 import dev.zaffre.table.metadata.Manifest;
@@ -25,7 +26,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -135,6 +138,25 @@ class SourceScannerTest {
     }
 
     @Test
+    void aHistoryWithoutThePathIndexFindsAChangedFileBeforeAndAfterItsNextLoad() throws IOException {
+        DescribedFile changed = describeFile(listFiles("", Instant.now()).getFirst());
+        List<BlobTrie.Item> items = List.of(
+                new HistoryIndex<>("content", Object.class)
+                        .createItem("hash", Arrays.asList(0, changed.file().realPath(), null, Map.of())),
+                new HistoryIndex<>("status", Object.class).createItem("hash", List.of(0, 1)));
+        LoadHistory earlier = new LoadHistory(
+                1, Lineage.NONE, BlobTrie.EMPTY.addItems(items, NO_BLOBS), BlobTrie.EMPTY, List.of(), null);
+
+        for (LoadHistory history :
+                List.of(earlier, LoadedFiles.recordLoad(earlier, FileSelection.of(List.of()), List.of(), NO_BLOBS))) {
+            assertThat(new SimilarFiles(history, NO_BLOBS)
+                            .findByPath(List.of(changed))
+                            .values())
+                    .containsExactly(0L);
+        }
+    }
+
+    @Test
     void aFileThatChangesAfterItsDescriptionIsRefused() {
         SourceLocation location =
                 describeFile(listFiles("", Instant.now()).getFirst()).toLocation();
@@ -157,7 +179,7 @@ class SourceScannerTest {
 
     private Set<ListedFile> findUnchangedFiles(LoadHistory history) throws IOException {
         return new LoadedFiles(createTable(history), NO_BLOBS)
-                .findUnchangedFiles(waitForStatusHashes())
+                .findUnchangedFiles(waitForStatusHashes(), Map.of())
                 .keySet();
     }
 

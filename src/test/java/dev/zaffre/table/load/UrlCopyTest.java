@@ -1,10 +1,10 @@
 package dev.zaffre.table.load;
 
-import com.google.common.collect.Ordering;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Ordering;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.StoredObject;
 import dev.zaffre.coordinator.write.SqlSessions;
@@ -187,7 +187,8 @@ class UrlCopyTest {
 
         List<Long> ids = server.getStore().listObjects(prefix).stream()
                 .filter(object -> object.location().endsWith(".csv"))
-                .flatMap(object -> new String(server.getStore().readRange(object, 0, (int) object.size()), UTF_8).lines())
+                .flatMap(object ->
+                        new String(server.getStore().readRange(object, 0, (int) object.size()), UTF_8).lines())
                 .map(Long::valueOf)
                 .toList();
         assertThat(ids.size()).isEqualTo(1_210_000);
@@ -196,7 +197,8 @@ class UrlCopyTest {
 
     @Test
     void aFileThatIsCompletedAfterItsExportHasFailedIsNotLoaded() {
-        proxy.setPolicy(request -> request.startsWith("POST") && request.contains("uploadId=") ? Fault.DISCONNECT : Fault.NONE);
+        proxy.setPolicy(
+                request -> request.startsWith("POST") && request.contains("uploadId=") ? Fault.DISCONNECT : Fault.NONE);
         assertThatThrownBy(() -> cluster.fetchRows("COPY items TO '" + prefix + "' (FORMAT csv, HEADER)"))
                 .hasMessageContaining("marks the export as incomplete");
 

@@ -11,10 +11,13 @@ import dev.zaffre.table.load.TableAdministration.RowCounts;
 import dev.zaffre.table.load.TestTable;
 import dev.zaffre.table.placement.WorkerAdministration;
 import dev.zaffre.table.placement.WorkerAdministration.WorkerChange;
+import dev.zaffre.testing.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -22,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Each release in {@code loads-of-releases} imported the source {@code base} (ids from 0) as table t. Those with appends then
@@ -33,6 +37,9 @@ class EarlierLoadsTest {
     private static final Path RESOURCES = Path.of("/proc/self/cwd/src/test/resources");
 
     private static final Path SOURCES = RESOURCES.resolve("loads-of-releases/sources");
+
+    /** The table has only its second row, which is not sampled. */
+    private static final String PARTLY_STORED_ROWS = "SELECT IF(range = 1, 201, 5000 + range) AS id FROM range(100)";
 
     @TempDir
     Path root;
@@ -138,6 +145,43 @@ class EarlierLoadsTest {
         assertAmbiguous(temporary, "export");
         temporary.writeIds("new/a.parquet", 204, 208);
         assertThat(temporary.appendFiles("new").appendedRowCount()).isEqualTo(4);
+    }
+
+    @Test
+    void aFileFromBeforeTheUpgradeIsNotSkippedUnlessTheTableHasItsRows() throws IOException {
+        DuckDb.writeParquet(root.resolve("inbox/a.parquet"), "SELECT range AS id FROM range(204, 208)");
+        startCluster("compacted-appends-format-4", 2);
+
+        assertThatThrownBy(() -> temporary.appendNewFiles("inbox", null))
+                .hasMessageContaining("deleted or never loaded");
+
+        assertThat(temporary.appendFiles("inbox/a.parquet", null, "id").appendedRowCount())
+                .isEqualTo(4);
+        assertThat(temporary.appendFiles("inbox").isRepeat()).isTrue();
+    }
+
+    @Test
+    void aTouchedFileIsAmbiguousAlthoughTheTableLacksItsSampledRows() throws IOException {
+        DuckDb.writeParquet(root.resolve("inbox/a.parquet"), PARTLY_STORED_ROWS);
+        startCluster("compacted-appends-format-4", 2);
+        assertThat(temporary.readIds()).contains(201L);
+
+        Files.setLastModifiedTime(
+                root.resolve("inbox/a.parquet"), FileTime.from(Instant.now().plus(Duration.ofDays(1))));
+
+        assertThatThrownBy(() -> temporary.appendFiles("inbox"))
+                .hasMessageContaining(TableAdministration.AMBIGUOUS_APPEND_REASON);
+    }
+
+    @Test
+    @ExpectedToFail("Only a sample of the rows of a file that was created after the upgrade is compared")
+    void aCopiedFileIsAmbiguousAlthoughTheTableLacksItsSampledRows() throws IOException {
+        startCluster("compacted-appends-format-4", 2);
+        assertThat(temporary.readIds()).contains(201L);
+        temporary.writeFile("inbox/a.parquet", PARTLY_STORED_ROWS);
+
+        assertThatThrownBy(() -> temporary.appendFiles("inbox"))
+                .hasMessageContaining(TableAdministration.AMBIGUOUS_APPEND_REASON);
     }
 
     private void startCluster(String fixture, int workerCount) throws IOException {
