@@ -2,6 +2,9 @@ package dev.zaffre.common;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.TSFBuilder;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -19,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** Mappers for records. Only record components are written, under snake_case names; getters are ignored. */
 public final class Json {
     /** JSON text, for clients and files. */
-    public static final ObjectMapper TEXT = configure(new ObjectMapper());
+    public static final ObjectMapper TEXT = createMapper(JsonFactory.builder());
     /** Smile, for stored metadata. */
-    public static final ObjectMapper BINARY = configure(new ObjectMapper(new SmileFactory()));
+    public static final ObjectMapper BINARY = createMapper(SmileFactory.builder());
 
     private Json() {}
 
@@ -43,8 +46,15 @@ public final class Json {
         }
     }
 
-    private static ObjectMapper configure(ObjectMapper mapper) {
-        return mapper.setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+    /** A reader accepts the strings and the map keys that a writer does, whatever their lengths and hash codes. */
+    private static ObjectMapper createMapper(TSFBuilder<?, ?> builder) {
+        builder.disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW);
+        builder.streamReadConstraints(StreamReadConstraints.builder()
+                .maxStringLength(Integer.MAX_VALUE)
+                .maxNameLength(Integer.MAX_VALUE)
+                .build());
+        return new ObjectMapper(builder.build())
+                .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
                 .setAnnotationIntrospector(new SealedTypeIntrospector())
                 .setVisibility(PropertyAccessor.GETTER, Visibility.NONE)
                 .setVisibility(PropertyAccessor.IS_GETTER, Visibility.NONE)

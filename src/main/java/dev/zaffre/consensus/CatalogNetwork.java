@@ -4,16 +4,26 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.MapMaker;
+import dev.zaffre.common.BlockingTasks;
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.MessageType;
+import dev.zaffre.transport.Priority;
+import dev.zaffre.transport.RequestType;
+import dev.zaffre.transport.Response;
 import dev.zaffre.transport.Transport;
+import dev.zaffre.transport.codec.RecordCodec;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -23,6 +33,13 @@ import org.jspecify.annotations.Nullable;
 /** Delivers envelopes by node id over the node's transport. Thread-safe. */
 final class CatalogNetwork {
     private static final MessageType<Packet> PACKET = new MessageType<>("catalog.packet", Packet.class);
+
+    /** The payload is a {@link Packet}. The response follows its processing. */
+    private static final RequestType<Empty, Empty> LARGE_PACKET =
+            new RequestType<>("catalog.large_packet", Empty.class, Empty.class);
+
+    private static final int MAX_SMALL_PACKET_BYTES = 1 << 20;
+    private static final Duration LARGE_PACKET_TIMEOUT = Duration.ofMinutes(1);
 
     /** To a coordinator whose packet was ignored. */
     private static final MessageType<DuplicateId> DUPLICATE_ID =
@@ -52,9 +69,12 @@ final class CatalogNetwork {
     /** The connection of a node's last message. */
     private record Route(Connection connection, NodeAddress address, long receiptNanos) {}
 
+    private record Transfer(Connection connection, Class<?> bodyClass) {}
+
     private final Transport transport;
     private final long maxUnansweredCount;
     private final String ownId;
+    private final Set<Transfer> runningTransfers = ConcurrentHashMap.newKeySet();
     private final List<NodeAddress> coordinatorAddresses;
     private final Set<Connection> coordinatorConnections = ConcurrentHashMap.newKeySet();
     private final Map<String, Route> routesByNodeId = new ConcurrentHashMap<>();
@@ -72,12 +92,15 @@ final class CatalogNetwork {
     }
 
     void registerReceiver(CatalogNode node) {
-        transport.registerHandler(PACKET, (connection, packet, _) -> {
-            if (acceptPacket(connection, packet, node::isRecordedProcess)) {
-                adoptClusterVersion(node, packet);
-                node.getEnvironment().execute(() -> node.receiveMessage(packet.envelope()));
-            }
+        transport.registerHandler(PACKET, (connection, packet, _) -> receivePacket(node, connection, packet));
+        transport.registerHandler(LARGE_PACKET, (connection, _, payload) -> {
+            byte[] bytes = ByteBufUtil.getBytes(payload);
+            return CompletableFuture.runAsync(
+                            () -> receivePacket(node, connection, RecordCodec.decodeValue(bytes, Packet.class)),
+                            BlockingTasks::start)
+                    .thenApplyAsync(_ -> Response.of(Empty.INSTANCE), node.getEnvironment());
         });
+
         transport.registerHandler(
                 DUPLICATE_ID,
                 (_, duplicate, _) -> node.getEnvironment()
@@ -110,7 +133,7 @@ final class CatalogNetwork {
             unansweredHeartbeatCounts.remove(connection);
             connection.close("no response to " + maxUnansweredCount + " catalog heartbeats");
         } else {
-            connection.send(PACKET, createPacket(nodeId, envelope, participantIds));
+            sendPacket(connection, createPacket(nodeId, envelope, participantIds));
         }
     }
 
@@ -120,6 +143,42 @@ final class CatalogNetwork {
                         coordinatorConnections.stream(),
                         coordinatorAddresses.stream().map(transport::connect))
                 .forEach(connection -> connection.send(PACKET, packet));
+    }
+
+    private void sendPacket(Connection connection, Packet packet) {
+        if (RecordCodec.measureValue(packet, MAX_SMALL_PACKET_BYTES) <= MAX_SMALL_PACKET_BYTES) {
+            connection.send(PACKET, packet);
+        } else if (connection.getProtocolVersion() >= ClusterVersions.SECOND) {
+            sendLargePacket(connection, packet);
+        } else if (connection.wasEstablished()) {
+            connection.send(PACKET, packet);
+        }
+    }
+
+    /**
+     * Heartbeats overtake the packet. It is dropped while another of its kind is in transit, because the protocol repeats its
+     * messages sooner than a large one is processed, and the copies would fill the heap.
+     */
+    private void sendLargePacket(Connection connection, Packet packet) {
+        Transfer transfer = new Transfer(connection, packet.envelope().body().getClass());
+        if (runningTransfers.add(transfer)) {
+            var _ = CompletableFuture.supplyAsync(() -> RecordCodec.encodeValue(packet), BlockingTasks::start)
+                    .thenCompose(bytes -> connection.call(
+                            LARGE_PACKET,
+                            Empty.INSTANCE,
+                            Unpooled.wrappedBuffer(bytes),
+                            Priority.BULK,
+                            LARGE_PACKET_TIMEOUT))
+                    .thenAccept(response -> response.payload().release())
+                    .whenComplete((_, _) -> runningTransfers.remove(transfer));
+        }
+    }
+
+    private void receivePacket(CatalogNode node, Connection connection, Packet packet) {
+        if (acceptPacket(connection, packet, node::isRecordedProcess)) {
+            adoptClusterVersion(node, packet);
+            node.getEnvironment().execute(() -> node.receiveMessage(packet.envelope()));
+        }
     }
 
     private Packet createPacket(@Nullable String recipientId, Envelope envelope, Set<String> participantIds) {

@@ -138,7 +138,7 @@ public final class CatalogNode {
         isDiskUnusable = condition;
     }
 
-    /** Writes the node's group and log again, after their file was deleted. */
+    /** Writes the node's group and log again, after a file of theirs was deleted or damaged. */
     public void restoreGroupFile() {
         environment.execute(this::rewriteGroup);
     }

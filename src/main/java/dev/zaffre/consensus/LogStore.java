@@ -19,9 +19,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Stores MicroRaft's state. A flush rewrites the few entries after the snapshot, and the snapshot only if it is new. */
+/** Stores MicroRaft's state. A flush rewrites the entries after the snapshot, and the snapshot only if it is new. The store
+ * takes its own snapshots, at intervals that follow the size of the catalog. */
 final class LogStore implements RaftStore {
     private static final RaftModelFactory MODELS = new DefaultRaftModelFactory();
+
+    private static final int MIN_ENTRY_COUNT = 32;
+    private static final int MAX_ENTRY_COUNT = 1024;
+    private static final int MAX_LOG_LENGTH = 1 << 20;
+
+    /** A snapshot is due once the flushes have written about 8 times its length, at 128 characters for each entry of the catalog. */
+    private static final int FLUSHED_LENGTH_PER_KEY = 8 * 128;
 
     private final CatalogNode node;
     private final VoterGroup group;
@@ -63,6 +71,27 @@ final class LogStore implements RaftStore {
                         .toList());
     }
 
+    /** Replaces the entries up to the committed {@code index} with the resulting {@code state}, if that is due. The next flush stores it. */
+    void compactIfDue(long index, LogState state) {
+        List<Entry> entries = log.entries();
+        int entryCount = (int) (index - log.snapshot().index());
+        long logLength = entries.stream()
+                .limit(entryCount)
+                .mapToLong(entry -> entry.operation().length())
+                .sum();
+        long flushedLength = logLength * entryCount / 2;
+        if (entryCount >= MAX_ENTRY_COUNT
+                || logLength > MAX_LOG_LENGTH
+                || (entryCount >= MIN_ENTRY_COUNT
+                        && flushedLength
+                                >= (long) FLUSHED_LENGTH_PER_KEY
+                                        * state.version().entries().size())) {
+            log = log.withEntries(
+                    new Entry(index, entries.get(entryCount - 1).term(), state.encode()),
+                    entries.stream().skip(entryCount));
+        }
+    }
+
     @Override
     public void persistAndFlushTerm(RaftTermPersistentState state) throws IOException {
         log = log.withVote(state.getTerm(), state.getVotedFor() instanceof Endpoint(String nodeId) ? nodeId : null);
@@ -79,9 +108,12 @@ final class LogStore implements RaftStore {
                 Stream.concat(log.entries().stream(), entries.stream().map(LogStore::toEntry)));
     }
 
-    /** A snapshot has one chunk. It replaces the whole log, unless the log has the entry at which it was taken. */
+    /** A snapshot has one chunk. That of another voter replaces the whole log, unless the log has the entry at which it was taken. */
     @Override
     public void persistSnapshotChunk(SnapshotChunk chunk) throws IOException {
+        if (chunk.getOperation() instanceof LocalSnapshot) {
+            return;
+        }
         Entry snapshot = toEntry(chunk);
         log = log.withEntries(
                 snapshot,
@@ -116,7 +148,7 @@ final class LogStore implements RaftStore {
 
     @Override
     public void truncateLogEntriesUntil(long lastIndex) {
-        // persistSnapshotChunk has removed them.
+        // They stay until the store has a later snapshot.
     }
 
     @Override

@@ -30,7 +30,7 @@ final class RaftReplica {
             .setLeaderHeartbeatPeriodSecs(1)
             .setLeaderHeartbeatTimeoutSecs(2)
             .setLeaderElectionTimeoutMillis(1500)
-            .setCommitCountToTakeSnapshot(32)
+            .setCommitCountToTakeSnapshot(128)
             .setTransferSnapshotsFromFollowersEnabled(false)
             .build();
 
@@ -154,12 +154,15 @@ final class RaftReplica {
         @Override
         public Object runOperation(long commitIndex, Object operation) {
             setState(state.applyOperation(group, (String) operation));
+            if (!operation.equals(LogOperation.NONE)) {
+                store.compactIfDue(commitIndex, state);
+            }
             return state;
         }
 
         @Override
         public void takeSnapshot(long commitIndex, Consumer<Object> chunkConsumer) {
-            chunkConsumer.accept(state.encode());
+            chunkConsumer.accept(new LocalSnapshot(state));
         }
 
         @Override

@@ -352,9 +352,14 @@ public final class StorageCluster implements AutoCloseable {
 
     /** Adds a table to the catalog of the stopped voters, without the checks of a commit. */
     public void writeTableEntry(String name, TableEntry table) throws IOException {
+        writeEntries(Map.of(EntryKind.TABLE.createKey(name), EntryKind.TABLE.encodeValue(table)));
+    }
+
+    /** Like {@link #writeTableEntry}, for any entries in the form of the log. */
+    public void writeEntries(Map<String, String> valuesByKey) throws IOException {
         StoredGroup stored = new CatalogFile(new StorageDirectory(root.resolve(WRITER))).readGroup();
         Map<String, String> entries = new HashMap<>(stored.computeLastVersion().entries());
-        entries.put(EntryKind.TABLE.createKey(name), EntryKind.TABLE.encodeValue(table));
+        entries.putAll(valuesByKey);
         GroupId id = stored.group().id();
         VoterGroup group = VoterGroup.createMigrated(
                 new LegacyVersion(id.clusterId(), 1),

@@ -135,7 +135,7 @@ public final class FileStore {
         }
     }
 
-    /** Verifies the copy, if it is held, and withdraws a damaged one. {@code pacer} gets the size of each read before it. */
+    /** Verifies the copy and its index, if it is held, and withdraws a damaged one. {@code pacer} gets the size of each read before it. */
     void verifyFile(long fileId, LongConsumer pacer) {
         LocalFile file = heldFiles.get(fileId);
         if (file == null) {
@@ -147,7 +147,10 @@ public final class FileStore {
                 // An open file that has been deleted keeps its disk space.
                 return file.equals(heldFiles.get(fileId));
             });
-        } catch (IOException | ZaffreException e) {
+            if (!directory.hasIntactIndex(fileId) && file.equals(heldFiles.get(fileId))) {
+                file.restoreIndex();
+            }
+        } catch (IOException | UncheckedIOException | ZaffreException e) {
             if (e instanceof IOException error && !IoErrors.isTransient(error)) {
                 withdrawFile(file, error);
             } else if (!Thread.currentThread().isInterrupted()) {

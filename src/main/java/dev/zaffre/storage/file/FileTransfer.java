@@ -1,5 +1,6 @@
 package dev.zaffre.storage.file;
 
+import com.google.common.base.Throwables;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.FileChannels;
 import dev.zaffre.common.ZaffreException;
@@ -10,6 +11,7 @@ import dev.zaffre.transport.Priority;
 import dev.zaffre.transport.RequestType;
 import dev.zaffre.transport.Response;
 import dev.zaffre.transport.Transport;
+import dev.zaffre.transport.TransportException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.ByteArrayOutputStream;
@@ -75,6 +77,11 @@ public final class FileTransfer {
                 bytes.release();
             }
         }
+    }
+
+    /** Returns whether a download has failed because its source did not respond, and not because of the file. */
+    public static boolean isSourceFailure(IOException failure) {
+        return Throwables.getCausalChain(failure).stream().anyMatch(TransportException.class::isInstance);
     }
 
     public static byte[] downloadBytes(Connection source, String name) throws IOException {

@@ -70,7 +70,7 @@ public final class MetadataCodec {
     public static <T extends Record> T decodeWithin(byte[] bytes, Class<T> recordClass, long baseLimitBytes)
             throws IOException {
         ByteBuffer header = ByteBuffer.wrap(bytes);
-        if (bytes.length < HEADER_SIZE || header.getInt(0) != computeChecksum(bytes)) {
+        if (!matchesChecksum(bytes)) {
             throw new IOException("the " + bytes.length + " bytes do not match their checksum");
         }
         int version = header.getInt(CHECKSUM_SIZE);
@@ -99,6 +99,10 @@ public final class MetadataCodec {
             }
             throw createFormatError(recordClass, e.getOriginalMessage());
         }
+    }
+
+    static boolean matchesChecksum(byte[] bytes) {
+        return bytes.length >= HEADER_SIZE && ByteBuffer.wrap(bytes).getInt(0) == computeChecksum(bytes);
     }
 
     /** Returns the format version of an encoded record, or 0 if {@code bytes} are too short to have one. */

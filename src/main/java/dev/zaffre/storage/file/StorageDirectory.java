@@ -82,6 +82,13 @@ public final class StorageDirectory {
         return HexFormat.of().toHexDigits(fileId) + ".index";
     }
 
+    /** Returns the blob id, if {@code name} is that of a blob. */
+    public static Optional<String> parseBlobId(String name) {
+        return Optional.of(name)
+                .filter(_ -> name.endsWith(MANIFEST_SUFFIX))
+                .map(_ -> name.replace(MANIFEST_SUFFIX, ""));
+    }
+
     /** Returns the file id, if {@code name} is that of a copy or an index. */
     public static Optional<Long> parseFileId(String name) {
         return Optional.of(name)
@@ -135,6 +142,12 @@ public final class StorageDirectory {
         return index != null && index.file().id() == fileId ? index : null;
     }
 
+    /** Checks only the checksum, which costs much less than {@link #readIndex}. */
+    boolean hasIntactIndex(long fileId) {
+        byte[] bytes = readBytes(getIndexName(fileId));
+        return bytes != null && MetadataCodec.matchesChecksum(bytes);
+    }
+
     /** Returns a manifest blob, if its content matches {@code blobId}. */
     public byte @Nullable [] findBlob(String blobId) {
         byte[] bytes = readBytes(getBlobName(blobId));
@@ -160,10 +173,7 @@ public final class StorageDirectory {
     }
 
     public Set<String> listBlobIds() throws IOException {
-        return listNames().stream()
-                .filter(name -> name.endsWith(MANIFEST_SUFFIX))
-                .map(name -> name.replace(MANIFEST_SUFFIX, ""))
-                .collect(Collectors.toSet());
+        return listNames().stream().flatMap(name -> parseBlobId(name).stream()).collect(Collectors.toSet());
     }
 
     public void writeIndex(FileIndex index) throws IOException {

@@ -53,7 +53,7 @@ final class BackupRestorer {
                 root.blobIds(),
                 ParallelTasks.SMALL_OBJECT_THREAD_COUNT,
                 blobId -> blobsById.put(blobId, repository.readBlob(blobId)));
-        CatalogState content = CatalogState.EMPTY.applyValues(root.valuesByKey());
+        CatalogState content = CatalogState.EMPTY.applyValues(root.valuesByKey(), this::getBlob);
         List<Worker> workers = listEligibleWorkers();
         RestorePlacement placement = placeTables(loadTables(content), workers, request.replicaCount());
         List<AssignedFile> missingFiles = repository.findMissingFiles(placement.listFiles());

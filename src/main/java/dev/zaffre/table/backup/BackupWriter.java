@@ -58,7 +58,7 @@ final class BackupWriter implements FileTransfers.Plan {
 
     BackupResult writeBackup(BackupRequest request, Connection client) throws IOException {
         Map<String, String> valuesByKey = CatalogContent.encodeEntries(tables.getState());
-        Set<String> blobIds = new TreeSet<>();
+        Set<String> blobIds = new TreeSet<>(tables.getState().listEntryBlobIds(valuesByKey.keySet()));
         Map<Long, AssignedFile> filesById = new HashMap<>();
         int tableCount = 0;
         for (String name : tables.getState().getEntries(EntryKind.TABLE).keySet()) {

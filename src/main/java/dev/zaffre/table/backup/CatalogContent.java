@@ -50,7 +50,9 @@ final class CatalogContent {
             CatalogState state, EntryKind<T> kind, Map<String, String> valuesByKey) {
         state.getEntries(kind).forEach((name, value) -> {
             if (!isTemporary(kind, name)) {
-                valuesByKey.put(kind.createKey(name), kind.encodeValue(value));
+                String key = kind.createKey(name);
+                kind.requireAvailable(key, value);
+                valuesByKey.put(key, state.getText(key));
             }
         });
     }

@@ -20,6 +20,7 @@ import dev.zaffre.table.backup.BackupService;
 import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.load.TableAdministration.TableList;
 import dev.zaffre.table.load.TableAdministration.TableSummary;
+import dev.zaffre.table.placement.BlobStore;
 import dev.zaffre.table.placement.PlacementWriter;
 import dev.zaffre.table.placement.RepairThrottle;
 import dev.zaffre.table.placement.ReplicaLocations;
@@ -67,6 +68,7 @@ public final class CoordinatorStorage implements AutoCloseable {
     private final ExecutorService executor = BlockingTasks.createExecutor("storage");
     private final StallGuard stallGuard = new StallGuard(this::requireResponsiveDisk);
     private final DiskMonitor disk;
+    private final BlobStore blobs;
     private final ReplicaLocations replicaLocations;
     private final TablePins pins;
     private final CoordinatorCatalog catalog;
@@ -84,6 +86,7 @@ public final class CoordinatorStorage implements AutoCloseable {
         try {
 
             NodeCatalog parts = NodeCatalog.start(options, handlers, directory, true);
+            blobs = parts.blobs();
             disk = parts.createDiskMonitor(options, directory);
             catalog = new CoordinatorCatalog(options, minimumWorkerCount, handlers, parts, pins, replicaLocations);
         } catch (IOException e) {
@@ -200,7 +203,7 @@ public final class CoordinatorStorage implements AutoCloseable {
 
     /** Describes the current tables, also without a lease. */
     public List<TableAdministration.TableSummary> summarizeTables() {
-        return listTables(TableSet::listTables).tables();
+        return listTables(TableSet::listTables, Map.of()).tables();
     }
 
     public List<TableChanges.RunningCommand> listRunningCommands() {
@@ -249,11 +252,11 @@ public final class CoordinatorStorage implements AutoCloseable {
     }
 
     private void registerHandlers(Transport transport, StorageDirectory directory) {
-        FileTransfer.registerHandler(transport, directory, executor);
+        FileTransfer.registerHandler(transport, directory, blobs::verifyTransferRange, executor);
         BlockingHandlers handlers = new BlockingHandlers(transport, executor, stallGuard);
         tableChanges.registerHandlers(
                 handlers,
-                name -> listTables(tables -> tables.findTable(name).stream().toList()));
+                name -> listTables(tables -> tables.findTable(name).stream().toList(), Map.of()));
         handlers.register(
                 WorkerAdministration.ADD_WORKER,
                 (client, request) -> changeCatalog(change -> {
@@ -267,13 +270,18 @@ public final class CoordinatorStorage implements AutoCloseable {
                 change.fenceWorker(request.workerId());
                 placement.drainWorker(request.workerId(), change);
             }
-            catalog.awaitVoterRemoval(request.workerId());
+            catalog.replaceVoter(request.workerId());
             return placement.stopIfUnused(request.workerId());
         });
         new BlockingHandlers(transport, executor).register(TableAdministration.LIST_TABLES, (_, _) -> {
             catalog.awaitLease();
             catalog.resolveUndecidedChanges();
-            return listTables(TableSet::listTables);
+            // A worker reports a new blob only with its next report, so the nodes are asked about those that seem to be
+            // missing.
+            return listTables(
+                    TableSet::listTables,
+                    catalog.countIncompleteBlobs(replicaLocations.listUnreportedBlobIds(
+                            catalog.getNode().listVoterIds())));
         });
     }
 
@@ -323,15 +331,24 @@ public final class CoordinatorStorage implements AutoCloseable {
         }
     }
 
-    private TableList listTables(Function<TableSet, Collection<TableVersion>> selectTables) {
+    /** {@code copyCountsByBlobId} has the blobs that lack a copy. A table has no more copies than its manifest. */
+    private TableList listTables(
+            Function<TableSet, Collection<TableVersion>> selectTables, Map<String, Integer> copyCountsByBlobId) {
         ToIntFunction<ManifestIndex> countHolders = replicaLocations.captureMinHolderCounts();
         TableSet tables = pins.getCurrent();
         return new TableList(selectTables.apply(tables).stream()
-                .map(table -> summarize(table.getIndex(), tables, countHolders))
+                .map(table -> summarize(
+                        table.getIndex(),
+                        tables,
+                        (copyCountsByBlobId.isEmpty() ? Set.<String>of() : table.listBlobIds())
+                                .stream()
+                                        .mapToInt(id -> copyCountsByBlobId.getOrDefault(id, Integer.MAX_VALUE))
+                                        .reduce(countHolders.applyAsInt(table.getIndex()), Math::min)))
                 .toList());
     }
 
-    private TableSummary summarize(ManifestIndex table, TableSet tables, ToIntFunction<ManifestIndex> countHolders) {
+    private TableSummary summarize(ManifestIndex table, TableSet tables, int copyCount) {
+
         Manifest manifest = table.getManifest();
         ViewCoverage view = tables.findView(manifest.schema().name());
         return new TableSummary(
@@ -341,7 +358,7 @@ public final class CoordinatorStorage implements AutoCloseable {
                 table.countFiles(),
                 table.countBytes(),
                 manifest.replicaCount(),
-                manifest.schema().failure() == null ? countHolders.applyAsInt(table) : 0,
+                manifest.schema().failure() == null ? copyCount : 0,
                 manifest.schema().failure(),
                 view == null ? null : view.summarizeView(replicaLocations::findLostFiles));
     }

@@ -62,7 +62,7 @@ public final class TablePins {
         return current;
     }
 
-    /** Returns a live view of the blobs of the current tables. Of a table that is not loaded, it has only the root. */
+    /** Returns a live view of the blobs of the current tables and entries. Of a table that is not loaded, it has only the root. */
     public Set<String> getBlobIds() {
         return Collections.unmodifiableSet(blobIds.elementSet());
     }
@@ -73,7 +73,13 @@ public final class TablePins {
         List<TableVersion> added = tables.listVersions(tables.getChangedNames());
         List<TableVersion> removed = previous.listVersions(tables.getChangedNames());
         added.forEach(table -> getListener().retainTable(table.getIndex()));
-        getListener().replaceTables(listIndexes(added), listIndexes(removed), replaceBlobs(added, removed));
+        List<String> changedKeys = tables.getState().listChangedKeys(previous.getState());
+        getListener()
+                .replaceTables(
+                        listIndexes(added),
+                        listIndexes(removed),
+                        replaceBlobs(
+                                listBlobIds(tables, added, changedKeys), listBlobIds(previous, removed, changedKeys)));
         synchronized (this) {
             current = tables;
             startNanosBySnapshot
@@ -156,19 +162,25 @@ public final class TablePins {
     }
 
     /** Returns the ids that have entered or left {@link #getBlobIds}. */
-    private Set<String> replaceBlobs(List<TableVersion> added, List<TableVersion> removed) {
+    private Set<String> replaceBlobs(Iterable<String> addedIds, Iterable<String> removedIds) {
         Set<String> changedIds = new HashSet<>();
-        for (String id : Iterables.concat(Lists.transform(added, TableVersion::listBlobIds))) {
+        for (String id : addedIds) {
             if (blobIds.add(id, 1) == 0) {
                 changedIds.add(id);
             }
         }
-        for (String id : Iterables.concat(Lists.transform(removed, TableVersion::listBlobIds))) {
+        for (String id : removedIds) {
             if (blobIds.remove(id, 1) == 1) {
                 changedIds.add(id);
             }
         }
         return changedIds;
+    }
+
+    private static Iterable<String> listBlobIds(TableSet tables, List<TableVersion> versions, List<String> keys) {
+        return Iterables.concat(
+                Iterables.concat(Lists.transform(versions, TableVersion::listBlobIds)),
+                tables.getState().listEntryBlobIds(keys));
     }
 
     private Listener getListener() {

@@ -9,6 +9,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.table.transaction.CatalogState;
+import dev.zaffre.table.transaction.CatalogUsage;
 import dev.zaffre.table.transaction.EntryKind;
 import dev.zaffre.table.transaction.TableEntry;
 import dev.zaffre.table.view.ViewCoverage;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -28,13 +30,22 @@ import org.pcollections.TreePMap;
 /** The table versions of one generation of the catalog. Immutable. */
 public final class TableSet {
     public static final TableSet EMPTY = new TableSet(
-            CatalogState.EMPTY, TreePMap.empty(), TreePMap.empty(), Set.of(), Set.of(), ImmutableMultiset.of());
+            CatalogState.EMPTY,
+            TreePMap.empty(),
+            TreePMap.empty(),
+            Set.of(),
+            Set.of(),
+            ImmutableMultiset.of(),
+            CatalogUsage.NONE,
+            CatalogUsage.NONE);
 
     private final CatalogState state;
     private final PSortedMap<String, TableVersion> tablesByName;
     private final PSortedMap<String, ViewCoverage> viewsByName;
     private final Set<String> unloadedNames;
     private final Set<String> changedNames;
+    private final CatalogUsage usage;
+    private final CatalogUsage growth;
 
     /** Has the replica count of each table. */
     private final Multiset<Integer> replicaCounts;
@@ -48,7 +59,11 @@ public final class TableSet {
             PSortedMap<String, ViewCoverage> viewsByName,
             Set<String> unloadedNames,
             Set<String> changedNames,
-            Multiset<Integer> replicaCounts) {
+            Multiset<Integer> replicaCounts,
+            CatalogUsage usage,
+            CatalogUsage growth) {
+        this.usage = usage;
+        this.growth = growth;
         this.replicaCounts = replicaCounts;
         this.unloadedNames = unloadedNames;
         this.changedNames = changedNames;
@@ -65,8 +80,8 @@ public final class TableSet {
             throws IOException {
         PSortedMap<String, TableVersion> tables = tablesByName;
         Set<String> nextUnloadedNames = new TreeSet<>();
-        Set<String> nextChangedNames = Set.copyOf(Sets.union(
-                next.equals(state) ? Set.of() : next.listChangedNames(EntryKind.TABLE, state), unloadedNames));
+        Set<String> nextChangedNames =
+                Set.copyOf(Sets.union(next.listChangedNames(EntryKind.TABLE, state), unloadedNames));
         for (String name : nextChangedNames) {
             TableEntry entry = next.findEntry(EntryKind.TABLE, name);
             if (entry == null) {
@@ -99,13 +114,27 @@ public final class TableSet {
             ViewCoverage view = table == null ? null : ViewCoverage.resolveView(table, tables, viewsByName.get(name));
             views = view == null ? views.minus(name) : views.plus(name, view);
         }
+        List<String> changedKeys = next.listChangedKeys(state);
+        CatalogUsage nextGrowth = CatalogUsage.measureUsage(next, changedKeys, selectVersions(tables, nextChangedNames))
+                .subtract(CatalogUsage.measureUsage(state, changedKeys, listVersions(nextChangedNames)));
         return new TableSet(
                 next,
                 tables,
                 views.minusAll(Sets.difference(nextChangedNames, tables.keySet())),
                 nextUnloadedNames,
                 nextChangedNames,
-                nextReplicaCounts);
+                nextReplicaCounts,
+                usage.add(nextGrowth),
+                nextGrowth);
+    }
+
+    public CatalogUsage getUsage() {
+        return usage;
+    }
+
+    /** Returns the change of {@link #getUsage} since the set from which this one is derived. */
+    public CatalogUsage getGrowth() {
+        return growth;
     }
 
     /** Returns 0 without a table. */
@@ -138,7 +167,11 @@ public final class TableSet {
 
     /** Returns the versions of those of {@code names} that exist. */
     List<TableVersion> listVersions(Collection<String> names) {
-        return names.stream().map(tablesByName::get).filter(Objects::nonNull).toList();
+        return selectVersions(tablesByName, names);
+    }
+
+    private static List<TableVersion> selectVersions(Map<String, TableVersion> tables, Collection<String> names) {
+        return names.stream().map(tables::get).filter(Objects::nonNull).toList();
     }
 
     boolean containsVersion(TableVersion table) {

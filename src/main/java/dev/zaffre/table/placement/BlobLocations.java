@@ -2,11 +2,13 @@ package dev.zaffre.table.placement;
 
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The manifest blobs that workers have reported, as differences from those of the current tables. Thread-safe. */
 final class BlobLocations {
@@ -58,6 +60,12 @@ final class BlobLocations {
 
     synchronized Set<String> listMissingIds(String voterId) {
         return Set.copyOf(getBlobs(voterId).missingIds());
+    }
+
+    synchronized Set<String> listMissingIds(Collection<String> voterIds) {
+        return voterIds.stream()
+                .flatMap(id -> getBlobs(id).missingIds().stream())
+                .collect(Collectors.toSet());
     }
 
     synchronized Set<String> listUnreferencedIds(String workerId) {

@@ -1,9 +1,12 @@
 package dev.zaffre.table.placement;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.file.BlockingHandlers;
@@ -20,22 +23,30 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The manifest blobs of one node. Coordinators and voters store all of the current ones. Thread-safe. */
+/** The blobs of manifests and bulk entries on one node. Coordinators and voters store all of the current ones. Thread-safe. */
 public final class BlobStore {
-    /** Returns those of the blobs that the recipient has. */
+    /** Returns those of the blobs that the recipient has stored. */
     private static final RequestType<BlobIds, BlobIds> FIND_BLOBS =
             new RequestType<>("storage.find_blobs", BlobIds.class, BlobIds.class);
 
@@ -43,12 +54,28 @@ public final class BlobStore {
     private static final RequestType<BlobIds, Empty> STORE_BLOBS =
             new RequestType<>("storage.store_blobs", BlobIds.class, Empty.class);
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(BlobStore.class);
     private static final Duration FIND_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration STORE_TIMEOUT = Duration.ofSeconds(30);
+
+    /** The timeout of a call covers this many blobs, so that a commit may have any number. */
+    private static final int BLOBS_PER_CALL = 256;
+
+    /** Concurrent writes share the disk's syncs. */
+    private static final int THREAD_COUNT = 8;
+
+    /** Each probe verifies about this much, counting at least {@link #MIN_VERIFIED_BYTES} for a blob. */
+    private static final int VERIFIED_BYTES_PER_PROBE = 1 << 20;
+
+    private static final int MIN_VERIFIED_BYTES = 4096;
 
     record BlobIds(Set<String> ids) {}
 
     private record Call<R>(Connection node, CompletableFuture<R> result) {}
+
+    private interface Task<T> {
+        void runTask(T input) throws IOException;
+    }
 
     private final StorageDirectory directory;
     private final GarbageCollector<String> collector;
@@ -61,6 +88,9 @@ public final class BlobStore {
 
     private final ChangeTracker<String> changes = new ChangeTracker<>(readableIds);
     private final RotatingProbe<String> probe = new RotatingProbe<>(blobIds);
+
+    /** Only {@link #probeBlobs} uses it. */
+    private Iterator<String> verificationCursor = Collections.emptyIterator();
 
     /** Verifies the stored blobs, and registers the handlers. */
     public BlobStore(StorageDirectory directory, BlockingHandlers handlers) throws IOException {
@@ -87,10 +117,49 @@ public final class BlobStore {
         return changes.drainChanges(coordinator);
     }
 
-    /** Checks the next batch of blobs. Those whose files were deleted count as missing, so that they are copied again. */
-    public void withdrawDeletedBlobs() {
+    /** Returns those of {@code ids} that are not on this node's disk. */
+    public Set<String> selectUnstoredIds(Set<String> ids) {
+        return Set.copyOf(Sets.difference(ids, blobIds));
+    }
+
+    /** Checks the next batch of blobs. Deleted and damaged ones count as missing, so that they are copied again. Calls do not overlap. */
+    public void probeBlobs() {
         probe.findFailures(id -> !Files.notExists(directory.resolve(StorageDirectory.getBlobName(id))))
                 .forEach(this::withdrawBlob);
+        if (!verificationCursor.hasNext()) {
+            verificationCursor = blobIds.iterator();
+        }
+        // A damaged blob is free, so that one probe finds a series of them.
+        for (long byteCount = 0; byteCount < VERIFIED_BYTES_PER_PROBE && verificationCursor.hasNext(); ) {
+            byte[] bytes = verifyBlob(verificationCursor.next());
+            byteCount += bytes == null ? 0 : Math.max(MIN_VERIFIED_BYTES, bytes.length);
+        }
+    }
+
+    /** Verifies a blob that another node requests, because a receiver that finds damage cannot withdraw this copy. */
+    public void verifyTransferRange(String name, long offset) {
+        if (offset == 0) {
+            StorageDirectory.parseBlobId(name).ifPresent(this::verifyBlob);
+        }
+    }
+
+    /** Returns the stored blob, or withdraws it. */
+    @CanIgnoreReturnValue
+    private byte @Nullable [] verifyBlob(String blobId) {
+        byte[] bytes;
+        try {
+            bytes = directory.findBlob(blobId);
+        } catch (UncheckedIOException e) {
+            LOGGER.debug("Cannot verify the blob {} now", blobId, e);
+            return null;
+        }
+        if (bytes == null && blobIds.contains(blobId)) {
+            LOGGER.warn(
+                    "Withdrawing {}, which is missing or damaged",
+                    directory.resolve(StorageDirectory.getBlobName(blobId)));
+            withdrawBlob(blobId);
+        }
+        return bytes;
     }
 
     /** A blob that cannot be read counts as missing from then on. */
@@ -111,31 +180,61 @@ public final class BlobStore {
         changes.recordChange(blobId);
     }
 
-    /** Blocks until this node can read the blobs, all of which {@code source} has. */
+    public void writeBlobs(Collection<byte[]> blobs) throws IOException {
+        runConcurrently(blobs, this::writeBlob, _ -> true);
+    }
+
+    /** Blocks until this node can read the blobs. One that {@code source} cannot supply fails the call, but does not hold up the others. */
     public void pullBlobs(Set<String> ids, Connection source) throws IOException {
-        for (String blobId : ids) {
-            collector.protectFile(blobId);
-            if (!readableIds.contains(blobId)) {
-                byte[] bytes = FileTransfer.downloadBytes(source, StorageDirectory.getBlobName(blobId));
-                if (!ContentHash.compute(bytes).equals(blobId)) {
-                    throw new IOException("the manifest blob " + blobId + " of " + source + " is damaged");
-                }
-                try {
-                    writeBlob(bytes);
-                } catch (IOException | UncheckedIOException _) {
-                    unwrittenBlobs.put(blobId, bytes);
-                    changes.recordChange(blobId);
-                }
-            }
+        ids.forEach(collector::protectFile);
+        runConcurrently(Sets.difference(ids, readableIds), id -> pullBlob(id, source), FileTransfer::isSourceFailure);
+    }
+
+    private void pullBlob(String blobId, Connection source) throws IOException {
+        if (readableIds.contains(blobId)) {
+            return;
+        }
+        byte[] bytes = FileTransfer.downloadBytes(source, StorageDirectory.getBlobName(blobId));
+        if (!ContentHash.compute(bytes).equals(blobId)) {
+            throw new IOException("the manifest blob " + blobId + " of " + source + " is damaged");
+        }
+        try {
+            writeBlob(bytes);
+        } catch (IOException | UncheckedIOException _) {
+            unwrittenBlobs.put(blobId, bytes);
+            changes.recordChange(blobId);
+        }
+    }
+
+    /** Throws the first failure after all tasks have ended. No task starts after a failure that {@code isFatal}. */
+    private static <T> void runConcurrently(Collection<T> inputs, Task<T> task, Predicate<IOException> isFatal)
+            throws IOException {
+        AtomicBoolean isStopped = new AtomicBoolean();
+        List<Optional<IOException>> failures =
+                BlockingTasks.mapConcurrently(List.copyOf(inputs), THREAD_COUNT, input -> {
+                    try {
+                        if (!isStopped.get()) {
+                            task.runTask(input);
+                        }
+                        return Optional.empty();
+                    } catch (IOException e) {
+                        isStopped.compareAndSet(false, isFatal.test(e));
+                        return Optional.of(e);
+                    }
+                });
+        Optional<IOException> failure =
+                failures.stream().flatMap(Optional::stream).findFirst();
+        if (failure.isPresent()) {
+            throw failure.get();
         }
     }
 
     /** Blocks until this node can read the blobs. It takes each missing one from the first of the sources to offer it. */
     public void fetchBlobs(Set<String> ids, Supplier<List<Connection>> listSources) throws IOException {
-        Set<String> missingIds = Sets.difference(ids, readableIds);
+        Set<String> missingIds = Sets.difference(Set.copyOf(Sets.difference(ids, readableIds)), readableIds);
         Iterator<Call<BlobIds>> calls = callNodes(
                 missingIds.isEmpty() ? List.of() : listSources.get(),
-                node -> node.call(FIND_BLOBS, new BlobIds(missingIds), FIND_TIMEOUT));
+                node -> node.call(FIND_BLOBS, new BlobIds(Set.copyOf(missingIds)), FIND_TIMEOUT));
         List<String> failures = new ArrayList<>();
         while (!missingIds.isEmpty()) {
             if (!calls.hasNext()) {
@@ -159,7 +258,7 @@ public final class BlobStore {
         Set<String> holderIds = ConcurrentHashMap.newKeySet();
         Iterator<Call<Boolean>> calls = callNodes(
                 targets,
-                node -> node.call(STORE_BLOBS, new BlobIds(ids), STORE_TIMEOUT)
+                node -> storeBatches(Iterators.partition(ids.iterator(), BLOBS_PER_CALL), node)
                         .thenApply(_ -> holderIds.add(node.getPeer().nodeId())));
         List<String> failures = new ArrayList<>();
         int storedCount = 0;
@@ -178,6 +277,27 @@ public final class BlobStore {
             }
         }
         return holderIds;
+    }
+
+    /** Makes at least one call, which also tests the node's disk. */
+    private static CompletableFuture<Empty> storeBatches(Iterator<List<String>> batches, Connection node) {
+        CompletableFuture<Empty> call =
+                node.call(STORE_BLOBS, new BlobIds(Set.copyOf(Iterators.getNext(batches, List.of()))), STORE_TIMEOUT);
+        return batches.hasNext() ? call.thenCompose(_ -> storeBatches(batches, node)) : call;
+    }
+
+    /** Returns how many of {@code nodes} have stored each of {@code ids} that one of them lacks. It ignores those that do not respond. */
+    public static Map<String, Integer> countIncompleteBlobs(Set<String> ids, List<Connection> nodes) {
+        List<Set<String>> holdings = Streams.stream(callNodes(
+                        ids.isEmpty() ? List.of() : nodes,
+                        node -> node.call(FIND_BLOBS, new BlobIds(ids), FIND_TIMEOUT)))
+                .filter(call -> !call.result().isCompletedExceptionally())
+                .map(call -> call.result().join().ids())
+                .toList();
+        return Map.copyOf(Maps.filterValues(
+                Maps.asMap(ids, id -> (int)
+                        holdings.stream().filter(held -> held.contains(id)).count()),
+                count -> count < holdings.size()));
     }
 
     /** See {@link GarbageCollector#beginRound}. */

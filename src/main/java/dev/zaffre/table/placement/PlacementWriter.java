@@ -53,6 +53,9 @@ public final class PlacementWriter {
     /** Steady deletes or compactions may rewrite a file of a table during every attempt to move it. */
     private static final int MAX_INCOMPLETE_MOVE_COUNT = 3;
 
+    /** A larger commit would hold up the other changes, and one of them would be likely to conflict with it. */
+    private static final int MAX_TABLES_PER_COMMIT = 500;
+
     private static final int MIN_RECEIVER_COUNT = 8;
 
     /** The files and the tables that one repair should change. */
@@ -347,15 +350,17 @@ public final class PlacementWriter {
             List<Manifest> manifests = Lists.transform(movedTables, MovedTable::manifest);
             boolean isUnchanged =
                     manifests.isEmpty() && drainedIds.equals(base.getState().drainedWorkerIds());
-            if (isUnchanged || change.commitPlacement(base, manifests, drainedIds)) {
+            boolean fitsOneCommit = manifests.size() <= MAX_TABLES_PER_COMMIT;
+            if (isUnchanged || (fitsOneCommit && change.commitPlacement(base, manifests, drainedIds))) {
                 return;
             }
             // A commit of one table assigns no file to a worker that is still drained.
             if (!drainedIds.containsAll(base.getState().drainedWorkerIds())
-                    && !commitDrainedIds(change, base, drainedIds)) {
+                    && !commitSeparately(change, base, List.of(), drainedIds)) {
                 continue;
             }
-            for (MovedTable moved : movedTables) {
+            for (MovedTable moved :
+                    fitsOneCommit ? movedTables : commitBatches(change, base, movedTables, movedTableNames)) {
                 String name = moved.manifest().schema().name();
                 Optional<TableVersion> latest = change.readLatestTables().findTable(name);
                 if (latest.isPresent() && !latest.equals(base.findTable(name))) {
@@ -368,11 +373,34 @@ public final class PlacementWriter {
         }
     }
 
-    /** Leaves {@code parent} open. Returns false if the drained workers are no longer those of {@code base}. */
-    private boolean commitDrainedIds(CatalogChange parent, TableSet base, Set<String> drainedIds) throws IOException {
+    /** Commits the moves of the tables that are still as in {@code base}, and adds their names to {@code movedNames}. Returns the others. */
+    private List<MovedTable> commitBatches(
+            CatalogChange parent, TableSet base, List<MovedTable> movedTables, Set<String> movedNames)
+            throws IOException {
+        for (List<MovedTable> batch : Lists.partition(movedTables, MAX_TABLES_PER_COMMIT)) {
+            TableSet latest = parent.readLatestTables();
+            List<Manifest> manifests = batch.stream()
+                    .map(MovedTable::manifest)
+                    .filter(manifest -> latest.findTable(manifest.schema().name())
+                            .equals(base.findTable(manifest.schema().name())))
+                    .toList();
+            if (base.getState().drainedWorkerIds().containsAll(latest.getState().drainedWorkerIds())
+                    && commitSeparately(
+                            parent, latest, manifests, latest.getState().drainedWorkerIds())) {
+                manifests.forEach(manifest -> movedNames.add(manifest.schema().name()));
+            }
+        }
+        return movedTables.stream()
+                .filter(moved -> !movedNames.contains(moved.manifest().schema().name()))
+                .toList();
+    }
+
+    /** Like {@link CatalogChange#commitPlacement}, but leaves {@code parent} open. */
+    private boolean commitSeparately(
+            CatalogChange parent, TableSet base, List<Manifest> manifests, Set<String> drainedIds) throws IOException {
         try (CatalogChange change = beginChange.get()) {
             change.inheritClient(parent);
-            return change.commitPlacement(base, List.of(), drainedIds);
+            return change.commitPlacement(base, manifests, drainedIds);
         }
     }
 

@@ -1,9 +1,11 @@
 package dev.zaffre.table.placement;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.consensus.CatalogNode;
+import dev.zaffre.consensus.CatalogService;
 import dev.zaffre.storage.file.ChangeTracker;
 import dev.zaffre.storage.file.DiskMonitor;
 import dev.zaffre.storage.file.FileStore;
@@ -20,6 +22,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +65,7 @@ public final class Reconciler {
 
     private final Transport transport;
 
+    private final CatalogService catalogService;
     private final CatalogNode catalog;
     private final BlobStore blobs;
     private final GarbageCollector<Long> collector;
@@ -83,7 +87,7 @@ public final class Reconciler {
      */
     public Reconciler(
             Transport transport,
-            CatalogNode catalog,
+            CatalogService catalogService,
             BlobStore blobs,
             StorageDirectory directory,
             DiskMonitor disk,
@@ -92,7 +96,8 @@ public final class Reconciler {
             long repairRate)
             throws IOException {
         this.transport = transport;
-        this.catalog = catalog;
+        this.catalogService = catalogService;
+        catalog = catalogService.getNode();
         this.blobs = blobs;
         this.disk = disk;
         this.recoveryTimeout = recoveryTimeout;
@@ -247,12 +252,18 @@ public final class Reconciler {
         }
     }
 
-    private void pullMissingBlobs(Map<Connection, @Nullable Instructions> responses) {
+    /** Returns whether no blob is missing any more. The other voters may have one that a coordinator has lost. */
+    @CanIgnoreReturnValue
+    private boolean pullMissingBlobs(Map<Connection, @Nullable Instructions> responses) {
+        Set<String> missingIds = new HashSet<>();
         responses.forEach((coordinator, instructions) -> {
             if (instructions != null) {
+                missingIds.addAll(instructions.missingBlobIds());
                 runStep(() -> blobs.pullBlobs(instructions.missingBlobIds(), coordinator));
             }
         });
+        return runStep(
+                () -> blobs.fetchBlobs(missingIds, () -> catalogService.listConnections(catalog.listParticipantIds())));
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // completeOnTimeout returns its receiver.
@@ -272,8 +283,8 @@ public final class Reconciler {
         if (groupResponses.size() == responses.size() && reporter.includesEveryCoordinator(responses.keySet())) {
             runStep(() -> deleteGarbage(applicable, responses.size()));
         }
-        pullMissingBlobs(responses);
-        boolean isComplete = copyMissingFiles(applicable);
+        boolean hasAllBlobs = pullMissingBlobs(responses);
+        boolean isComplete = copyMissingFiles(applicable) && hasAllBlobs;
         if (wasVerified
                 && !caughtUp.isDone()
                 && groupResponses.values().stream().anyMatch(response -> response != null && response.isReady())) {
@@ -285,12 +296,15 @@ public final class Reconciler {
         }
     }
 
-    /** A step that fails, as on a full disk, does not prevent the others. */
-    private static void runStep(Step step) {
+    /** Returns whether the step has succeeded. One that fails, as on a full disk, does not prevent the others. */
+    @CanIgnoreReturnValue
+    private static boolean runStep(Step step) {
         try {
             step.run();
+            return true;
         } catch (IOException | RuntimeException e) {
             LOGGER.warn("Cannot reconcile the table files: {}", e.toString());
+            return false;
         }
     }
 

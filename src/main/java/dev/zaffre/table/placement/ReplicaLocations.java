@@ -166,6 +166,11 @@ public final class ReplicaLocations implements TablePins.Listener {
         return blobs.listWorkerIds();
     }
 
+    /** Returns the current blobs that one of the connected workers among {@code voterIds} has not reported. */
+    public Set<String> listUnreportedBlobIds(List<String> voterIds) {
+        return blobs.listMissingIds(retainConnected(voterIds));
+    }
+
     /** Returns the connected workers that are silent or cut off from other workers. */
     public Set<String> listUnresponsiveWorkerIds() {
         return unresponsiveWorkerIds.get();

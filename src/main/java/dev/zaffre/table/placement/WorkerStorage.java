@@ -68,7 +68,7 @@ public final class WorkerStorage implements AutoCloseable {
             disk = catalog.createDiskMonitor(options, directory);
             reconciler = new Reconciler(
                     transport,
-                    catalog.service().getNode(),
+                    catalog.service(),
                     catalog.blobs(),
                     directory,
                     disk,
@@ -182,7 +182,14 @@ public final class WorkerStorage implements AutoCloseable {
     }
 
     private void registerHandlers(Transport transport, StorageDirectory directory) {
-        FileTransfer.registerHandler(transport, directory, reconciler.getFiles()::verifyTransferRange, executor);
+        FileTransfer.registerHandler(
+                transport,
+                directory,
+                (name, offset) -> {
+                    reconciler.getFiles().verifyTransferRange(name, offset);
+                    catalog.blobs().verifyTransferRange(name, offset);
+                },
+                executor);
         transport.registerHandler(StorageMessages.RECONCILE, (_, _, _) -> reconciler.requestRound());
         transport.registerHandler(StorageMessages.STOP, (_, _, _) -> drained.complete(Empty.INSTANCE));
         BlockingHandlers handlers = new BlockingHandlers(transport, executor);

@@ -50,7 +50,12 @@ public final class CatalogDraft {
         CatalogUpdate combined = copyUpdate(base);
         combined.getNewBlobs().keySet().retainAll(listUsedBlobIds());
         combined.addUpdate(step);
-        return new CatalogDraft(base, combined, blobs);
+        CatalogDraft result = new CatalogDraft(base, combined, blobs);
+        // The commit checks this too, but a transaction must not fill the heap before it.
+        if (step.addsDefinitions()) {
+            CatalogLimits.DEFAULT.requireCapacity(base, result.getTables().getGrowth());
+        }
+        return result;
     }
 
     /** Returns the same changes to {@code latest}, or null if the operations must be applied to it again. */

@@ -1,5 +1,11 @@
 package dev.zaffre.table.transaction;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.consensus.CatalogService;
@@ -17,20 +23,44 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The catalog on one node's disk. One file has the group and the snapshot of its log, and a second one the later state of
- * that log, so a commit writes only the second. The first group atomically replaces a {@link LegacyCatalog}, so a node is
+ * that log, so a commit writes only the second. A missing second file is a lost log, and never an empty one. The first group atomically replaces a {@link LegacyCatalog}, so a node is
  * either migrated or not, and an earlier release refuses to open a migrated one. One thread writes at a time.
  */
 public final class CatalogFile implements CatalogService.GroupFile {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CatalogFile.class);
+
+    /**
+     * The upper bits of the id of a snapshot that always has a log file. The release of cluster version 10 deletes that file after
+     * each snapshot, and reads no further component, so only the id can tell the two apart.
+     */
+    private static final long LOG_REQUIRED_TAG = 0x4c4f47L;
+
+    private static final int RANDOM_ID_BIT_COUNT = 40;
+
     private final StorageDirectory directory;
 
     /** What this process has last written to the first file. */
     private @Nullable Snapshot lastSnapshot;
+
+    /** Whether the first file may have a log and the {@link #LOG_REQUIRED_TAG}. */
+    private boolean requiresLog;
+
+    /** By name, the checksum of each file as this process has last read or written it. A new instance after each write. */
+    private volatile Map<String, HashCode> checksumsByName = Map.of();
+
+    private volatile boolean isWriting;
+    private final AtomicBoolean isDamaged = new AtomicBoolean();
 
     /** Whether every file of the directory was stored by this process, which has not joined a cluster with commits yet. */
     private boolean isNewNode;
@@ -77,14 +107,22 @@ public final class CatalogFile implements CatalogService.GroupFile {
         if (snapshot == null) {
             return null;
         }
+        recordChecksum(StorageDirectory.CATALOG_NAME, requireNonNull(bytes));
         StoredGroup stored = snapshot.stored();
-        if (stored.log() == null || Files.notExists(directory.resolve(StorageDirectory.CATALOG_LOG_NAME))) {
+        requiresLog = stored.log() != null && snapshot.snapshotId() >>> RANDOM_ID_BIT_COUNT == LOG_REQUIRED_TAG;
+        if (stored.log() == null || (!requiresLog && !hasFile(StorageDirectory.CATALOG_LOG_NAME))) {
             return stored;
         }
+
         Log log = directory.readRecord(StorageDirectory.CATALOG_LOG_NAME, Log.class);
         if (log == null) {
+            LOGGER.warn(
+                    "{} is missing or damaged, so this node needs the log of the other voters",
+                    directory.resolve(StorageDirectory.CATALOG_LOG_NAME));
             return new StoredGroup(stored.group(), null);
         }
+        Optional.ofNullable(directory.readBytes(StorageDirectory.CATALOG_LOG_NAME))
+                .ifPresent(logBytes -> recordChecksum(StorageDirectory.CATALOG_LOG_NAME, logBytes));
         return log.snapshotId() == snapshot.snapshotId()
                 ? new StoredGroup(stored.group(), log.log().withSnapshotOf(stored.log()))
                 : stored;
@@ -100,16 +138,42 @@ public final class CatalogFile implements CatalogService.GroupFile {
         return catalog == null ? null : new LegacyVersion(catalog.clusterId(), catalog.generation());
     }
 
+    /** Returns whether a file was deleted or changed by another program or by the disk. The next write then replaces both. Thread-safe. */
+    @SuppressWarnings("ReferenceEquality") // A write may have ended meanwhile.
+    public boolean detectDamage() {
+        Map<String, HashCode> expected = checksumsByName;
+        expected.forEach((name, checksum) -> {
+            byte[] bytes = directory.readBytes(name);
+            if ((bytes == null || !computeChecksum(bytes).equals(checksum))
+                    && !isWriting
+                    && expected == checksumsByName
+                    && !isDamaged.getAndSet(true)) {
+                LOGGER.warn("{} is missing or damaged, and is written again", directory.resolve(name));
+            }
+        });
+        return isDamaged.get();
+    }
+
     @Override
     public void writeGroup(StoredGroup stored) throws IOException {
+        isWriting = true;
+        try {
+            writeFiles(stored, isDamaged.getAndSet(false));
+        } finally {
+            isWriting = false;
+        }
+    }
+
+    private void writeFiles(StoredGroup stored, boolean hasDamage) throws IOException {
         Snapshot last = lastSnapshot;
         VoterLog lastLog = last == null ? null : last.stored().log();
-        if (last != null
+        if (!hasDamage
+                && last != null
                 && lastLog != null
                 && stored.log() != null
                 && last.stored().group().equals(stored.group())
                 && stored.log().hasSnapshotOf(lastLog)
-                && Files.exists(directory.resolve(StorageDirectory.CATALOG_NAME))) {
+                && hasFile(StorageDirectory.CATALOG_NAME)) {
             writeRecord(
                     StorageDirectory.CATALOG_LOG_NAME,
                     new Log(last.snapshotId(), stored.log().removeSnapshot()));
@@ -121,12 +185,36 @@ public final class CatalogFile implements CatalogService.GroupFile {
             recordHistory(id.historyId());
             isNewNode &= id.isProvisional();
         }
-        Snapshot snapshot = new Snapshot(ThreadLocalRandom.current().nextLong(), stored);
+        Snapshot snapshot = new Snapshot(
+                LOG_REQUIRED_TAG << RANDOM_ID_BIT_COUNT
+                        | ThreadLocalRandom.current().nextLong(1L << RANDOM_ID_BIT_COUNT),
+                stored);
         // A write that fails may have replaced the file.
         lastSnapshot = null;
-        writeRecord(StorageDirectory.CATALOG_NAME, snapshot);
+        if (stored.log() == null) {
+            writeRecord(StorageDirectory.CATALOG_NAME, snapshot);
+            requiresLog = false;
+            checksumsByName = Map.copyOf(Maps.filterKeys(checksumsByName, StorageDirectory.CATALOG_NAME::equals));
+            Files.deleteIfExists(directory.resolve(StorageDirectory.CATALOG_LOG_NAME));
+        } else {
+            writeSnapshot(snapshot, new Log(snapshot.snapshotId(), stored.log().removeSnapshot()), hasDamage);
+        }
         lastSnapshot = snapshot;
-        Files.deleteIfExists(directory.resolve(StorageDirectory.CATALOG_LOG_NAME));
+    }
+
+    private void writeSnapshot(Snapshot snapshot, Log log, boolean hasDamage) throws IOException {
+        // A crash between the two files must neither lose the log, nor hide its loss. The log of another snapshot
+        // counts as empty.
+        if (!requiresLog && !hasFile(StorageDirectory.CATALOG_LOG_NAME)) {
+            writeRecord(StorageDirectory.CATALOG_LOG_NAME, log);
+        }
+        requiresLog = true;
+        writeRecord(StorageDirectory.CATALOG_NAME, snapshot);
+        if (hasDamage
+                || !checksumsByName.containsKey(StorageDirectory.CATALOG_LOG_NAME)
+                || !hasFile(StorageDirectory.CATALOG_LOG_NAME)) {
+            writeRecord(StorageDirectory.CATALOG_LOG_NAME, log);
+        }
     }
 
     @Override
@@ -156,7 +244,23 @@ public final class CatalogFile implements CatalogService.GroupFile {
             GarbageCollector.evictHistories(directory);
             directory.writeBytes(name, bytes);
         }
+        recordChecksum(name, bytes);
         directory.reserveInodes();
+    }
+
+    private boolean hasFile(String name) {
+        return !Files.notExists(directory.resolve(name));
+    }
+
+    private void recordChecksum(String name, byte[] bytes) {
+        checksumsByName = ImmutableMap.<String, HashCode>builder()
+                .putAll(checksumsByName)
+                .put(name, computeChecksum(bytes))
+                .buildKeepingLast();
+    }
+
+    private static HashCode computeChecksum(byte[] bytes) {
+        return Hashing.murmur3_128().hashBytes(bytes);
     }
 
     private void recordHistory(long historyId) throws IOException {

@@ -1,6 +1,7 @@
 package dev.zaffre.table.transaction;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.MoreExecutors;
@@ -23,6 +24,7 @@ import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -122,7 +124,7 @@ final class CatalogFollower implements CatalogClient.VersionListener {
                     },
                     loader);
         }
-        if (lastRetry.isDone() && !pins.getCurrent().getUnloadedNames().isEmpty()) {
+        if (lastRetry.isDone() && !isComplete(pins.getCurrent())) {
             lastRetry = CompletableFuture.runAsync(this::retryMissingBlobs, loader);
         }
         return CompletableFuture.completedFuture(null);
@@ -133,8 +135,8 @@ final class CatalogFollower implements CatalogClient.VersionListener {
         lastDiscard = CompletableFuture.runAsync(() -> loaded = null, loader);
     }
 
-    /** Throws unless every table that {@code state} changes can be loaded. This node has their blobs. */
-    void verifyTables(TableSet current, CatalogState state) throws IOException {
+    /** Returns the tables of {@code state}. Throws unless every one that it changes can be loaded. This node has their blobs. */
+    TableSet verifyTables(TableSet current, CatalogState state) throws IOException {
         TableSet proposed = loadProposal(current, state);
         CatalogState base = current.getState();
         for (String name : proposed.getUnloadedNames()) {
@@ -151,13 +153,14 @@ final class CatalogFollower implements CatalogClient.VersionListener {
                                         .failure());
             }
         }
+        return proposed;
     }
 
     /** Loads the tables that {@code writer} is about to commit, and blocks until the {@link VersionPreparer} has ended. */
     void prepareTables(Proposal proposal, Connection writer) throws IOException {
         blobs.pullBlobs(proposal.newBlobIds(), writer);
         TableSet current = pins.getCurrent();
-        CatalogState state = current.getState().applyValues(proposal.valuesByKey());
+        CatalogState state = current.getState().applyValues(proposal.valuesByKey(), this::fetchBlob);
         try (TableSnapshot snapshot = new TableSnapshot(pins, loadProposal(current, state))) {
             preparer.prepareVersions(snapshot).handle((_, _) -> true).join();
         }
@@ -165,10 +168,12 @@ final class CatalogFollower implements CatalogClient.VersionListener {
 
     /** Blocks until this node again has the blobs of the loaded tables, if some were deleted or damaged. */
     void restoreBlobs() throws IOException {
-        TableSet current = pins.getCurrent();
-        if (current.getUnloadedNames().isEmpty()) {
-            blobs.fetchBlobs(Set.copyOf(pins.getBlobIds()), this::listBlobSources);
-        }
+        blobs.fetchBlobs(pins.getBlobIds(), this::listBlobSources);
+    }
+
+    private static boolean isComplete(TableSet tables) {
+        return tables.getUnloadedNames().isEmpty()
+                && tables.getState().getUnavailableKeys().isEmpty();
     }
 
     private TableSet loadProposal(TableSet current, CatalogState state) throws IOException {
@@ -191,7 +196,7 @@ final class CatalogFollower implements CatalogClient.VersionListener {
 
     private void retryMissingBlobs() {
         try {
-            activateTables(pins.getCurrent().getState());
+            activateTables(applyValues(Map.of()));
         } catch (IOException e) {
             LOGGER.debug("A manifest is still missing", e);
         }
@@ -223,8 +228,24 @@ final class CatalogFollower implements CatalogClient.VersionListener {
         Set<String> keys = previous != null && previous.historyId() == historyId
                 ? version.listChangedKeys(previous.version())
                 : Sets.union(version.entries().keySet(), current.listKeys());
-        return current.applyValues(
-                Maps.asMap(keys, key -> version.entries().getOrDefault(key, CatalogCommand.REMOVED)));
+        return applyValues(Maps.asMap(keys, key -> version.entries().getOrDefault(key, CatalogCommand.REMOVED)));
+    }
+
+    /** Returns the current state after {@code changedValues}, and with those of its unavailable entries that can be read now. */
+    private CatalogState applyValues(Map<String, String> changedValues) {
+        CatalogState current = pins.getCurrent().getState();
+        Map<String, String> valuesByKey = new HashMap<>(Maps.asMap(current.getUnavailableKeys(), current::getText));
+        valuesByKey.putAll(changedValues);
+        Set<String> blobIds = valuesByKey.values().stream()
+                .flatMap(text -> Stream.ofNullable(StoredEntry.parseBlobId(text)))
+                .collect(Collectors.toSet());
+        try {
+            blobs.fetchBlobs(blobIds, this::listBlobSources);
+            return current.applyValues(valuesByKey, this::fetchBlob);
+        } catch (IOException _) {
+            // A search for each missing blob would wait for every silent node again.
+            return current.applyValues(valuesByKey, blobs::readBlob);
+        }
     }
 
     private static Set<String> listChangedBlobIds(TableSet current, CatalogState next) {
@@ -257,6 +278,10 @@ final class CatalogFollower implements CatalogClient.VersionListener {
             return;
         }
         try {
+            if (!state.getUnavailableKeys().isEmpty()) {
+                throw new IOException(
+                        "no responsive node has the blobs of " + Iterables.limit(state.getUnavailableKeys(), 10));
+            }
             blobs.fetchBlobs(listChangedBlobIds(current, state), this::listBlobSources);
             pins.setCurrent(advanceTables(current, state, false));
             missingBlobTime.reset();

@@ -34,6 +34,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -67,6 +69,9 @@ final class CatalogPublisher {
     private final ReplicaLocations replicaLocations;
     private volatile Consumer<CommittedChange> changeListener = _ -> {};
     private final Set<Long> runningChangeIds = ConcurrentHashMap.newKeySet();
+    /** Large commits conflict with each other, and several in one batch would make it too long. */
+    private final Lock largeCommitLock = new ReentrantLock(true);
+
     /** The changes that may have been committed, although the tables of this coordinator do not show them. */
     private final Set<Long> undecidedChangeIds = ConcurrentHashMap.newKeySet();
 
@@ -121,7 +126,28 @@ final class CatalogPublisher {
 
     /** See {@link CatalogChange#commitUpdate}. {@code checkPrecondition} runs just before each attempt, and throws to prevent it. */
     LocalCommit commitUpdate(long changeId, CatalogUpdate update, Runnable checkPrecondition) throws IOException {
-        boolean isPrepared = update.getValuesByKey().isEmpty();
+        if (follower.findLoadedVersion() == null) {
+            throw createAbortedException();
+        }
+        TableSet tables = pins.getCurrent();
+        if (update.conflictsWith(tables.getState())) {
+            return createConflict();
+        }
+        CatalogUsage growth = update.getValuesByKey().isEmpty() ? CatalogUsage.NONE : prepareCommit(tables, update);
+        if (!CatalogLimits.isLarge(update, growth)) {
+            return commitPrepared(changeId, update, growth, checkPrecondition);
+        }
+        largeCommitLock.lock();
+        try {
+            return commitPrepared(changeId, update, growth, checkPrecondition);
+        } finally {
+            largeCommitLock.unlock();
+        }
+    }
+
+    private LocalCommit commitPrepared(
+            long changeId, CatalogUpdate update, CatalogUsage growth, Runnable checkPrecondition) {
+        boolean isLarge = CatalogLimits.isLarge(update, growth);
         // The log also refuses a commit after a fence, which leaves the entries as they are.
         while (true) {
             CatalogFollower.LoadedVersion loaded = follower.findLoadedVersion();
@@ -130,16 +156,12 @@ final class CatalogPublisher {
                 throw createAbortedException();
             }
             if (update.conflictsWith(tables.getState())) {
-                return new LocalCommit(false, () -> confirmCommands(List.of()));
+                return createConflict();
             }
-            if (!isPrepared) {
-                prepareCommit(tables, update);
-                isPrepared = true;
-                continue;
-            }
+            CatalogLimits.DEFAULT.requireCapacity(tables, growth);
             checkPrecondition.run();
             CatalogClient.Outcome outcome = submitCommit(
-                    changeId, update.createCommand(changeId, loaded.version().generation()));
+                    changeId, update.createCommand(changeId, loaded.version().generation(), isLarge));
             if (outcome.committedChangeIds().contains(changeId)) {
                 return new LocalCommit(true, () -> awaitResult(outcome.confirmation()));
             }
@@ -147,6 +169,10 @@ final class CatalogPublisher {
                 throw createAbortedException();
             }
         }
+    }
+
+    private LocalCommit createConflict() {
+        return new LocalCommit(false, () -> confirmCommands(List.of()));
     }
 
     /** Aborts the changes that have failed here, and those of the coordinators that have lost their leases. Blocks. */
@@ -218,13 +244,15 @@ final class CatalogPublisher {
                 : !client.isLeaseHolder(change.ownerId(), change.ownerIncarnation());
     }
 
-    private void prepareCommit(TableSet tables, CatalogUpdate update) throws IOException {
-        for (byte[] blob : update.getNewBlobs().values()) {
-            blobs.writeBlob(blob);
-        }
-        follower.verifyTables(tables, tables.getState().applyValues(update.getValuesByKey()));
-        CatalogFollower.Proposal proposal = new CatalogFollower.Proposal(
-                update.getValuesByKey(), update.getNewBlobs().keySet());
+    /** Stores the blobs of {@code update}, and returns what it adds to {@code tables}. */
+    private CatalogUsage prepareCommit(TableSet tables, CatalogUpdate update) throws IOException {
+        Map<String, byte[]> newBlobs = update.collectBlobs();
+        blobs.writeBlobs(newBlobs.values());
+        CatalogUsage growth =
+                follower.verifyTables(tables, update.applyTo(tables.getState())).getGrowth();
+        CatalogLimits.DEFAULT.requireCapacity(tables, growth);
+        CatalogFollower.Proposal proposal = new CatalogFollower.Proposal(update.getValuesByKey(), newBlobs.keySet());
+
         Map<String, CompletableFuture<?>> preparations = new HashMap<>();
         for (String holderId : client.listLeaseHolderIds()) {
             catalog.listConnections(List.of(holderId))
@@ -247,6 +275,7 @@ final class CatalogPublisher {
                         .join();
             }
         });
+        return growth;
     }
 
     /** Blocks until this coordinator uses the outcome, and for at most {@link #HOLDER_TIMEOUT} until the others do. */

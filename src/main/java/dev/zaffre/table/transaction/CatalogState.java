@@ -2,9 +2,16 @@ package dev.zaffre.table.transaction;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.zaffre.consensus.CatalogCommand;
+import dev.zaffre.table.metadata.ManifestCodec.BlobReader;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,9 +28,10 @@ public final class CatalogState {
     private static final Comparator<String> NAME_ORDER =
             String.CASE_INSENSITIVE_ORDER.thenComparing(Comparator.naturalOrder());
 
-    public static final CatalogState EMPTY = new CatalogState(Map.of(), new Object(), Map.of(), List.of(), Set.of());
+    public static final CatalogState EMPTY =
+            new CatalogState(Map.of(), new Object(), Map.of(), List.of(), Set.of(), Set.of());
 
-    private final Map<EntryKind<?>, PSortedMap<String, Record>> entriesByKind;
+    private final Map<EntryKind<?>, PSortedMap<String, StoredEntry>> entriesByKind;
 
     /** Identifies this state in its successors, which must not keep it reachable. */
     private final Object token = new Object();
@@ -36,12 +44,17 @@ public final class CatalogState {
     private final List<String> workerIds;
     private final Set<String> drainedWorkerIds;
 
+    /** The entries that have the {@link EntryKind#placeholder} of their kind. */
+    private final Set<String> unavailableKeys;
+
     private CatalogState(
-            Map<EntryKind<?>, PSortedMap<String, Record>> entriesByKind,
+            Map<EntryKind<?>, PSortedMap<String, StoredEntry>> entriesByKind,
             Object predecessorToken,
             Map<String, String> changedValuesByKey,
             List<String> workerIds,
-            Set<String> drainedWorkerIds) {
+            Set<String> drainedWorkerIds,
+            Set<String> unavailableKeys) {
+        this.unavailableKeys = unavailableKeys;
         this.entriesByKind = entriesByKind;
         this.predecessorToken = predecessorToken;
         this.changedValuesByKey = changedValuesByKey;
@@ -49,31 +62,91 @@ public final class CatalogState {
         this.drainedWorkerIds = drainedWorkerIds;
     }
 
-    /** Returns the state after the log's {@code valuesByKey}, which is this one if they change nothing. */
+    /** Like the other overload, for a caller that needs no entry that is stored in a blob. */
     public CatalogState applyValues(Map<String, String> valuesByKey) {
-        Map<EntryKind<?>, PSortedMap<String, Record>> next = new HashMap<>(entriesByKind);
-        Map<String, String> changedValues = new HashMap<>();
+        return applyValues(valuesByKey, blobId -> {
+            throw new NoSuchFileException(blobId);
+        });
+    }
+
+    /**
+     * Returns the state after the log's {@code valuesByKey}, which is this one if they change nothing. An entry whose blob cannot be
+     * read is among its {@link #getUnavailableKeys}.
+     */
+    public CatalogState applyValues(Map<String, String> valuesByKey, BlobReader blobs) {
+        Map<String, Optional<StoredEntry>> entriesByKey = new HashMap<>();
         valuesByKey.forEach((key, text) -> {
+            if (!text.equals(getText(key)) || unavailableKeys.contains(key)) {
+                entriesByKey.put(key, decodeEntry(EntryKind.ofKey(key), text, blobs));
+            }
+        });
+        return applyEntries(entriesByKey);
+    }
+
+    /** An empty value removes its entry. */
+    CatalogState applyEntries(Map<String, Optional<StoredEntry>> entriesByKey) {
+        Map<EntryKind<?>, PSortedMap<String, StoredEntry>> next = new HashMap<>(entriesByKind);
+        Map<String, String> changedValues = new HashMap<>();
+        Set<String> nextUnavailableKeys = new HashSet<>(unavailableKeys);
+        entriesByKey.forEach((key, change) -> {
             EntryKind<?> kind = EntryKind.ofKey(key);
             String name = kind.parseEntryName(key);
-            Record value = kind.decodeValue(text);
-            PSortedMap<String, Record> entries = selectEntries(next, kind);
-            if (!Objects.equals(value, entries.get(name))) {
-                next.put(kind, value == null ? entries.minus(name) : entries.plus(name, value));
-                changedValues.put(key, text);
+            StoredEntry entry = change.orElse(null);
+            PSortedMap<String, StoredEntry> entries = selectEntries(next, kind);
+            if (!Objects.equals(entry, entries.get(name))) {
+                next.put(kind, entry == null ? entries.minus(name) : entries.plus(name, entry));
+                changedValues.put(key, entry == null ? CatalogCommand.REMOVED : entry.text());
+                nextUnavailableKeys.remove(key);
+                if (entry != null && kind.isPlaceholder(entry.value())) {
+                    nextUnavailableKeys.add(key);
+                }
             }
         });
         if (changedValues.isEmpty()) {
             return this;
         }
         if (selectNames(changedValues.keySet(), EntryKind.WORKER).isEmpty()) {
-            return new CatalogState(next, token, changedValues, workerIds, drainedWorkerIds);
+            return new CatalogState(next, token, changedValues, workerIds, drainedWorkerIds, nextUnavailableKeys);
         }
-        Map<String, Record> workers = selectEntries(next, EntryKind.WORKER);
+        Map<String, Record> workers = Maps.transformValues(selectEntries(next, EntryKind.WORKER), StoredEntry::value);
         Set<String> drainedIds = Set.copyOf(
                 Maps.filterValues(workers, new WorkerEntry(true)::equals).keySet());
         return new CatalogState(
-                next, token, changedValues, List.copyOf(Sets.difference(workers.keySet(), drainedIds)), drainedIds);
+                next,
+                token,
+                changedValues,
+                List.copyOf(Sets.difference(workers.keySet(), drainedIds)),
+                drainedIds,
+                nextUnavailableKeys);
+    }
+
+    public Set<String> getUnavailableKeys() {
+        return Collections.unmodifiableSet(unavailableKeys);
+    }
+
+    /** Returns the entry {@code key} in the form of the log. */
+    public String getText(String key) {
+        EntryKind<?> kind = EntryKind.ofKey(key);
+        StoredEntry entry = getStoredEntries(kind).get(kind.parseEntryName(key));
+        return entry == null ? CatalogCommand.REMOVED : entry.text();
+    }
+
+    /** Returns the ids of the blobs that have the content of the entries {@code keys}, once for each entry. */
+    public List<String> listEntryBlobIds(Collection<String> keys) {
+        return keys.stream()
+                .flatMap(key -> Stream.ofNullable(StoredEntry.parseBlobId(getText(key))))
+                .toList();
+    }
+
+    /** Like {@link #listChangedNames}, for all kinds. */
+    public List<String> listChangedKeys(CatalogState previous) {
+        return EntryKind.ALL.stream()
+                .flatMap(kind -> listChangedNames(kind, previous).stream().map(kind::createKey))
+                .toList();
+    }
+
+    Map<String, StoredEntry> getStoredEntries(EntryKind<?> kind) {
+        return selectEntries(entriesByKind, kind);
     }
 
     /** Returns the state with one more entry, or without it if {@code value} is null. */
@@ -82,17 +155,19 @@ public final class CatalogState {
     }
 
     public <T extends Record> @Nullable T findEntry(EntryKind<T> kind, String name) {
-        return kind.valueClass().cast(selectEntries(entriesByKind, kind).get(name));
+        StoredEntry entry = getStoredEntries(kind).get(name);
+        return entry == null ? null : kind.valueClass().cast(entry.value());
     }
 
     /** Returns a view, sorted by name without regard to case. */
     public <T extends Record> Map<String, T> getEntries(EntryKind<T> kind) {
-        return Maps.transformValues(selectEntries(entriesByKind, kind), kind.valueClass()::cast);
+        return Maps.transformValues(
+                getStoredEntries(kind), entry -> kind.valueClass().cast(entry.value()));
     }
 
     /** Returns the names that equal {@code name} without regard to case. */
     public List<String> findNames(EntryKind<?> kind, String name) {
-        PSortedMap<String, Record> entries = selectEntries(entriesByKind, kind);
+        PSortedMap<String, StoredEntry> entries = selectEntries(entriesByKind, kind);
         List<String> names = new ArrayList<>();
         for (String key = entries.floorKey(name); name.equalsIgnoreCase(key); key = entries.lowerKey(key)) {
             names.addFirst(key);
@@ -105,6 +180,9 @@ public final class CatalogState {
 
     /** Returns the entries that were added, changed or removed. It visits all only if {@code previous} is not the predecessor. */
     public Set<String> listChangedNames(EntryKind<?> kind, CatalogState previous) {
+        if (previous.equals(this)) {
+            return Set.of();
+        }
         if (previous.token.equals(predecessorToken)) {
             return selectNames(changedValuesByKey.keySet(), kind);
         }
@@ -168,7 +246,9 @@ public final class CatalogState {
 
     /** Returns whether both states are the result of the same changes to one predecessor. */
     boolean hasSameOrigin(CatalogState other) {
-        return predecessorToken.equals(other.predecessorToken) && changedValuesByKey.equals(other.changedValuesByKey);
+        return predecessorToken.equals(other.predecessorToken)
+                && changedValuesByKey.equals(other.changedValuesByKey)
+                && unavailableKeys.equals(other.unavailableKeys);
     }
 
     Set<String> listKeys() {
@@ -177,15 +257,22 @@ public final class CatalogState {
                 .collect(Collectors.toSet());
     }
 
-    private static PSortedMap<String, Record> selectEntries(
-            Map<EntryKind<?>, PSortedMap<String, Record>> entriesByKind, EntryKind<?> kind) {
+    private static Optional<StoredEntry> decodeEntry(EntryKind<?> kind, String text, BlobReader blobs) {
+        try {
+            return text.equals(CatalogCommand.REMOVED)
+                    ? Optional.empty()
+                    : Optional.of(StoredEntry.decode(kind, text, blobs));
+        } catch (IOException _) {
+            return Optional.of(new StoredEntry(text, Objects.requireNonNull(kind.placeholder()), 0));
+        }
+    }
+
+    private static PSortedMap<String, StoredEntry> selectEntries(
+            Map<EntryKind<?>, PSortedMap<String, StoredEntry>> entriesByKind, EntryKind<?> kind) {
         return Objects.requireNonNullElseGet(entriesByKind.get(kind), () -> TreePMap.empty(NAME_ORDER));
     }
 
     private static Set<String> selectNames(Set<String> keys, EntryKind<?> kind) {
-        return keys.stream()
-                .filter(key -> EntryKind.ofKey(key).equals(kind))
-                .map(kind::parseEntryName)
-                .collect(Collectors.toSet());
+        return keys.stream().filter(kind::hasKey).map(kind::parseEntryName).collect(Collectors.toSet());
     }
 }

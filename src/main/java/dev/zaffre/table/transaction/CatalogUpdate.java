@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.consensus.CatalogCommand;
@@ -15,6 +16,7 @@ import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestCodec;
 import dev.zaffre.table.metadata.ManifestCodec.EncodedManifest;
 import dev.zaffre.table.metadata.ManifestRevision;
+import dev.zaffre.table.migration.ClusterUpgrade;
 import dev.zaffre.table.view.StoredView;
 import java.io.IOException;
 import java.util.HashMap;
@@ -22,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
@@ -36,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogUpdate {
     /** Every commit expects this key, and one that changes the drained workers fences it. */
     private static final String DRAINED_WORKERS_KEY = EntryKind.WORKER.createKey("");
+
+    /** Each commit that is large for the {@link CatalogLimits} expects and fences this key, so that none overlooks another. */
+    private static final String USAGE_KEY = EntryKind.CLUSTER.createKey("");
 
     /** Stands for the entries of this name in any letter case, so that two commits cannot both create it. */
     private record Dependency(EntryKind<?> kind, String name) {
@@ -53,7 +59,11 @@ public final class CatalogUpdate {
 
     private final CatalogState base;
     private final Set<Dependency> dependencies = new HashSet<>();
-    private final Map<String, String> valuesByKey = new HashMap<>();
+
+    /** An empty value removes its entry. */
+    private final Map<String, Optional<StoredEntry>> entriesByKey = new HashMap<>();
+
+    private final Map<String, byte[]> entryBlobsByKey = new HashMap<>();
     private final Set<String> fencedKeys = new HashSet<>();
     private final Map<String, byte[]> newBlobs = new HashMap<>();
     private final Map<String, List<ManifestRevision.Rewrite>> rewritesByTable = new HashMap<>();
@@ -178,13 +188,23 @@ public final class CatalogUpdate {
     /** Adds the changes and the dependencies of {@code later}, which is based on the result of this update or on an equivalent state. */
     void addUpdate(CatalogUpdate later) {
         dependencies.addAll(later.dependencies);
-        valuesByKey.putAll(later.valuesByKey);
+        entriesByKey.putAll(later.entriesByKey);
+        later.entriesByKey.keySet().forEach(entryBlobsByKey::remove);
+        entryBlobsByKey.putAll(later.entryBlobsByKey);
         fencedKeys.addAll(later.fencedKeys);
         newBlobs.putAll(later.newBlobs);
     }
 
     boolean writesEntry(EntryKind<?> kind, String name) {
-        return valuesByKey.containsKey(kind.createKey(name));
+        return entriesByKey.containsKey(kind.createKey(name));
+    }
+
+    /** Returns false if the update only removes entries and publishes versions of existing tables. */
+    boolean addsDefinitions() {
+        return entriesByKey.entrySet().stream()
+                .anyMatch(entry -> entry.getValue().isPresent()
+                        && (!EntryKind.TABLE.hasKey(entry.getKey())
+                                || base.getText(entry.getKey()).equals(CatalogCommand.REMOVED)));
     }
 
     private void removeTableEntry(String tableName) {
@@ -204,7 +224,18 @@ public final class CatalogUpdate {
 
     /** A null {@code value} removes the entry. */
     public <T extends Record> void putEntry(EntryKind<T> kind, String name, @Nullable T value) {
-        valuesByKey.put(kind.createKey(name), kind.encodeValue(value));
+        String key = kind.createKey(name);
+        kind.requireAvailable(key, value);
+        String json = kind.encodeValue(value);
+        CatalogLimits.requireStorableEntry(key, json);
+        StoredEntry entry = value == null ? null : StoredEntry.parseJson(kind, json);
+        entryBlobsByKey.remove(key);
+        if (entry != null && entry.isInlineBulk() && ClusterUpgrade.readVersion(base) >= ClusterVersions.SECOND) {
+            byte[] blob = entry.encodeBlob();
+            entryBlobsByKey.put(key, blob);
+            entry = entry.withBlob(blob);
+        }
+        entriesByKey.put(key, Optional.ofNullable(entry));
         fenceEntry(kind, name);
     }
 
@@ -226,11 +257,20 @@ public final class CatalogUpdate {
 
     /** Returns {@code state} with the entries of this update. */
     public CatalogState applyTo(CatalogState state) {
-        return state.applyValues(valuesByKey);
+        return state.applyEntries(entriesByKey);
     }
 
+    /** Returns a view of the entries in the form of the log. */
     Map<String, String> getValuesByKey() {
-        return valuesByKey;
+        return Maps.transformValues(
+                entriesByKey, entry -> entry.map(StoredEntry::text).orElse(CatalogCommand.REMOVED));
+    }
+
+    /** Returns {@link #getNewBlobs} and the blobs of the bulk entries, by id. */
+    Map<String, byte[]> collectBlobs() {
+        Map<String, byte[]> blobsById = new HashMap<>(newBlobs);
+        entryBlobsByKey.values().forEach(blob -> blobsById.put(ContentHash.compute(blob), blob));
+        return blobsById;
     }
 
     public Map<String, byte[]> getNewBlobs() {
@@ -244,16 +284,17 @@ public final class CatalogUpdate {
     }
 
     /** This update must not conflict with the version {@code expectedGeneration}. */
-    CatalogCommand createCommand(long changeId, long expectedGeneration) {
+    CatalogCommand createCommand(long changeId, long expectedGeneration, boolean isLarge) {
+        Set<String> usageKeys = isLarge ? Set.of(USAGE_KEY) : Set.of();
         Set<String> expectedKeys = Stream.concat(
                         dependencies.stream().map(Dependency::createKey), Stream.of(DRAINED_WORKERS_KEY))
                 .collect(Collectors.toSet());
         return new CatalogCommand.Commit(
                 changeId,
                 expectedGeneration,
-                expectedKeys,
-                Map.copyOf(valuesByKey),
-                Set.copyOf(Sets.difference(fencedKeys, valuesByKey.keySet())));
+                Set.copyOf(Sets.union(expectedKeys, usageKeys)),
+                Map.copyOf(getValuesByKey()),
+                Set.copyOf(Sets.union(Sets.difference(fencedKeys, entriesByKey.keySet()), usageKeys)));
     }
 
     /** See {@link #fenceTable}. */
@@ -280,8 +321,10 @@ public final class CatalogUpdate {
 
     /** Returns the entry as this update leaves it. */
     private @Nullable TableEntry findTable(String tableName) {
-        String value = valuesByKey.get(EntryKind.TABLE.createKey(tableName));
-        return value == null ? base.findEntry(EntryKind.TABLE, tableName) : EntryKind.TABLE.decodeValue(value);
+        Optional<StoredEntry> written = entriesByKey.get(EntryKind.TABLE.createKey(tableName));
+        return written == null
+                ? base.findEntry(EntryKind.TABLE, tableName)
+                : (TableEntry) written.map(StoredEntry::value).orElse(null);
     }
 
     /** Visits every table, because the definition of the view may be unreadable. */

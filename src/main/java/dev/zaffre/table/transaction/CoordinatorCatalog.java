@@ -21,11 +21,14 @@ import dev.zaffre.table.transaction.CatalogFollower.LoadedVersion;
 import dev.zaffre.transport.Empty;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +42,8 @@ public final class CoordinatorCatalog implements AutoCloseable {
     private static final int BLOB_IDLE_FACTOR = 200;
 
     private static final Duration MAX_BLOB_INTERVAL = Duration.ofSeconds(5);
+    private static final int MAX_REPLICATION_COUNT = 3;
+
     private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(20);
 
     /** Running workers connect to a coordinator that has just started within this time. */
@@ -176,8 +181,42 @@ public final class CoordinatorCatalog implements AutoCloseable {
         publisher.resolveUndecidedChanges();
     }
 
-    /** Blocks until a drained worker is no longer a voter. */
-    public void awaitVoterRemoval(String workerId) {
+    /**
+     * Blocks until a majority of the voters have the current blobs, which the node {@code workerId} may have stored as a voter.
+     */
+    public void replaceVoter(String workerId) {
+        awaitVoterRemoval(workerId);
+        for (int attempt = 1; ; attempt++) {
+            List<String> voterIds = node.listVoterIds();
+            try {
+                parts.blobs()
+                        .replicateBlobs(
+                                Set.copyOf(Sets.intersection(
+                                        pins.getBlobIds(), parts.blobs().listBlobIds())),
+                                parts.service().listConnections(voterIds),
+                                voterIds.size() / 2 + 1);
+                return;
+            } catch (ZaffreException e) {
+                // A concurrent change may have deleted a blob before a voter could copy it.
+                if (attempt == MAX_REPLICATION_COUNT) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Returns the number of responsive nodes with each of {@code blobIds} that a responsive voter or lease holder lacks. Blocks. */
+    public Map<String, Integer> countIncompleteBlobs(Set<String> blobIds) {
+        List<String> nodeIds = Stream.concat(
+                        node.listParticipantIds().stream().filter(node::isResponsive),
+                        Stream.of(node.getSelf().id()))
+                .toList();
+        return BlobStore.countIncompleteBlobs(
+                Sets.union(blobIds, parts.blobs().selectUnstoredIds(pins.getBlobIds())),
+                parts.service().listConnections(nodeIds));
+    }
+
+    private void awaitVoterRemoval(String workerId) {
         if (!waitUntil(WAIT_TIMEOUT, () -> !node.listVoterIds().contains(workerId))) {
             throw new ZaffreException(
                     ErrorCode.BUSY, "The catalog cannot do without " + workerId + " yet: " + client.describeVoters());
@@ -255,6 +294,11 @@ public final class CoordinatorCatalog implements AutoCloseable {
                             + Math.min(
                                     MAX_BLOB_INTERVAL.toNanos(), BLOB_IDLE_FACTOR * (System.nanoTime() - startNanos));
                 }
+                if (BulkEntryMigration.isDue(pins.getCurrent()) && isMaintenanceCoordinator()) {
+                    try (CatalogChange change = beginChange()) {
+                        BulkEntryMigration.moveNextEntries(change);
+                    }
+                }
             } catch (IOException | RuntimeException e) {
                 LOGGER.debug("The maintenance of the catalog failed, and is repeated", e);
             }
@@ -289,7 +333,11 @@ public final class CoordinatorCatalog implements AutoCloseable {
         Horizon horizon = findHorizon();
         if (horizon != null) {
             blobs.deleteGarbage(horizon, Set.copyOf(Sets.difference(blobs.listBlobIds(), pins.getBlobIds())));
+        }
+        try {
             follower.restoreBlobs();
+        } catch (IOException e) {
+            LOGGER.debug("A blob is still missing", e);
         }
     }
 

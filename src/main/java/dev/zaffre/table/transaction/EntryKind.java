@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * One kind of named entry in the catalog. The log treats all kinds alike, so a new one needs only a constant in {@link #ALL}.
  * {@code name} and the JSON form of {@code valueClass} are part of the stored format.
+ *
+ * @param placeholder present if large entries are stored in blobs. It stands for an entry whose blob no running node has
  */
-public record EntryKind<T extends Record>(String name, Class<T> valueClass) {
+public record EntryKind<T extends Record>(
+        String name, Class<T> valueClass, @Nullable T placeholder) {
     public static final EntryKind<TableEntry> TABLE = new EntryKind<>("table", TableEntry.class);
 
     /** By id, each worker that has joined the cluster. */
@@ -29,10 +32,11 @@ public record EntryKind<T extends Record>(String name, Class<T> valueClass) {
     public static final EntryKind<SchemaEntry> SCHEMA = new EntryKind<>("schema", SchemaEntry.class);
 
     /** By relation key, the views that are not materialized. They share their names with the tables. */
-    public static final EntryKind<PlainView> VIEW = new EntryKind<>("view", PlainView.class);
+    public static final EntryKind<PlainView> VIEW = new EntryKind<>("view", PlainView.class, PlainView.UNAVAILABLE);
 
     /** By the kind and the name of an object; see {@link AccessEntries}. */
-    public static final EntryKind<GrantsEntry> GRANTS = new EntryKind<>("grants", GrantsEntry.class);
+    public static final EntryKind<GrantsEntry> GRANTS =
+            new EntryKind<>("grants", GrantsEntry.class, new GrantsEntry(List.of()));
 
     /** By name, each role and each user that is a member of one. */
     public static final EntryKind<RoleEntry> ROLE = new EntryKind<>("role", RoleEntry.class);
@@ -48,10 +52,14 @@ public record EntryKind<T extends Record>(String name, Class<T> valueClass) {
 
     private static final char SEPARATOR = '/';
 
+    private EntryKind(String name, Class<T> valueClass) {
+        this(name, valueClass, null);
+    }
+
     /** Returns the kind of the log's {@code key}. */
     static EntryKind<?> ofKey(String key) {
         return ALL.stream()
-                .filter(kind -> key.startsWith(kind.name + SEPARATOR))
+                .filter(kind -> kind.hasKey(key))
                 .findFirst()
                 .orElseThrow(() -> new ZaffreException(
                         ErrorCode.INVALID_CONFIGURATION,
@@ -67,12 +75,26 @@ public record EntryKind<T extends Record>(String name, Class<T> valueClass) {
         return value == null ? CatalogCommand.REMOVED : Json.formatText(value);
     }
 
+    boolean hasKey(String key) {
+        return key.startsWith(name) && key.length() > name.length() && key.charAt(name.length()) == SEPARATOR;
+    }
+
     String parseEntryName(String key) {
         return key.substring(name.length() + 1);
     }
 
-    @Nullable
-    T decodeValue(String text) {
-        return text.equals(CatalogCommand.REMOVED) ? null : Json.parseText(text, valueClass);
+    /** Throws DATA_CORRUPT if {@code value} is the {@link #placeholder}, which must not be copied as the content of the entry {@code key}. */
+    public void requireAvailable(String key, @Nullable Record value) {
+        if (isPlaceholder(value)) {
+            throw new ZaffreException(
+                    ErrorCode.DATA_CORRUPT,
+                    "No running node has the content of the catalog entry " + key
+                            + ". Start a node that has it, or drop the object");
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A stored entry may be equal to the placeholder.
+    boolean isPlaceholder(@Nullable Record value) {
+        return value != null && value == placeholder;
     }
 }

@@ -9,10 +9,9 @@ import dev.zaffre.storage.file.StorageDirectory;
 import dev.zaffre.table.placement.BlobStore;
 import dev.zaffre.table.placement.StorageMessages;
 import java.io.IOException;
-import java.nio.file.Files;
 
 /** The parts of the catalog that both coordinators and workers run. */
-public record NodeCatalog(CatalogService service, BlobStore blobs) {
+public record NodeCatalog(CatalogService service, BlobStore blobs, CatalogFile file) {
     /** Registers handlers, so the transport is not started yet. No write to {@code directory} may be in progress. */
     public static NodeCatalog start(
             NodeOptions options, BlockingHandlers handlers, StorageDirectory directory, boolean isCoordinator)
@@ -27,15 +26,15 @@ public record NodeCatalog(CatalogService service, BlobStore blobs) {
                         options.nodeId(),
                         service.getNode().findClusterId(),
                         service.getNode().findGroup() == null ? file.readLegacyCatalog() : null));
-        return new NodeCatalog(service, blobs);
+        return new NodeCatalog(service, blobs, file);
     }
 
-    /** Returns a monitor, not started yet, whose probes also start the restoration of a deleted catalog or manifest. */
+    /** Returns a monitor, not started yet, whose probes also start the restoration of a deleted or damaged catalog or manifest. */
     public DiskMonitor createDiskMonitor(NodeOptions options, StorageDirectory directory) throws IOException {
         DiskMonitor monitor = new DiskMonitor(directory, options.configuration().get(StorageSettings.DISK_TIMEOUT));
         monitor.setMetadataProbe(() -> {
-            blobs.withdrawDeletedBlobs();
-            if (Files.notExists(directory.resolve(StorageDirectory.CATALOG_NAME))) {
+            blobs.probeBlobs();
+            if (file.detectDamage()) {
                 service.getNode().restoreGroupFile();
             }
         });

@@ -57,6 +57,17 @@ class ScrubberTest {
     }
 
     @Test
+    void passWritesADamagedIndexAgain() throws IOException {
+        LocalFile file = writeFile("file", 100);
+        StorageDirectory directory = new StorageDirectory(root);
+        Files.writeString(directory.resolve(StorageDirectory.getIndexName(file.getId())), "damaged content");
+
+        scrubber.runPass(() -> true);
+
+        assertThat(directory.readIndex(file.getId())).isNotNull();
+    }
+
+    @Test
     void passIsPacedOnlyWhileTheWorkerServes() throws IOException {
         var _ = writeFile("a", 2 * BYTES_PER_SECOND);
 

@@ -43,6 +43,7 @@ class BackupTest {
             "SELECT id, count(*) FROM hashed GROUP BY 1 ORDER BY 1",
             "SELECT * FROM hashed WHERE id = 7",
             "SELECT * FROM reports.totals",
+            "SELECT * FROM reports.long_text",
             "SELECT has_table_privilege('analysts', 'hashed', 'SELECT'), has_table_privilege('analysts', 'store', 'SELECT')",
             "SELECT * FROM pg_temp_empty");
 
@@ -66,6 +67,7 @@ class BackupTest {
                 "CREATE SCHEMA reports",
                 "CREATE TABLE reports.stores AS SELECT store_id FROM store",
                 "CREATE VIEW reports.totals AS SELECT count(*) AS store_count FROM reports.stores",
+                "CREATE VIEW reports.long_text AS SELECT '" + "x".repeat(1_000) + "' AS body",
                 "CREATE ROLE analysts",
                 "GRANT SELECT ON hashed TO analysts",
                 "REVOKE SELECT ON store FROM PUBLIC",

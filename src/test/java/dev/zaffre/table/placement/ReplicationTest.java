@@ -12,20 +12,22 @@ import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.storage.file.ContentHash;
+import dev.zaffre.storage.file.MetadataCodec;
 import dev.zaffre.storage.file.StorageDirectory;
 import dev.zaffre.table.StorageCluster;
-import dev.zaffre.table.load.SourceTable;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.Source;
 import dev.zaffre.table.load.TableAdministration.TableChange;
 import dev.zaffre.table.load.TableAdministration.TableList;
 import dev.zaffre.table.metadata.CoordinatorStorage;
-import dev.zaffre.table.metadata.ManifestCodec;
 import dev.zaffre.table.metadata.Split;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.transaction.CatalogAdministration;
+import dev.zaffre.table.transaction.EntryKind;
+import dev.zaffre.table.transaction.Operation;
 import dev.zaffre.table.transaction.TableEntry;
-import dev.zaffre.table.write.LocalSegments;
+import dev.zaffre.table.transaction.WriteTransaction;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.transport.Empty;
 import java.io.IOException;
@@ -34,6 +36,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -419,20 +422,28 @@ class ReplicationTest {
     }
 
     @Test
-    void aManifestThatCannotBeDecodedIsNotCommitted() {
+    void aManifestThatCannotBeDecodedIsNotCommitted() throws IOException {
         cluster.startNodes(3);
-        Source source = new Source(writeLongColumnName(root.resolve("wide")).toString(), false, 0);
+        byte[] blob = encodeUndecodableManifest();
 
-        assertThatThrownBy(() -> cluster.changeTable(WRITER, new TableChange(Action.ADD, "wide", source)))
-                .hasMessageContaining("Nothing was changed");
+        try (WriteTransaction transaction =
+                cluster.getWriter().getStatementWriter().createTransaction()) {
+            WriteTransaction.Ticket ticket = transaction.createTicket();
+            transaction.beginChange(ticket);
+            Operation creation = (_, update) -> {
+                update.getNewBlobs().put(ContentHash.compute(blob), blob);
+                update.putEntry(EntryKind.TABLE, "wide", new TableEntry(1, List.of(ContentHash.compute(blob))));
+            };
+            assertThatThrownBy(() -> transaction.commitOperations(ticket, creation, Set.of(), _ -> {}))
+                    .hasMessageContaining("Nothing was changed");
+        }
 
         assertThat(listTableNames(cluster.getWriter())).containsExactly("t");
     }
 
     @Test
     void aStoredManifestThatCannotBeDecodedFailsOnlyItsTable() throws IOException {
-        storeUnverifiedTable(
-                "wide", writeLongColumnName(cluster.getDataDirectory().resolve("wide")));
+        storeUndecodableTable("wide");
         cluster.importTables(3, 2);
 
         cluster.startNodes(3);
@@ -514,14 +525,9 @@ class ReplicationTest {
     }
 
     /** Adds a table to the catalog of the stopped cluster, as a release that did not decode its manifest first. */
-    private void storeUnverifiedTable(String name, Path source) throws IOException {
-        StorageDirectory writer = new StorageDirectory(root.resolve(WRITER));
-        ManifestCodec.EncodedManifest encoded = ManifestCodec.encode(
-                new LocalSegments(root.resolve("conversion")).convertTable(name, SourceTable.open(name, source)));
-        for (byte[] blob : encoded.newBlobs().values()) {
-            writer.writeBlob(blob);
-        }
-        cluster.writeTableEntry(name, new TableEntry(1, encoded.blobIds()));
+    private void storeUndecodableTable(String name) throws IOException {
+        String blobId = new StorageDirectory(root.resolve(WRITER)).writeBlob(encodeUndecodableManifest());
+        cluster.writeTableEntry(name, new TableEntry(1, List.of(blobId)));
     }
 
     private void restartWorker(String id) {
@@ -568,10 +574,9 @@ class ReplicationTest {
         return directory;
     }
 
-    /** The JSON parser limits the length of a key, which a column's name is in a manifest. */
-    private static Path writeLongColumnName(Path directory) {
-        DuckDb.writeParquet(directory.resolve("a.parquet"), "SELECT 1 AS " + "x".repeat(60_000));
-        return directory;
+    private static byte[] encodeUndecodableManifest() throws IOException {
+        record OtherRoot(String unknownComponent) {}
+        return MetadataCodec.encode(new OtherRoot("value"));
     }
 
     private static List<List<Long>> createRows(long firstId) {

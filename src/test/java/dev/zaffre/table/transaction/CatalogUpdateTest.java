@@ -62,8 +62,8 @@ class CatalogUpdateTest {
         update.createTable("Ünï", MANIFEST);
         other.createTable("üNÏ", MANIFEST);
 
-        assertThat(((CatalogCommand.Commit) update.createCommand(1, 0)).expectedKeys())
-                .containsAnyElementsOf(((CatalogCommand.Commit) other.createCommand(2, 0)).fencedKeys());
+        assertThat(((CatalogCommand.Commit) update.createCommand(1, 0, false)).expectedKeys())
+                .containsAnyElementsOf(((CatalogCommand.Commit) other.createCommand(2, 0, false)).fencedKeys());
     }
 
     @Test
@@ -80,7 +80,8 @@ class CatalogUpdateTest {
     void aTableWithoutViewsKeepsItsStoredForm() {
         String stored = "{\"id\":1,\"blob_ids\":[\"a1\"]}";
 
-        assertThat(EntryKind.TABLE.decodeValue(stored)).isEqualTo(new TableEntry(1, List.of("a1"), null, List.of()));
+        assertThat(StoredEntry.parseJson(EntryKind.TABLE, stored).value())
+                .isEqualTo(new TableEntry(1, List.of("a1"), null, List.of()));
         assertThat(EntryKind.TABLE.encodeValue(new TableEntry(1, List.of("a1"))))
                 .isEqualTo(stored);
     }

@@ -1,0 +1,254 @@
+package dev.zaffre.table.metadata;
+
+import static dev.zaffre.table.StorageCluster.WRITER;
+import static dev.zaffre.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Preconditions;
+import dev.zaffre.common.ClusterVersions;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.PlainView;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.storage.file.StorageDirectory;
+import dev.zaffre.table.StorageCluster;
+import dev.zaffre.table.migration.ClusterUpgrade;
+import dev.zaffre.table.placement.WorkerAdministration;
+import dev.zaffre.table.transaction.CatalogChange;
+import dev.zaffre.table.transaction.CatalogState;
+import dev.zaffre.table.transaction.CatalogUpdate;
+import dev.zaffre.table.transaction.EntryKind;
+import dev.zaffre.table.transaction.SchemaEntry;
+import dev.zaffre.table.transaction.WriteTransaction;
+import dev.zaffre.testing.DuckDb;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("slow")
+class CatalogSizeTest {
+    private static final List<String> NODE_IDS = List.of(WRITER, "worker-0", "worker-1");
+    private static final int VIEW_LENGTH = 1 << 20;
+
+    private StorageCluster cluster;
+
+    @BeforeEach
+    void startCluster(@TempDir Path root) {
+        cluster = new StorageCluster(root);
+        cluster.setSetting("storage.report_interval", "100ms");
+        cluster.startNodes(2);
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void largeViewsStayOutOfTheLogAndTheirBlobsEndWithThem() throws IOException {
+        commitUpdate(update -> putViews(update, "v", 0, 23));
+
+        restartCluster();
+
+        assertHasViews("v", 23);
+        assertThat(measureLoggedLength()).isLessThan(10_000);
+        commitUpdate(update -> update.getBase()
+                .getEntries(EntryKind.VIEW)
+                .keySet()
+                .forEach(name -> update.putEntry(EntryKind.VIEW, name, null)));
+        waitUntil(
+                "the blobs are deleted",
+                () -> NODE_IDS.stream()
+                        .allMatch(id -> cluster.listFiles(id, ".manifest").isEmpty()));
+    }
+
+    @Test
+    void aVersion10CatalogRefusesWhatItsReleaseCannotReadUntilItIsFinalized() throws IOException {
+        commitUpdate(update ->
+                update.putEntry(EntryKind.CLUSTER, "version", new ClusterUpgrade.VersionEntry(ClusterVersions.FIRST)));
+        commitUpdate(update -> putViews(update, "v", 0, 2));
+        assertThat(measureLoggedLength()).isGreaterThan(2 * VIEW_LENGTH);
+
+        assertThatThrownBy(() -> commitUpdate(update -> putViews(update, "v", 2, 23)))
+                .hasMessageContaining("zaffre cluster finalize");
+
+        finalizeCluster();
+        commitUpdate(update -> putViews(update, "v", 2, 23));
+        assertHasViews("v", 23);
+    }
+
+    @Test
+    void aVersion10CatalogAboveItsReleasesLimitStartsAndMovesToBlobs() throws IOException {
+        cluster.close();
+        Map<String, String> entries = new HashMap<>();
+        entries.put(
+                "cluster/version",
+                EntryKind.CLUSTER.encodeValue(new ClusterUpgrade.VersionEntry(ClusterVersions.FIRST)));
+        for (int index = 0; index < 21; index++) {
+            entries.put(EntryKind.VIEW.createKey("v" + index), EntryKind.VIEW.encodeValue(createView(index)));
+        }
+        cluster.writeEntries(entries);
+
+        cluster.startNodes(2);
+        commitUpdate(update -> update.putEntry(EntryKind.SCHEMA, "reports", new SchemaEntry("ann", null)));
+        restartCluster();
+
+        assertHasViews("v", 21);
+        finalizeCluster();
+        assertHasViews("v", 21);
+    }
+
+    @Test
+    void temporaryViewsCountAgainstTheirUser() throws IOException {
+        try (WriteTransaction first = cluster.getWriter().getStatementWriter().createTransaction();
+                WriteTransaction second =
+                        cluster.getWriter().getStatementWriter().createTransaction()) {
+            String firstPrefix = createTemporarySchema(first, "ann") + "/v";
+            String secondPrefix = createTemporarySchema(second, "bob") + "/v";
+            commitUpdate(update -> putViews(update, firstPrefix, 0, 63));
+
+            assertThatThrownBy(() -> commitUpdate(update -> putViews(update, firstPrefix, 63, 65)))
+                    .isInstanceOfSatisfying(
+                            ZaffreException.class,
+                            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.STORAGE_LIMIT_EXCEEDED))
+                    .hasMessageContaining("user ann");
+
+            commitUpdate(update -> putViews(update, secondPrefix, 0, 2));
+            commitUpdate(update -> putViews(update, "v", 0, 2));
+        }
+        waitUntil(
+                "only the permanent views count",
+                () -> getTables().getUsage().temporaryByteCounts().isEmpty());
+        assertThat(getTables().getUsage().objectCount()).isEqualTo(2);
+    }
+
+    @Test
+    void aLostBlobFailsOnlyItsViewUntilACopyReturns() throws IOException {
+        commitUpdate(update -> putViews(update, "v", 0, 2));
+        String blobId =
+                getTables().getState().listEntryBlobIds(List.of("view/v1")).getFirst();
+        byte[] blob = cluster.getWriter().getCatalog().fetchBlob(blobId);
+        cluster.close();
+        for (String nodeId : NODE_IDS) {
+            Files.deleteIfExists(getDirectory(nodeId).resolve(StorageDirectory.getBlobName(blobId)));
+        }
+        cluster.setSetting("storage.recovery_timeout", "100ms");
+
+        cluster.startNodes(2);
+
+        assertThat(getTables().getState().getUnavailableKeys()).containsExactly("view/v1");
+        assertThatThrownBy(() -> commitUpdate(update ->
+                        update.putEntry(EntryKind.VIEW, "copy", update.getBase().findEntry(EntryKind.VIEW, "v1"))))
+                .hasMessageContaining("No running node has");
+        commitUpdate(update -> putViews(update, "v", 2, 3));
+        cluster.stopNode("worker-0");
+        var _ = getDirectory("worker-0").writeBlob(blob);
+        cluster.startWorker("worker-0");
+        waitUntil(
+                "the view is available",
+                () -> getTables().getState().getUnavailableKeys().isEmpty());
+        assertHasViews("v", 3);
+    }
+
+    @Test
+    void aDrainMovesMoreTablesThanFitOneCommit() throws IOException {
+        cluster.close();
+        DuckDb.writeParquet(cluster.getDataDirectory().resolve("t/0.parquet"), "SELECT 1 AS id");
+        cluster.importTables(2, 2);
+        cluster.startNodes(3);
+        Manifest manifest = getTables().getReadableTable("t").getManifest();
+        try (CatalogChange change = cluster.getWriter().getCatalog().beginChange()) {
+            CatalogUpdate update = new CatalogUpdate(change.readLatestTables().getState());
+            for (int index = 0; index < 510; index++) {
+                TableSchema schema = new TableSchema(
+                        "t" + index, "v" + index, manifest.schema().columns(), 1, null);
+                update.createTable(
+                        schema.name(), Manifest.of(schema, 2, List.of()).withParts(manifest.parts()));
+            }
+            Preconditions.checkState(change.commitUpdate(update));
+        }
+
+        cluster.call(WRITER, WorkerAdministration.DRAIN_WORKER, new WorkerAdministration.WorkerChange("worker-0"));
+
+        assertThat(getTables().getState().drainedWorkerIds()).containsExactly("worker-0");
+        assertThat(getTables().listManifests())
+                .hasSize(511)
+                .allSatisfy(table -> assertThat(
+                                table.parts().getFirst().listWorkerIds().getFirst())
+                        .containsExactlyInAnyOrder("worker-1", "worker-2"));
+    }
+
+    private void finalizeCluster() {
+        cluster.call(
+                WRITER, ClusterUpgrade.FINALIZE_CLUSTER, new ClusterUpgrade.Request(ClusterVersions.SECOND, false));
+        waitUntil("the views are in blobs", () -> getTables().getUsage().inlineBulkLength() == 0);
+    }
+
+    private String createTemporarySchema(WriteTransaction session, String owner) throws IOException {
+        String name = session.reserveTemporarySchema();
+        SchemaEntry schema =
+                cluster.getWriter().getCatalog().getTemporarySchemas().createEntry(owner);
+        commitUpdate(update -> update.putEntry(EntryKind.SCHEMA, name, schema));
+        return name;
+    }
+
+    private void restartCluster() {
+        cluster.close();
+        cluster.startNodes(2);
+    }
+
+    private void commitUpdate(Consumer<CatalogUpdate> fillUpdate) throws IOException {
+        try (CatalogChange change = cluster.getWriter().getCatalog().beginChange()) {
+            CatalogUpdate update = new CatalogUpdate(change.readLatestTables().getState());
+            fillUpdate.accept(update);
+            assertThat(change.commitUpdate(update)).isTrue();
+        }
+    }
+
+    private static void putViews(CatalogUpdate update, String prefix, int startIndex, int endIndex) {
+        for (int index = startIndex; index < endIndex; index++) {
+            update.putEntry(EntryKind.VIEW, prefix + index, createView(index));
+        }
+    }
+
+    private static PlainView createView(int index) {
+        return new PlainView("ann", "SELECT " + index + " ".repeat(VIEW_LENGTH), List.of(), Map.of());
+    }
+
+    private void assertHasViews(String prefix, int count) {
+        Map<String, PlainView> views = getTables().getState().getEntries(EntryKind.VIEW);
+        assertThat(views.keySet()).hasSize(count);
+        for (int index = 0; index < count; index++) {
+            assertThat(createView(index).equals(views.get(prefix + index)))
+                    .as("view %d is as it was written", index)
+                    .isTrue();
+        }
+    }
+
+    private long measureLoggedLength() {
+        CatalogState state = getTables().getState();
+        return state.getEntries(EntryKind.VIEW).keySet().stream()
+                .mapToLong(name -> state.getText(EntryKind.VIEW.createKey(name)).length())
+                .sum();
+    }
+
+    private TableSet getTables() {
+        try (TableSnapshot snapshot = cluster.getWriter().pinTables()) {
+            return snapshot.getTables();
+        }
+    }
+
+    private StorageDirectory getDirectory(String nodeId) {
+        return new StorageDirectory(cluster.getNodeDirectory(nodeId));
+    }
+}
