@@ -1,22 +1,25 @@
 package dev.zaffre.plan;
 
-import com.google.common.collect.Maps;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.zaffre.columnar.Type;
 import java.util.List;
 import java.util.Map;
 
 /**
- * A view that is not materialized, as the catalog stores it. Each use binds {@code queryText} again.
+ * A view that is not materialized, as the catalog stores it. Each use binds {@code queryText} against {@code binding}.
  *
  * @param owner the user with whose privileges the query reads its relations
- * @param keysByName the key of the relation that each name in the query denoted at the creation. It follows a rename
  */
-public record PlainView(String owner, String queryText, List<ViewColumn> columns, Map<String, String> keysByName) {
+public record PlainView(
+        String owner,
+        String queryText,
+        List<ViewColumn> columns,
+        @JsonUnwrapped ViewBinding binding) {
     /** {@code sourceName} is the name that the query gives the column. */
     public record ViewColumn(String name, String sourceName, Type type) {}
 
     /** Stands for a view whose definition has no live copy. It has no rows to read, and administrators can drop it. */
-    public static final PlainView UNAVAILABLE = new PlainView("anonymous", "", List.of(), Map.of());
+    public static final PlainView UNAVAILABLE = new PlainView("anonymous", "", List.of(), new ViewBinding(Map.of()));
 
     private static final String VERSION = "view";
 
@@ -35,15 +38,20 @@ public record PlainView(String owner, String queryText, List<ViewColumn> columns
         return new TableSchema(key, VERSION, tableColumns, 0, null, failure);
     }
 
+    /** Returns {@link ViewBinding#keysByName}. */
+    public Map<String, String> keysByName() {
+        return binding.keysByName();
+    }
+
     public boolean readsRelation(String key) {
-        return keysByName.containsValue(key);
+        return keysByName().containsValue(key);
     }
 
     public PlainView renameRelation(String oldKey, String newKey) {
-        return new PlainView(
-                owner,
-                queryText,
-                columns,
-                Map.copyOf(Maps.transformValues(keysByName, key -> key.equals(oldKey) ? newKey : key)));
+        return withBinding(binding.renameRelation(oldKey, newKey));
+    }
+
+    public PlainView withBinding(ViewBinding newBinding) {
+        return new PlainView(owner, queryText, columns, newBinding);
     }
 }

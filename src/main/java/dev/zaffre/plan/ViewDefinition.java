@@ -1,5 +1,6 @@
 package dev.zaffre.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param groupKeys the keys of the view's query. They differ from {@code keys} where they convert one to the reader's zone
  * @param states starts with the COUNT_ROWS of the group, which is never 0
  * @param groupFilters the conjuncts of HAVING. They apply when the view is read by name, so all groups are stored
+ * @param binding what {@code queryText} is bound against when the type of a column changes; absent if cluster version 10 created the view
  */
 public record ViewDefinition(
         String queryText,
@@ -33,7 +35,8 @@ public record ViewDefinition(
         List<State> states,
         List<Expression> groupKeys,
         List<Expression> groupFilters,
-        List<NamedValue> outputs) {
+        List<NamedValue> outputs,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ViewBinding binding) {
     /** The {@code columns} that the view reads of a stored table. {@code conditions} are those of its LEFT JOIN, if {@code isOuter}. */
     public record Source(String tableName, List<Column> columns, boolean isOuter, List<Expression> conditions) {}
 
@@ -65,6 +68,11 @@ public record ViewDefinition(
 
     /** A column of the fact table, truncated to {@code timeUnit} if that is present. */
     public record FactColumn(String name, @Nullable String timeUnit) {}
+
+    public ViewDefinition withBinding(@Nullable ViewBinding newBinding) {
+        return new ViewDefinition(
+                queryText, sources, filters, keys, states, groupKeys, groupFilters, outputs, newBinding);
+    }
 
     public String getFactTableName() {
         return sources.getFirst().tableName();

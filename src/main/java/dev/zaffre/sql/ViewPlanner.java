@@ -2,12 +2,20 @@ package dev.zaffre.sql;
 
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.Catalog;
+import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.plan.ViewBinding;
 import dev.zaffre.plan.ViewDefinition;
 import dev.zaffre.plan.ViewDefinition.NamedValue;
 import dev.zaffre.sql.ast.Identifier;
@@ -21,6 +29,7 @@ import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.logical.Repeatability;
 import dev.zaffre.sql.view.ViewAnalyzer;
 import dev.zaffre.sql.view.ViewRelations;
+import dev.zaffre.storage.file.ColumnNames;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -31,6 +40,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Defines materialized views over the tables of the catalog of {@code planner}, and plans their maintenance. */
@@ -38,6 +48,19 @@ public record ViewPlanner(QueryPlanner planner) {
     /** Neighbors in this list are about a day apart, so an instant has different dates in them. */
     private static final List<String> PROBE_ZONES =
             List.of("Pacific/Kiritimati", "US/Samoa", "NZ-CHAT", "Pacific/Niue");
+
+    /** The tables of one view, for binding its query only. */
+    record SourceCatalog(List<TableSchema> listTables) implements Catalog {
+        @Override
+        public long countCandidateRows(PlanNode.Scan scan) {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
+        public boolean isUniqueKey(TableSchema table, List<String> columnNames) {
+            return false;
+        }
+    }
 
     /** Returns the definition of {@code create}, or throws UNSUPPORTED with the reason why it cannot be maintained. */
     public ViewDefinition defineView(WriteStatement.CreateMaterializedView create, SqlStatement statement) {
@@ -49,27 +72,81 @@ public record ViewPlanner(QueryPlanner planner) {
                 create.queryText(),
                 create.columnNames().stream().map(Identifier::text).toList(),
                 null,
-                statement.session().settings());
+                statement.session().settings(),
+                UnaryOperator.identity());
     }
 
-    /** Returns {@code definition} for the current columns of its tables, or throws if its query is no longer valid. */
-    public ViewDefinition rebindView(ViewDefinition definition) {
-        // The search path of the creation is not stored.
-        Set<String> tableKeys = definition.getColumnsByTable().keySet();
-        String searchPath = tableKeys.stream()
+    /**
+     * Returns {@code definition} for the current types of the columns that it reads, or throws if its query is not valid for them.
+     *
+     * @param earlierTables the tables of its sources before that change
+     */
+    public ViewDefinition rebindView(ViewDefinition definition, List<TableSchema> earlierTables) {
+        ViewBinding binding =
+                requireNonNullElseGet(definition.binding(), () -> recoverBinding(definition, earlierTables));
+        Map<String, TableSchema> tablesByKey =
+                Maps.toMap(definition.getColumnsByTable().keySet(), this::getTable);
+        definition.getColumnsByTable().forEach((key, columns) -> {
+            List<Column> current = ViewBinding.listColumns(requireNonNull(tablesByKey.get(key)));
+            for (Column column : columns) {
+                if (ColumnNames.findColumn(current, column.name()).isEmpty()) {
+                    throw createInvalidError(
+                            "Column '" + column.name() + "' of table " + RelationName.formatKey(key) + " not found");
+                }
+            }
+        });
+        return analyzeStoredQuery(definition, planner.getCatalog(), binding).withBinding(definition.binding());
+    }
+
+    /**
+     * Returns a binding under which the text gives exactly {@code definition}, which has none. Its tables then had either all their
+     * columns, or the query depends only on those that it reads.
+     */
+    private ViewBinding recoverBinding(ViewDefinition definition, List<TableSchema> tables) {
+        for (boolean hasUnreadColumns : List.of(true, false)) {
+            Catalog sources = new SourceCatalog(tables.stream()
+                    .distinct()
+                    .map(table -> restoreTypes(
+                            table, requireNonNull(definition.getColumnsByTable().get(table.name())), hasUnreadColumns))
+                    .toList());
+            try {
+                ViewDefinition candidate = analyzeStoredQuery(definition, sources, null);
+                if (candidate.withBinding(null).equals(definition)) {
+                    return requireNonNull(candidate.binding());
+                }
+            } catch (ZaffreException _) {
+                // An added column has made a name ambiguous, or the query names a column that it does not read.
+            }
+        }
+        throw createInvalidError("The view's query no longer means what it did at its creation. Create the view again");
+    }
+
+    private static TableSchema restoreTypes(TableSchema table, Set<Column> readColumns, boolean hasUnreadColumns) {
+        Map<String, Column> readByName = Maps.uniqueIndex(readColumns, Column::name);
+        List<TableColumn> columns = new ArrayList<>();
+        for (TableColumn column : table.columns()) {
+            Column read = readByName.get(column.name());
+            if (read != null || hasUnreadColumns) {
+                columns.add(read == null ? column : new TableColumn(read.name(), read.type(), 0, 0, null, null));
+            }
+        }
+        return new TableSchema(table.name(), table.version(), columns, table.rowCount(), null);
+    }
+
+    /** Without a {@code binding}, the search path has the schemas of the view's tables. */
+    private ViewDefinition analyzeStoredQuery(
+            ViewDefinition definition, Catalog sources, @Nullable ViewBinding binding) {
+        String searchPath = definition.getColumnsByTable().keySet().stream()
                 .map(key -> RelationName.parseKey(key).schemaName())
                 .distinct()
                 .collect(joining(", "));
-        ViewDefinition rebound = analyzeQuery(
+        return analyzeQuery(
                 (Query) QueryPlanner.parseStatement(new SqlStatement(definition.queryText()), /* isDescribed= */ false),
                 definition.queryText(),
                 definition.outputs().stream().map(NamedValue::name).toList(),
                 definition.getFactTableName(),
-                Map.of(Session.SEARCH_PATH_KEY, searchPath));
-        if (!rebound.getColumnsByTable().keySet().equals(tableKeys)) {
-            throw createInvalidError("The names in the view's query no longer denote the tables " + tableKeys);
-        }
-        return rebound;
+                Map.of(Session.SEARCH_PATH_KEY, searchPath),
+                inputs -> inputs.withSources(sources, binding));
     }
 
     /**
@@ -115,11 +192,12 @@ public record ViewPlanner(QueryPlanner planner) {
             String queryText,
             List<String> leadingNames,
             @Nullable String factTableName,
-            Map<String, String> settings) {
+            Map<String, String> settings,
+            UnaryOperator<BindInputs> selectSources) {
         Set<ViewDefinition> definitions = new HashSet<>();
         for (ZoneId zone : chooseProbeZones(queryText)) {
-            BindInputs inputs =
-                    planner.createInputsWithoutViews(new Session("", zone, Instant.EPOCH, Instant.EPOCH, settings));
+            BindInputs inputs = selectSources.apply(
+                    planner.createInputsWithoutViews(new Session("", zone, Instant.EPOCH, Instant.EPOCH, settings)));
             definitions.add(QueryPlanner.refuseDeepNesting(() -> {
                 BoundQuery bound = Binder.bindQuery(syntax, inputs, /* inlinesWithQueries= */ true);
                 if (bound.relations().hasPlainView()
@@ -137,7 +215,8 @@ public record ViewPlanner(QueryPlanner planner) {
                         .createDefinition(
                                 queryText,
                                 concatenate(leadingNames, names.subList(leadingNames.size(), names.size())),
-                                factTableName);
+                                factTableName)
+                        .withBinding(bound.relations().createBinding(null));
             }));
         }
         if (definitions.size() > 1) {

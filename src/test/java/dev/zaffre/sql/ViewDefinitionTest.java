@@ -3,24 +3,32 @@ package dev.zaffre.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.ViewDefinition;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.system.PostgresCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ViewDefinitionTest {
     private static final String MONTHLY_QUERY = """
@@ -67,14 +75,49 @@ class ViewDefinitionTest {
         assertThat(states.collectTableNames()).containsOnly("sales", "product", "store");
         assertThat(planner.planViewMerge(view.definition(), view.states()).columns())
                 .isEqualTo(states.columns());
-        assertThat(planner.rebindView(view.definition())).isEqualTo(view.definition());
+        assertThat(planner.rebindView(view.definition(), view.tables())).isEqualTo(view.definition());
+    }
+
+    /** Cluster version 10 stored no binding. {@code quantity} stands for a column that was widened, and {@code store.channel} was added. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT region, sum(quantity) FROM sales NATURAL JOIN store GROUP BY 1",
+                "SELECT channel, sum(quantity) FROM sales JOIN store USING (store_id) GROUP BY 1",
+                "SELECT region, sum(c) FROM (SELECT sale_id, store_id, quantity FROM sales) s (a, b, c) JOIN store ON b = store_id GROUP BY 1"
+            })
+    void definitionWithoutABindingKeepsItsMeaningWhenAColumnIsWidened(String query) {
+        ViewDefinition stored = catalog.defineView("v AS " + query).withBinding(null);
+        List<TableSchema> tables = Stream.of("sales", "store")
+                .map(name -> catalog.findTables(name).getFirst())
+                .toList();
+        TableSchema sales = setColumn(tables.getFirst(), "quantity", Type.DOUBLE);
+        TableSchema store = setColumn(tables.getLast(), "channel", Type.VARCHAR);
+        QueryPlanner planner =
+                new QueryPlanner(new ViewPlanner.SourceCatalog(List.of(sales, store)), Configuration.DEFAULTS);
+
+        ViewDefinition rebound = new ViewPlanner(planner).rebindView(stored, List.of(sales, store));
+
+        assertThat(rebound.filters()).hasSameSizeAs(stored.filters());
+        assertThat(rebound.getColumnsByTable().get("store"))
+                .isEqualTo(stored.getColumnsByTable().get("store"));
+        assertThat(rebound.listOutputColumns().getLast().type()).isEqualTo(Type.DOUBLE);
+        assertThat(rebound.binding()).isNull();
+    }
+
+    private static TableSchema setColumn(TableSchema table, String name, Type type) {
+        Map<String, TableSchema.TableColumn> columns =
+                new LinkedHashMap<>(Maps.uniqueIndex(table.columns(), TableSchema.TableColumn::name));
+        columns.put(name, RetailCatalog.createColumn(name, type, 0));
+        return new TableSchema(table.name(), "changed", List.copyOf(columns.values()), table.rowCount(), null);
     }
 
     /** The names of the records, their components and the functions are a stored format. */
     @Test
     void storedDefinitionKeepsItsMeaning() throws IOException {
         String stored = Files.readString(Path.of("src/test/resources/views/definition.json"));
-        assertThat(Json.parseText(stored, ViewDefinition.class)).isEqualTo(catalog.defineView("v AS " + MONTHLY_QUERY));
+        assertThat(Json.parseText(stored, ViewDefinition.class))
+                .isEqualTo(catalog.defineView("v AS " + MONTHLY_QUERY).withBinding(null));
     }
 
     @Test

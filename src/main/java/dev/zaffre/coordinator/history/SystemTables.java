@@ -169,12 +169,13 @@ public final class SystemTables {
                 TableSummary stored = summariesByName.get(key);
                 String owner = authorizer.getRules().findOwner(Securable.ofRelation(key));
                 if (authorizer.canSee(Securable.ofRelation(key))) {
+                    String kind = stored == null ? "view" : stored.view() == null ? "table" : "materialized view";
                     rows.add(
-                            stored == null
+                            stored == null || !authorizer.canSeeSize(Securable.ofRelation(key))
                                     ? new TableRow(
                                             name.schemaName(),
                                             name.simpleName(),
-                                            "view",
+                                            kind,
                                             owner,
                                             null,
                                             null,
@@ -184,7 +185,7 @@ public final class SystemTables {
                                     : new TableRow(
                                             name.schemaName(),
                                             name.simpleName(),
-                                            stored.view() == null ? "table" : "materialized view",
+                                            kind,
                                             owner,
                                             stored.rowCount(),
                                             stored.fileCount(),

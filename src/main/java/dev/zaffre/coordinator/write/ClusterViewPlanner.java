@@ -7,13 +7,14 @@ import dev.zaffre.plan.ViewDefinition;
 import dev.zaffre.sql.ViewPlanner;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.view.MaintenancePlanner;
+import java.util.List;
 import java.util.function.Function;
 
 /** Plans the maintenance of materialized views with the planner of {@code engine}. */
 public record ClusterViewPlanner(DistributedEngine engine) implements MaintenancePlanner {
     @Override
-    public ViewDefinition rebindView(TableSnapshot tables, ViewDefinition definition) {
-        return runPlanner(tables, planner -> planner.rebindView(definition));
+    public ViewDefinition rebindView(TableSnapshot tables, ViewDefinition definition, List<TableSchema> earlierTables) {
+        return runPlanner(tables, planner -> planner.rebindView(definition, earlierTables));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.zaffre.plan.access;
 
+import dev.zaffre.plan.ViewDefinition;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,11 @@ public interface AccessRules {
 
     /** Returns null if only the administrators own {@code object}. */
     default @Nullable String findOwner(Securable object) {
+        return null;
+    }
+
+    /** Returns null unless {@code object} is a materialized view. */
+    default @Nullable ViewDefinition findMaterializedView(Securable object) {
         return null;
     }
 

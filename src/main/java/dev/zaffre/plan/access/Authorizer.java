@@ -21,21 +21,30 @@ import org.jspecify.annotations.Nullable;
 public final class Authorizer {
     private record Subject(String principalName, Securable object) {}
 
+    /** The owner of what no user has created. */
+    private static final Principal ADMINISTRATORS = new Principal("", /* isAdministrator= */ true, Set.of());
+
     private final Principal principal;
+
+    /** Whether the statement's user is an administrator. {@link #principal} may instead be the owner of a view. */
+    private final boolean isUserAdministrator;
+
     private final AccessRules rules;
     private final Map<Subject, Rights> rightsBySubject;
     private final Map<Securable, @Nullable String> ownersByView;
 
     public Authorizer(Principal principal, AccessRules rules) {
-        this(principal, rules, new HashMap<>(), new HashMap<>());
+        this(principal, principal.isAdministrator(), rules, new HashMap<>(), new HashMap<>());
     }
 
     private Authorizer(
             Principal principal,
+            boolean isUserAdministrator,
             AccessRules rules,
             Map<Subject, Rights> rightsBySubject,
             Map<Securable, @Nullable String> ownersByView) {
         this.principal = principal;
+        this.isUserAdministrator = isUserAdministrator;
         this.rules = rules;
         this.rightsBySubject = rightsBySubject;
         this.ownersByView = ownersByView;
@@ -43,7 +52,7 @@ public final class Authorizer {
 
     /** Returns an authorizer that permits everything. */
     public static Authorizer createUnrestricted() {
-        return new Authorizer(new Principal("", /* isAdministrator= */ true, Set.of()), AccessRules.NONE);
+        return new Authorizer(ADMINISTRATORS, AccessRules.NONE);
     }
 
     public Principal getPrincipal() {
@@ -54,21 +63,44 @@ public final class Authorizer {
         return rules;
     }
 
-    /** Returns the authorizer for the definition of {@code view}: that of its owner, unless this principal is an administrator. */
+    /** Returns the authorizer for the definition of {@code view}: that of its owner, unless the statement's user is an administrator. */
     public Authorizer switchToOwner(Securable view) {
-        if (principal.isAdministrator()) {
+        if (isUserAdministrator) {
             return this;
         }
         String ownerName = rules.findOwner(view);
         ownersByView.put(view, ownerName);
-        return ownerName == null
-                ? createUnrestricted()
-                : new Authorizer(getPrincipal(ownerName), rules, rightsBySubject, ownersByView);
+        return new Authorizer(
+                ownerName == null ? ADMINISTRATORS : getPrincipal(ownerName),
+                isUserAdministrator,
+                rules,
+                rightsBySubject,
+                ownersByView);
     }
 
     public Rights getRights(Securable object) {
+        if (principal.equals(ADMINISTRATORS)) {
+            return Rights.ALL;
+        }
         return rightsBySubject.computeIfAbsent(
                 new Subject(principal.name(), object), _ -> Rights.compute(principal, object, rules));
+    }
+
+    /**
+     * Returns whether listings show the size of {@code object}. That of a materialized view follows the current rows of its tables, so
+     * its owner must still be allowed to read them.
+     */
+    public boolean canSeeSize(Securable object) {
+        ViewDefinition view = rules.findMaterializedView(object);
+        if (view == null) {
+            return true;
+        }
+        Authorizer owner = switchToOwner(object);
+        return view.getColumnsByTable().entrySet().stream()
+                .allMatch(read -> owner.hasColumnPrivilege(
+                        Privilege.SELECT,
+                        Securable.ofRelation(read.getKey()),
+                        Collections2.transform(read.getValue(), Column::name)));
     }
 
     /** Returns whether listings show {@code object}, which takes any privilege on it and the use of its schema. */
@@ -76,7 +108,7 @@ public final class Authorizer {
         return !getRights(object).isEmpty() && canUseSchema(object);
     }
 
-    /** Returns those of {@code tables} that listings show, each with only the columns on which a privilege is held. */
+    /** Returns those of {@code tables} that listings show, each with only the columns on which a privilege is held, and without rows unless it {@link #canSeeSize}. */
     public List<TableSchema> selectVisibleTables(List<TableSchema> tables) {
         return principal.isAdministrator()
                 ? tables
@@ -92,6 +124,11 @@ public final class Authorizer {
             requirePrivilege(Privilege.SELECT, Securable.ofTable(table));
         }
         return removeHiddenColumns(table);
+    }
+
+    /** Returns whether {@link #requirePrivilege} would succeed. */
+    public boolean hasPrivilege(Privilege privilege, Securable object) {
+        return canUseSchema(object) && getRights(object).hasPrivilege(privilege, null);
     }
 
     /** Returns whether {@link #requireColumnPrivilege} would succeed. */
@@ -151,7 +188,7 @@ public final class Authorizer {
 
     /** Returns the decisions so far, for {@link #agreesWith}, without a reference to their version of the catalog. */
     public Authorizer detachRules() {
-        return new Authorizer(principal, AccessRules.NONE, rightsBySubject, ownersByView);
+        return new Authorizer(principal, isUserAdministrator, AccessRules.NONE, rightsBySubject, ownersByView);
     }
 
     /** Returns whether this authorizer would make all decisions of {@code earlier}, which makes no more. */
@@ -182,7 +219,7 @@ public final class Authorizer {
                 table.columns().stream()
                         .filter(column -> rights.canSeeColumn(column.name()))
                         .toList(),
-                table.rowCount(),
+                canSeeSize(Securable.ofTable(table)) ? table.rowCount() : 0,
                 table.lookupKey(),
                 table.failure());
     }

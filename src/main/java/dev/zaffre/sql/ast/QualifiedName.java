@@ -25,6 +25,10 @@ public record QualifiedName(List<Identifier> parts) {
         return parts.size() < 2 ? null : parts.get(parts.size() - 2).text();
     }
 
+    public String toQuotedText() {
+        return parts.stream().map(Identifier::toQuotedText).collect(joining("."));
+    }
+
     @Override
     public String toString() {
         return parts.stream().map(Identifier::text).collect(joining("."));

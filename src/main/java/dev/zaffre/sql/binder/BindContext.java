@@ -71,7 +71,7 @@ final class BindContext {
 
     BindContext(BindInputs inputs, QueryProperties knownProperties, WithSnapshots withSnapshots) {
         this.catalog = inputs.catalog();
-        this.relations = new RelationUses(new TableResolver(catalog, inputs.session()));
+        this.relations = new RelationUses(new TableResolver(catalog, inputs.session()), inputs.binding());
         this.systemCatalog = inputs.systemCatalog();
         this.columns = inputs.columns();
         this.access = new AccessChecker(catalog.getAuthorizer(), columns);

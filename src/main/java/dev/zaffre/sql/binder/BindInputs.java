@@ -1,13 +1,19 @@
 package dev.zaffre.sql.binder;
 
 import dev.zaffre.plan.Catalog;
+import dev.zaffre.plan.ViewBinding;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.optimizer.Estimator;
 import dev.zaffre.sql.view.ViewRewriter;
+import org.jspecify.annotations.Nullable;
 
-/** All that the binding of one statement reads, and the {@code columns} in which it allocates ids. */
+/**
+ * All that the binding of one statement reads, and the {@code columns} in which it allocates ids.
+ *
+ * @param binding present if the statement is the query of an existing view
+ */
 public record BindInputs(
         Catalog catalog,
         SystemCatalog systemCatalog,
@@ -16,4 +22,23 @@ public record BindInputs(
         ColumnRegistry columns,
         UniqueKeys uniqueKeys,
         Estimator estimator,
-        ViewRewriter views) {}
+        ViewRewriter views,
+        @Nullable ViewBinding binding) {
+    public BindInputs(
+            Catalog catalog,
+            SystemCatalog systemCatalog,
+            Session session,
+            ParameterValues parameters,
+            ColumnRegistry columns,
+            UniqueKeys uniqueKeys,
+            Estimator estimator,
+            ViewRewriter views) {
+        this(catalog, systemCatalog, session, parameters, columns, uniqueKeys, estimator, views, null);
+    }
+
+    /** Returns the inputs of the query of an existing view, whose names denote tables of {@code sources}. */
+    public BindInputs withSources(Catalog sources, @Nullable ViewBinding newBinding) {
+        return new BindInputs(
+                sources, systemCatalog, session, parameters, columns, uniqueKeys, estimator, views, newBinding);
+    }
+}

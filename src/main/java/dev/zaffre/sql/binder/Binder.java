@@ -9,6 +9,7 @@ import dev.zaffre.sql.ast.TypeReference;
 import dev.zaffre.sql.function.FunctionBinder;
 import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.ViewBarriers;
 import dev.zaffre.sql.optimizer.SnapshotSizes;
 import java.util.List;
 import java.util.function.Function;
@@ -90,7 +91,9 @@ public final class Binder {
         properties = context.foundProperties;
         Relations.checkSize(result.rows().relation());
         LogicalQuery logical = new LogicalQuery(
-                new ReproducibleSums(context.columns).rewrite(result.rows().relation()),
+                new ReproducibleSums(context.columns)
+                        .rewrite(ViewBarriers.removeNeedlessBarriers(
+                                result.rows().relation())),
                 result.rows().fields(),
                 result.names(),
                 context.isVolatile(),

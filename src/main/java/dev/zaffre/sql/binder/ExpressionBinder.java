@@ -171,7 +171,7 @@ final class ExpressionBinder {
         if (computed != null) {
             return computed;
         }
-        SqlExpression target = values.resolveAlias(node);
+        SqlExpression target = context.relations.resolveRelationConstant(values.resolveAlias(node));
         Expression value =
                 context.systemCatalog.bindExpression(target, other -> other == target ? bindNode(target) : bind(other));
         if (value != null) {

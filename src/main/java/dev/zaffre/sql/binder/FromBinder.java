@@ -3,9 +3,11 @@ package dev.zaffre.sql.binder;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.PlainView;
@@ -29,11 +31,13 @@ import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.parser.Parser;
 import dev.zaffre.sql.view.ViewRelations;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,16 +130,46 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
         }
         TableResolver.requireReadable(table);
         context.relations.addName(name, table);
+        QueryResult rows = context.access.requireRead(Securable.ofTable(table), bindRelation(table));
+        List<Column> boundColumns = context.relations.findBoundColumns(name);
+        return boundColumns == null ? rows : selectBoundColumns(rows, boundColumns, table.name());
+    }
+
+    private QueryResult bindRelation(TableSchema table) {
+        Securable object = Securable.ofTable(table);
         if (PlainView.isView(table)) {
-            Securable plainView = Securable.ofTable(table);
-            return context.access.requireRead(
-                    plainView, context.access.bindAsOwner(plainView, () -> bindPlainView(table.name())));
+            return context.access.bindAsOwner(object, () -> bindPlainView(table.name()));
         }
         MaterializedView view = context.catalog.findView(table.name());
-        Securable object = Securable.ofTable(table);
-        return context.access.requireRead(
-                object,
-                view == null ? bindScan(table) : context.access.bindAsOwner(object, () -> bindMaterializedView(view)));
+        return view == null ? bindScan(table) : context.access.bindAsOwner(object, () -> bindMaterializedView(view));
+    }
+
+    /**
+     * Returns the columns that the relation {@code key} had when the enclosing view was created, in their order of that time. One that a
+     * replacement has removed fails only if its values are read.
+     */
+    private QueryResult selectBoundColumns(QueryResult table, List<Column> boundColumns, String key) {
+        List<String> names = Lists.transform(boundColumns, Column::name);
+        if (names.equals(table.names())) {
+            return table;
+        }
+        Map<String, ColumnReference> fieldsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        Streams.forEachPair(table.names().stream(), table.rows().fields().stream(), fieldsByName::put);
+        Projection projection = new Projection(context.columns, table.rows().relation());
+        List<ColumnReference> fields = new ArrayList<>();
+        for (Column column : boundColumns) {
+            int index = table.names().indexOf(column.name());
+            Expression value = index >= 0 ? table.rows().fields().get(index) : fieldsByName.get(column.name());
+            fields.add(projection.assign(
+                    value != null
+                            ? value
+                            : Scalars.raise(
+                                    column.type(),
+                                    ErrorCode.INVALID_SQL,
+                                    "A view reads column %s, which %s no longer has. Create the view again"
+                                            .formatted(column.name(), RelationName.formatKey(key)))));
+        }
+        return new QueryResult(new BoundRelation(projection.extend(table.rows().relation()), fields), names);
     }
 
     private QueryResult bindMaterializedView(MaterializedView view) {
@@ -150,12 +184,15 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
                 view.definition().listOutputColumns().stream().map(Column::name).toList());
     }
 
-    /** A table may have gained columns since the view was created, which {@code *} must not add to it. */
+    /** In a view that cluster version 10 created, {@code *} may stand for more columns than the view has. */
     private QueryResult bindPlainView(String key) {
         PlainView view = requireNonNull(context.catalog.findPlainView(key));
         Query query = (Query) Parser.parseStatement(view.queryText()).syntax();
-        QueryResult result =
-                context.relations.bindInside(view, () -> new QueryBinder(context).bind(query, Scope.createRoot()));
+        String literalZone = view.binding().literalZone();
+        QueryResult result = context.functions.withLiteralZone(
+                literalZone == null ? context.zone : ZoneId.of(literalZone),
+                () -> context.relations.bindInside(
+                        view.binding(), () -> new QueryBinder(context).bind(query, Scope.createRoot())));
         List<String> sourceNames = Lists.transform(view.columns(), PlainView.ViewColumn::sourceName);
         List<ColumnReference> fields = result.rows().fields();
         if (!sourceNames.equals(result.names())) {

@@ -71,7 +71,9 @@ record QueryBinder(BindContext context) {
         BoundRelation rows = context.makeCopiesAgree(
                 context.withSnapshots.replaceReference(context, result.rows(), syntax), syntax.query());
         return result.withRows(
-                needsBarrier(syntax, rows) ? rows.withRelation(new Relation.Barrier(rows.relation())) : rows);
+                needsBarrier(syntax, rows)
+                        ? rows.withRelation(new Relation.Barrier(rows.relation(), /* hidesRows= */ false))
+                        : rows);
     }
 
     /**

@@ -1,13 +1,16 @@
 package dev.zaffre.sql.binder;
 
-import static java.util.stream.Collectors.joining;
-
-import dev.zaffre.plan.PlainView;
+import com.google.common.collect.Maps;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
-import dev.zaffre.sql.ast.Identifier;
+import dev.zaffre.plan.ViewBinding;
 import dev.zaffre.sql.ast.QualifiedName;
+import dev.zaffre.sql.ast.SqlExpression;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -17,19 +20,24 @@ import org.jspecify.annotations.Nullable;
 public final class RelationUses {
     private final TableResolver resolver;
     private final Map<String, String> keysByName = new HashMap<>();
+    private final Map<String, TableSchema> tablesByName = new HashMap<>();
     private final Set<String> storedTableKeys = new HashSet<>();
     private boolean hasPlainView;
 
-    /** The view whose query is being bound. */
-    private @Nullable PlainView view;
+    /** That of the view whose query is being bound. */
+    private @Nullable ViewBinding binding;
 
-    RelationUses(TableResolver resolver) {
+    RelationUses(TableResolver resolver, @Nullable ViewBinding binding) {
         this.resolver = resolver;
+        this.binding = binding;
     }
 
-    /** Returns the {@link PlainView#keysByName} of the statement's own text. */
-    public Map<String, String> getKeysByName() {
-        return keysByName;
+    /** Returns what the statement's own text denotes. */
+    public ViewBinding createBinding(@Nullable ZoneId literalZone) {
+        return new ViewBinding(
+                keysByName,
+                Maps.transformValues(tablesByName, ViewBinding::listColumns),
+                literalZone == null ? null : literalZone.getId());
     }
 
     /** Returns the stored tables on whose rows the result depends. */
@@ -44,16 +52,37 @@ public final class RelationUses {
     /** Inside a view, a name denotes what it did at the creation, whatever the session. */
     @Nullable
     TableSchema findTable(QualifiedName name) {
-        if (view == null) {
+        if (binding == null) {
             return resolver.findTable(name);
         }
-        String key = view.keysByName().get(formatName(name));
+        String key = binding.keysByName().get(name.toQuotedText());
         return key == null ? null : resolver.findByKey(key, name);
     }
 
+    /** Returns the columns that the relation {@code name} had at the creation of the enclosing view; absent if all are visible. */
+    @Nullable
+    List<Column> findBoundColumns(QualifiedName name) {
+        return binding == null ? null : binding.columnsByName().get(name.toQuotedText());
+    }
+
+    /** Returns {@code node}. If that is a {@code regclass} constant inside a view, it gets the current name of its relation. */
+    SqlExpression resolveRelationConstant(SqlExpression node) {
+        QualifiedName name = RelationConstants.findName(node);
+        TableSchema table = name == null ? null : findTable(name);
+        if (name == null || table == null) {
+            return node;
+        }
+        if (binding == null) {
+            keysByName.put(name.toQuotedText(), table.name());
+            return node;
+        }
+        return RelationConstants.replaceName((SqlExpression.TypeCast) node, RelationName.parseKey(table.name()));
+    }
+
     void addName(QualifiedName name, TableSchema table) {
-        if (view == null) {
-            keysByName.put(formatName(name), table.name());
+        if (binding == null) {
+            keysByName.put(name.toQuotedText(), table.name());
+            tablesByName.put(name.toQuotedText(), table);
         }
     }
 
@@ -63,18 +92,14 @@ public final class RelationUses {
         }
     }
 
-    QueryResult bindInside(PlainView definition, Supplier<QueryResult> binding) {
-        PlainView outer = view;
-        view = definition;
+    QueryResult bindInside(ViewBinding inner, Supplier<QueryResult> bindQuery) {
+        ViewBinding outer = binding;
+        binding = inner;
         hasPlainView = true;
         try {
-            return binding.get();
+            return bindQuery.get();
         } finally {
-            view = outer;
+            binding = outer;
         }
-    }
-
-    private static String formatName(QualifiedName name) {
-        return name.parts().stream().map(Identifier::toQuotedText).collect(joining("."));
     }
 }

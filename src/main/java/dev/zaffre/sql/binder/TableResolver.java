@@ -13,8 +13,10 @@ import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.ast.Identifier;
+import dev.zaffre.sql.ast.Position;
 import dev.zaffre.sql.ast.QualifiedName;
 import dev.zaffre.sql.function.Session;
+import dev.zaffre.sql.system.SystemRelation;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -41,16 +43,21 @@ public record TableResolver(Catalog catalog, Session session) {
         return table;
     }
 
+    /** Returns null for a name that denotes a system relation. As in PostgreSQL, a search path without {@code pg_catalog} starts with it. */
     public @Nullable TableSchema findTable(QualifiedName name) {
         if (name.getSimpleName().contains("/") || !isInDatabase(name)) {
             return null;
         }
         String qualifier = name.findQualifier();
         if (qualifier != null) {
-            return findInSchema(expandAlias(qualifier), name);
+            return isSystemRelation(name) ? null : findInSchema(expandAlias(qualifier), name);
+        }
+        List<String> path = listPathNames();
+        if (isSystemRelation(name)) {
+            path = path.subList(0, Math.max(0, path.indexOf("pg_catalog")));
         }
         TableSchema table = findInSchema(session.findTemporarySchema(), name);
-        for (Iterator<String> schemas = listPathNames().iterator(); table == null && schemas.hasNext(); ) {
+        for (Iterator<String> schemas = path.iterator(); table == null && schemas.hasNext(); ) {
             table = findInSchema(expandAlias(schemas.next()), name);
         }
         return table;
@@ -113,7 +120,15 @@ public record TableResolver(Catalog catalog, Session session) {
                             ? "No schema of the search_path '" + session.getSearchPath() + "' exists"
                             : "The schema of '" + name + "' does not exist in the database " + DATABASE_NAME);
         }
-        return new RelationName(schemaName, simpleName);
+        return requireUserName(new RelationName(schemaName, simpleName), name.position());
+    }
+
+    /** Returns {@code name}, or throws if it denotes a system relation. */
+    public static RelationName requireUserName(RelationName name, Position position) {
+        if (SystemRelation.findRelation(name.schemaName(), name.simpleName()) != null) {
+            throw createInvalidError(position, "The name " + name + " is reserved for a system relation");
+        }
+        return name;
     }
 
     public static boolean isTemporaryName(QualifiedName name) {
@@ -132,7 +147,16 @@ public record TableResolver(Catalog catalog, Session session) {
     }
 
     public static UnknownTableException createUnknownTableError(QualifiedName name) {
-        return new UnknownTableException(name.position(), "Table '" + name + "' not found");
+        return new UnknownTableException(
+                name.position(),
+                "Table '" + name + "' not found"
+                        + (isSystemRelation(name)
+                                ? "; the name denotes a system relation, which only a query can read"
+                                : ""));
+    }
+
+    private static boolean isSystemRelation(QualifiedName name) {
+        return SystemRelation.findRelation(name.findQualifier(), name.getSimpleName()) != null;
     }
 
     static void requireReadable(TableSchema table) {

@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ final class Coercions {
 
     private final Session session;
     private final Zone zone;
+    private ZoneId literalZone;
     private boolean hasReadClock;
 
     private final UnaryOperator<Expression> formatOidAlias;
@@ -40,6 +42,7 @@ final class Coercions {
         this.formatOidAlias = formatOidAlias;
         this.session = session;
         zone = Zone.of(session.zone());
+        literalZone = session.literalZone();
     }
 
     /** Unlike in PostgreSQL, any constant text converts like a literal, so that a driver's string parameter does. */
@@ -59,6 +62,16 @@ final class Coercions {
 
     ZoneId getZoneId() {
         return session.zone();
+    }
+
+    <T> T withLiteralZone(ZoneId innerZone, Supplier<T> binding) {
+        ZoneId outerZone = literalZone;
+        literalZone = innerZone;
+        try {
+            return binding.get();
+        } finally {
+            literalZone = outerZone;
+        }
     }
 
     boolean hasReadClock() {
@@ -172,9 +185,8 @@ final class Coercions {
 
     private Literal parseText(Expression value, Type type) {
         Literal text = resolve(value, type);
-        Zone textZone = type.equals(Type.TIMESTAMPTZ) && value instanceof Untyped && !isParameter(value)
-                ? Zone.of(session.literalZone())
-                : zone;
+        boolean hasInstants = (type.isArray() ? type.getElementType() : type).equals(Type.TIMESTAMPTZ);
+        Zone textZone = hasInstants && value instanceof Untyped && !isParameter(value) ? Zone.of(literalZone) : zone;
         Literal source = Types.isTemporal(type) ? replaceRelativeTime(text) : text;
         if ((source.equals(text) ? textZone : zone).convert(source, type) instanceof Literal parsed) {
             return parsed;

@@ -8,8 +8,10 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.sql.logical.Scalars;
 import java.math.BigDecimal;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -28,6 +30,11 @@ public final class FunctionBinder {
     public FunctionBinder(Session session, UnaryOperator<Expression> formatOidAlias) {
         coercions = new Coercions(session, formatOidAlias);
         operators = new Operators(coercions);
+    }
+
+    /** Runs {@code binding}, which reads the TIMESTAMPTZ literals without an offset in {@code zone}. */
+    public <T> T withLiteralZone(ZoneId zone, Supplier<T> binding) {
+        return coercions.withLiteralZone(zone, binding);
     }
 
     public static boolean isFunction(String name) {

@@ -75,8 +75,12 @@ public sealed interface Relation {
     /** The {@code columns} of {@code rows}, which are evaluated once however many nodes read this instance. It has no input. */
     record Snapshot(Relation rows, List<ColumnReference> columns) implements Relation {}
 
-    /** The rows of {@code input}. No condition that can fail moves below it, and the optimizer removes it once they are placed. */
-    record Barrier(Relation input) implements Relation {}
+    /**
+     * The rows of {@code input}. No condition that can fail moves below it, and the optimizer removes it once they are placed.
+     *
+     * @param hidesRows whether the user may not read the rows that {@code input} excludes; see {@link ViewBarriers}
+     */
+    record Barrier(Relation input, boolean hidesRows) implements Relation {}
 
     /**
      * The {@code anchorColumns} of {@code anchor}, and the {@code stepColumns} that {@code step} computes from each of these rows, repeatedly.

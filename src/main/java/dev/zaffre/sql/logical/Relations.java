@@ -112,7 +112,7 @@ public final class Relations {
     public static Relation mapInputs(Relation relation, UnaryOperator<Relation> mapper) {
         return switch (relation) {
             case Scan _, Values _, Snapshot _, Relation.Recursion _, Relation.RecursiveReference _ -> relation;
-            case Barrier barrier -> new Barrier(mapper.apply(barrier.input()));
+            case Barrier barrier -> new Barrier(mapper.apply(barrier.input()), barrier.hidesRows());
             case Filter filter -> new Filter(mapper.apply(filter.input()), filter.conjuncts());
             case Extend extend -> new Extend(mapper.apply(extend.input()), extend.assignments());
             case Aggregate aggregate ->

@@ -30,6 +30,7 @@ import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Relation.Window;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.logical.ViewBarriers;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -75,6 +76,12 @@ final class PredicatePushdown {
                 BitSet inputIds = Relations.findOutputs(random.input());
                 List<Expression> onInput = Relations.extract(remaining, conjunct -> readsOnly(conjunct, inputIds));
                 yield Relations.filter(Relations.mapInputs(random, input -> push(input, onInput)), remaining);
+            }
+            case Barrier barrier
+            when barrier.hidesRows() -> {
+                List<Expression> remaining = new ArrayList<>(conjuncts);
+                List<Expression> leakproof = Relations.extract(remaining, ViewBarriers.createLeakproofTest(barrier));
+                yield Relations.filter(Relations.mapInputs(barrier, input -> push(input, leakproof)), remaining);
             }
             case Barrier barrier ->
                 pushOnKeys(barrier, columns.listInfallible(Relations.findOutputs(barrier)), conjuncts);

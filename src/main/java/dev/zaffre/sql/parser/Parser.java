@@ -73,6 +73,11 @@ public final class Parser {
                         "revoke");
     }
 
+    /** Returns the offset after the token at {@code position}. */
+    public static int findTokenEnd(Position position) {
+        return new Lexer(position.sql(), position.offset()).readToken().endOffset();
+    }
+
     public static SqlExpression parseExpression(String sql) {
         return parseExpression(sql, List.of());
     }

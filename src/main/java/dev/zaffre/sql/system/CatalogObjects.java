@@ -21,6 +21,7 @@ import dev.zaffre.plan.access.Principal;
 import dev.zaffre.plan.access.Rights;
 import dev.zaffre.plan.access.Securable;
 import dev.zaffre.sql.binder.TableResolver;
+import dev.zaffre.sql.binder.ViewText;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.storage.postgres.PostgresType;
 import java.util.ArrayList;
@@ -221,7 +222,7 @@ final class CatalogObjects {
                     getOwner(object),
                     columns,
                     -1,
-                    plain.queryText(),
+                    ViewText.formatQuery(plain.queryText(), plain.binding(), resolver),
                     plain.keysByName().values());
         }
         MaterializedView view = resolver.catalog().findView(table.name());
@@ -236,7 +237,8 @@ final class CatalogObjects {
                         getOwner(object),
                         columns,
                         table.rowCount(),
-                        view.definition().queryText(),
+                        ViewText.formatQuery(
+                                view.definition().queryText(), view.definition().binding(), resolver),
                         view.definition().getColumnsByTable().keySet());
     }
 

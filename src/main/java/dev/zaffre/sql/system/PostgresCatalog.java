@@ -1,7 +1,6 @@
 package dev.zaffre.sql.system;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Iterables;
@@ -68,10 +67,7 @@ public final class PostgresCatalog implements SystemCatalog {
 
     @Override
     public @Nullable ConstantTable findRelation(@Nullable String schemaName, String name) {
-        // Trino has its queries and nodes in system.runtime.
-        SystemRelation relation = SystemRelation.findRelation(
-                "runtime".equals(schemaName) ? "system" : requireNonNullElse(schemaName, CatalogObjects.PG_CATALOG),
-                name);
+        SystemRelation relation = SystemRelation.findRelation(schemaName, name);
         readsSystemRelation |= relation != null;
         return relation == null
                 ? null

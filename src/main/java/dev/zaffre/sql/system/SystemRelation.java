@@ -18,13 +18,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The definition of a relation in {@code pg_catalog}, {@code information_schema} or {@code system}. */
-record SystemRelation(String schemaName, String name, List<Column> columns, List<Literal> defaultRow) {
+public record SystemRelation(String schemaName, String name, List<Column> columns, List<Literal> defaultRow) {
     private static final Map<String, SystemRelation> RELATIONS_BY_NAME = new TreeMap<>(Maps.transformEntries(
             PropertyResources.loadResource(PostgresCatalog.class, "relations.properties"),
             SystemRelation::parseDefinition));
@@ -33,8 +34,20 @@ record SystemRelation(String schemaName, String name, List<Column> columns, List
         return RELATIONS_BY_NAME.values();
     }
 
-    static @Nullable SystemRelation findRelation(String schemaName, String name) {
-        return RELATIONS_BY_NAME.get((schemaName + "." + name).toLowerCase(Locale.ROOT));
+    /** A name without a schema is in {@code pg_catalog}. */
+    public static @Nullable SystemRelation findRelation(@Nullable String schemaName, String name) {
+        // Trino has its queries and nodes in system.runtime.
+        String actualSchema = "runtime".equalsIgnoreCase(schemaName)
+                ? "system"
+                : Objects.requireNonNullElse(schemaName, CatalogObjects.PG_CATALOG);
+        return RELATIONS_BY_NAME.get((actualSchema + "." + name).toLowerCase(Locale.ROOT));
+    }
+
+    /** Returns whether no user may create a schema with {@code name}. */
+    public static boolean isReservedSchema(String name) {
+        String lowerCaseName = name.toLowerCase(Locale.ROOT);
+        return lowerCaseName.startsWith("pg_")
+                || Set.of("information_schema", "system").contains(lowerCaseName);
     }
 
     /** Each of {@code rows} has the values of {@code columnNames}, which spaces separate. Other columns have their default. */

@@ -146,7 +146,8 @@ public final class ViewAnalyzer {
                 result.conjuncts().stream().map(this::toGroupPositions).toList(),
                 IntStream.range(0, names.size())
                         .mapToObj(index -> new NamedValue(names.get(index), toGroupPositions(outputs.get(index))))
-                        .toList());
+                        .toList(),
+                null);
     }
 
     private static String describeConstruct(Relation node) {

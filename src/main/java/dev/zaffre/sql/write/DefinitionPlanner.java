@@ -10,6 +10,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.plan.PlainView;
 import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.ViewBinding;
 import dev.zaffre.sql.QueryPlanner;
 import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.ast.Identifier;
@@ -21,6 +22,7 @@ import dev.zaffre.sql.ast.WriteStatement.ObjectKind;
 import dev.zaffre.sql.binder.BoundQuery;
 import dev.zaffre.sql.binder.TableResolver;
 import dev.zaffre.sql.binder.UnknownTableException;
+import dev.zaffre.sql.system.SystemRelation;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -33,7 +35,7 @@ import java.util.Set;
 record DefinitionPlanner(TableResolver resolver) {
     WritePlan planSchemaCreation(WriteStatement.CreateSchema create) {
         String name = TableResolver.requireValidName(create.name());
-        if (name.toLowerCase(Locale.ROOT).startsWith("pg_") || name.equalsIgnoreCase("information_schema")) {
+        if (SystemRelation.isReservedSchema(name)) {
             throw createInvalidError(create.name().position(), "The schema name '" + name + "' is reserved");
         }
         return new WritePlan.SchemaCreation(name, create.ifNotExists());
@@ -45,10 +47,11 @@ record DefinitionPlanner(TableResolver resolver) {
             throw createUnsupportedError(create.query().position(), "A view cannot have a parameter");
         }
         BoundQuery bound = planner.bindQuery(create.query(), statement);
-        Map<String, String> keysByName = Map.copyOf(bound.relations().getKeysByName());
+        ViewBinding binding =
+                bound.relations().createBinding(statement.session().literalZone());
         RelationName name = resolver.resolveNewName(create.name(), create.isTemporary());
         if (!name.isTemporary()
-                && keysByName.values().stream()
+                && binding.keysByName().values().stream()
                         .anyMatch(key -> RelationName.parseKey(key).isTemporary())) {
             throw createInvalidError(
                     create.name().position(),
@@ -71,7 +74,7 @@ record DefinitionPlanner(TableResolver resolver) {
         return new WritePlan.PlainViewCreation(
                 key,
                 create.orReplace(),
-                new PlainView(statement.session().user(), create.queryText(), columns, keysByName));
+                new PlainView(statement.session().user(), create.queryText(), columns, binding));
     }
 
     WritePlan planRenaming(WriteStatement.AlterTable alter, Identifier newName) {
@@ -81,10 +84,10 @@ record DefinitionPlanner(TableResolver resolver) {
         }
         String key =
                 requireStored(resolver.resolveTable(alter.name()), alter.name()).name();
+        RelationName name =
+                new RelationName(RelationName.parseKey(key).schemaName(), TableResolver.requireValidName(newName));
         return new WritePlan.Renaming(
-                key,
-                new RelationName(RelationName.parseKey(key).schemaName(), TableResolver.requireValidName(newName))
-                        .getKey());
+                key, TableResolver.requireUserName(name, newName.position()).getKey());
     }
 
     WritePlan planRemoval(WriteStatement.Drop drop) {

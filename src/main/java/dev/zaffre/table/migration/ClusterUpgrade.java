@@ -3,6 +3,7 @@ package dev.zaffre.table.migration;
 import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.transaction.CatalogChange;
 import dev.zaffre.table.transaction.CatalogState;
 import dev.zaffre.table.transaction.CatalogUpdate;
@@ -22,7 +23,7 @@ public final class ClusterUpgrade {
     public static final RequestType<Request, Result> FINALIZE_CLUSTER =
             new RequestType<>("storage.finalize_cluster", Request.class, Result.class);
 
-    private static final String ENTRY_NAME = "version";
+    static final String ENTRY_NAME = "version";
     private static final int MAX_LISTED_NODE_COUNT = 20;
 
     /** The only entry of {@link EntryKind#CLUSTER}. Every release must read it, so it may not change. */
@@ -71,10 +72,14 @@ public final class ClusterUpgrade {
             throws IOException {
         while (true) {
             try (CatalogChange change = beginChange.get()) {
-                CatalogState state = change.readLatestTables().getState();
+                TableSet tables = change.readLatestTables();
+                CatalogState state = tables.getState();
                 Result result = new Result(readVersion(state), checkNodes(request.version(), transport, state));
                 CatalogUpdate update = new CatalogUpdate(state);
                 update.putEntry(EntryKind.CLUSTER, ENTRY_NAME, new VersionEntry(request.version()));
+                if (request.version() >= ClusterVersions.SECOND) {
+                    ViewMigration.bindColumns(tables, update);
+                }
                 if (request.isDryRun()
                         || result.previousVersion() >= request.version()
                         || change.commitUpdate(update)) {

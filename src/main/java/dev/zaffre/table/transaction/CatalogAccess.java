@@ -2,12 +2,14 @@ package dev.zaffre.table.transaction;
 
 import com.google.common.collect.Maps;
 import dev.zaffre.plan.PlainView;
+import dev.zaffre.plan.ViewDefinition;
 import dev.zaffre.plan.access.AccessRules;
 import dev.zaffre.plan.access.Grant;
 import dev.zaffre.plan.access.Principal;
 import dev.zaffre.plan.access.Privilege;
 import dev.zaffre.plan.access.Securable;
 import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.table.view.ViewCoverage;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +41,12 @@ public record CatalogAccess(TableSet tables, Map<String, Boolean> isAdministrato
     public @Nullable String findOwner(Securable object) {
         String name = findCreator(object);
         return ANONYMOUS_NAME.equals(name) ? null : name;
+    }
+
+    @Override
+    public @Nullable ViewDefinition findMaterializedView(Securable object) {
+        ViewCoverage view = object.kind() == Securable.Kind.RELATION ? tables.findView(object.name()) : null;
+        return view == null ? null : view.getDefinition();
     }
 
     @Override

@@ -10,8 +10,10 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlainView;
 import dev.zaffre.plan.RelationName;
+import dev.zaffre.plan.ViewBinding;
 import dev.zaffre.plan.access.Securable;
 import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.table.migration.ViewMigration;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Collections;
@@ -130,9 +132,16 @@ public record Definitions(CatalogUpdate update) {
         update.putEntry(
                 EntryKind.VIEW,
                 key,
-                previous == null
-                        ? view
-                        : new PlainView(previous.owner(), view.queryText(), view.columns(), view.keysByName()));
+                new PlainView(
+                        previous == null ? view.owner() : previous.owner(),
+                        view.queryText(),
+                        view.columns(),
+                        ViewMigration.canStoreBinding(update) ? view.binding() : new ViewBinding(view.keysByName())));
+    }
+
+    /** Makes the update conflict with the creation, the replacement and the rename of any plain view or its sources. */
+    public void requireSameViews() {
+        update.requireUnchanged(EntryKind.REVISION, VIEW_GRAPH);
     }
 
     /** Drops tables and views of both kinds. Without {@code isCascade}, it throws if another view reads one of them. */
@@ -152,7 +161,7 @@ public record Definitions(CatalogUpdate update) {
                 AccessEntries.removeGrants(update, Securable.ofRelation(key));
             }
         }
-        update.requireUnchanged(EntryKind.REVISION, VIEW_GRAPH);
+        requireSameViews();
         droppedKeys.stream()
                 .filter(key -> state.findEntry(EntryKind.TABLE, key) != null)
                 .sorted(Comparator.comparing(key -> !state.isView(key)))
@@ -192,7 +201,7 @@ public record Definitions(CatalogUpdate update) {
 
     /** Throws if any view reads the table {@code key}, because a view names its columns by the text of its query. */
     public void requireRenamableColumns(String key) {
-        update.requireUnchanged(EntryKind.REVISION, VIEW_GRAPH);
+        requireSameViews();
         List<String> viewNames = collectDependents(List.of(key)).stream()
                 .skip(1)
                 .map(RelationName::formatKey)
@@ -207,7 +216,7 @@ public record Definitions(CatalogUpdate update) {
 
     /** Throws if a view that is not materialized reads the table, which the update is about to drop. */
     void requireNoDependentViews(String key) {
-        update.requireUnchanged(EntryKind.REVISION, VIEW_GRAPH);
+        requireSameViews();
         List<String> dependents = update.getBase().getEntries(EntryKind.VIEW).entrySet().stream()
                 .filter(view ->
                         view.getValue().readsRelation(key) && !update.writesEntry(EntryKind.VIEW, view.getKey()))

@@ -4,11 +4,12 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.ViewDefinition;
 import dev.zaffre.table.metadata.TableSnapshot;
+import java.util.List;
 
 /** Plans the maintenance of materialized views against {@code tables}. The result of a plan has the stored columns. Thread-safe. */
 public interface MaintenancePlanner {
-    /** Returns the definition for the column types of {@code tables}, or throws if its query is no longer valid. */
-    ViewDefinition rebindView(TableSnapshot tables, ViewDefinition definition);
+    /** Returns the definition for the column types of {@code tables}, or throws if its query is no longer valid. {@code earlierTables} precede that change. */
+    ViewDefinition rebindView(TableSnapshot tables, ViewDefinition definition, List<TableSchema> earlierTables);
 
     /** Aggregates the rows of {@code factScope}. */
     QueryPlan planStates(TableSnapshot tables, ViewDefinition definition, TableSchema factScope);

@@ -5,6 +5,7 @@ import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.table.migration.ViewMigration;
 import dev.zaffre.table.transaction.CatalogState;
 import dev.zaffre.table.transaction.CatalogUpdate;
 import dev.zaffre.table.transaction.Definitions;
@@ -25,7 +26,6 @@ public final class ViewCreator implements Operation {
     private final String owner;
     private final Function<TableSet, Authorizer> createAuthorizer;
     private final StateWriter writer;
-    private final StoredView view;
     private final long viewId = ThreadLocalRandom.current().nextLong();
     private @Nullable Manifest states;
 
@@ -42,7 +42,6 @@ public final class ViewCreator implements Operation {
         this.creation = creation;
         this.owner = owner;
         this.writer = writer;
-        view = StoredView.createEmpty(creation.definition(), creation.propertyValues());
     }
 
     /** Returns the number of the view's stored rows in {@code tables}; 0 if it existed already. */
@@ -63,6 +62,11 @@ public final class ViewCreator implements Operation {
             sources.requireSame(base.getState(), update);
             // The commit reads the latest rows, and its errors can quote them.
             createAuthorizer.apply(base).requireColumns(creation.definition());
+            StoredView view = StoredView.createEmpty(
+                    ViewMigration.canStoreBinding(update)
+                            ? creation.definition()
+                            : creation.definition().withBinding(null),
+                    creation.propertyValues());
             if (states == null) {
                 states = ViewLayout.createTable(name, view, TableProperties.NONE.withOwner(owner), base, writer);
             }

@@ -1,6 +1,7 @@
 package dev.zaffre.table.view;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -141,10 +142,17 @@ final class ViewReviser {
     /** An append may widen a column, which must not fail. Only a replacement can remove one. */
     private @Nullable ViewDefinition rebindView(Attempt attempt, ViewCoverage view) {
         try {
-            return planner.rebindView(attempt.after, view.getDefinition());
+            ViewCoverage earlier = requireNonNullElse(attempt.before.getTables().findView(viewName), view);
+            return planner.rebindView(
+                    attempt.after,
+                    view.getDefinition(),
+                    view.getDefinition().getColumnsByTable().keySet().stream()
+                            .map(name -> earlier.getTable(name).getManifest().schema())
+                            .toList());
         } catch (ZaffreException e) {
             for (String tableName : view.getDefinition().getColumnsByTable().keySet()) {
-                if (getEntryId(attempt.before, tableName) != getEntryId(attempt.after, tableName)) {
+                if (cause != Cause.CREATION
+                        && getEntryId(attempt.before, tableName) != getEntryId(attempt.after, tableName)) {
                     throw new ZaffreException(
                             ErrorCode.UNSUPPORTED,
                             "Cannot replace table %s, because the materialized view %s is not valid for its new columns: %s. Drop the view first; no table was changed"

@@ -34,7 +34,7 @@ public final class SqlSessions {
     }
 
     /** Returns the rows, with a space between their values. */
-    static List<String> fetchRows(Connection connection, String sql) throws SQLException {
+    public static List<String> fetchRows(Connection connection, String sql) throws SQLException {
         List<String> rows = new ArrayList<>();
         try (Statement statement = connection.createStatement();
                 ResultSet result = statement.executeQuery(sql)) {

@@ -40,7 +40,8 @@ final class MemoryCatalog {
             List.of(),
             List.of(KEY.value()),
             List.of(),
-            List.of(KEY));
+            List.of(KEY),
+            null);
 
     private final Map<String, byte[]> blobs = new HashMap<>();
     private TableSet tables = new TablePins().getCurrent();
@@ -125,7 +126,7 @@ final class MemoryCatalog {
         return lastCommitByteCount;
     }
 
-    private void commitUpdate(CatalogUpdate update) throws IOException {
+    void commitUpdate(CatalogUpdate update) throws IOException {
         blobs.putAll(update.getNewBlobs());
         lastCommitByteCount = update.getNewBlobs().values().stream()
                 .mapToLong(blob -> blob.length)

@@ -1,0 +1,105 @@
+package dev.zaffre.sql.logical;
+
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Call;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.Relation.Barrier;
+import dev.zaffre.sql.logical.Relation.Extend;
+import dev.zaffre.sql.logical.Relation.Filter;
+import dev.zaffre.sql.logical.Relation.Join;
+import dev.zaffre.sql.logical.Relation.Scan;
+import dev.zaffre.sql.logical.Relation.Union;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Keeps the rows that a view excludes from the conditions of a reader who may not read its tables. An error would quote such a row, or
+ * prove that it exists. Only a <i>leakproof</i> condition, which fails for no input, is evaluated before the view's own.
+ */
+public final class ViewBarriers {
+    /** {@link Scalars#canFail} also accepts functions that fail only for extreme values, which a reader can supply with CASE. */
+    private static final Set<ScalarFunction> LEAKPROOF_FUNCTIONS = Set.copyOf(Relations.concatenate(
+            EnumSet.range(ScalarFunction.AND, ScalarFunction.LEAST),
+            List.of(ScalarFunction.LIKE, ScalarFunction.STARTS_WITH, ScalarFunction.ENDS_WITH)));
+
+    private ViewBarriers() {}
+
+    /** Returns the rows of {@code view} behind a barrier. A lookup table needs its reader's keys, and applies its filters in order. */
+    public static Relation addBarrier(Relation view) {
+        Decomposition parts = Decomposition.of(view);
+        return parts.base() instanceof Scan scan && (parts.conjuncts().isEmpty() || scan.findLookupKey() != null)
+                ? view
+                : new Barrier(view, /* hidesRows= */ true);
+    }
+
+    /** Removes each barrier of a view outside which all conditions are leakproof, because it would only prevent rewrites. */
+    public static Relation removeNeedlessBarriers(Relation root) {
+        return Relations.containsNode(root, node -> node instanceof Barrier barrier && barrier.hidesRows())
+                ? removeBarriers(root, root, createLeakproofTest(root))
+                : root;
+    }
+
+    /** Returns whether a condition is leakproof, even with the definitions of the columns of {@code relation} in their place. */
+    public static Predicate<Expression> createLeakproofTest(Relation relation) {
+        BitSet leakingIds = new BitSet();
+        collectLeakingColumns(relation, leakingIds);
+        return condition -> isLeakproof(condition, leakingIds);
+    }
+
+    private static Relation removeBarriers(Relation node, Relation root, Predicate<Expression> isLeakproof) {
+        return node instanceof Barrier barrier
+                        && barrier.hidesRows()
+                        && hasOnlyLeakproofConditions(root, barrier, isLeakproof)
+                ? removeBarriers(barrier.input(), root, isLeakproof)
+                : Relations.mapInputs(node, input -> removeBarriers(input, root, isLeakproof));
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Comparing whole subtrees would take quadratic time.
+    private static boolean hasOnlyLeakproofConditions(
+            Relation node, Barrier skipped, Predicate<Expression> isLeakproof) {
+        return node == skipped
+                || ((!(node instanceof Filter || node instanceof Join)
+                                || Relations.listExpressions(node).stream().allMatch(isLeakproof))
+                        && Relations.listInputs(node).stream()
+                                .allMatch(input -> hasOnlyLeakproofConditions(input, skipped, isLeakproof)));
+    }
+
+    private static void collectLeakingColumns(Relation node, BitSet ids) {
+        Relations.listInputs(node).forEach(input -> collectLeakingColumns(input, ids));
+        if (node instanceof Extend extend) {
+            extend.assignments().forEach((column, value) -> {
+                if (!isLeakproof(value, ids)) {
+                    ids.set(column.index());
+                }
+            });
+        } else if (node instanceof Union union) {
+            for (List<ColumnReference> sources : union.inputColumns()) {
+                for (int index = 0; index < sources.size(); index++) {
+                    if (ids.get(sources.get(index).index())) {
+                        ids.set(union.columns().get(index).index());
+                    }
+                }
+            }
+        }
+    }
+
+    private static boolean isLeakproof(Expression value, BitSet leakingIds) {
+        return hasOnlyLeakproofCalls(value)
+                && !Scalars.canFail(value)
+                && !Scalars.readsCharacters(value)
+                && !Scalars.reads(value, leakingIds);
+    }
+
+    /** {@link Scalars#canFail} decides exactly for the arithmetic and the casts of exact numbers. */
+    private static boolean hasOnlyLeakproofCalls(Expression value) {
+        return !(value instanceof Call call)
+                || ((LEAKPROOF_FUNCTIONS.contains(call.function())
+                                || call.arguments().stream()
+                                        .allMatch(argument -> argument.type().isExactNumeric()))
+                        && call.arguments().stream().allMatch(ViewBarriers::hasOnlyLeakproofCalls));
+    }
+}

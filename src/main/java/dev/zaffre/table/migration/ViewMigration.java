@@ -1,0 +1,65 @@
+package dev.zaffre.table.migration;
+
+import dev.zaffre.columnar.Column;
+import dev.zaffre.common.ClusterVersions;
+import dev.zaffre.plan.PlainView;
+import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.ViewBinding;
+import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.table.transaction.CatalogUpdate;
+import dev.zaffre.table.transaction.Definitions;
+import dev.zaffre.table.transaction.EntryKind;
+import dev.zaffre.table.view.ViewCoverage;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Cluster version 10 stores no columns in a {@link ViewBinding}. A plain view gets them when it enters a later version. */
+public final class ViewMigration {
+    private ViewMigration() {}
+
+    /** Returns whether {@code update} may store a whole binding. If not, it conflicts with the migration that would miss its view. */
+    public static boolean canStoreBinding(CatalogUpdate update) {
+        boolean canStore = ClusterUpgrade.readVersion(update.getBase()) >= ClusterVersions.SECOND;
+        if (!canStore) {
+            update.requireUnchanged(EntryKind.CLUSTER, ClusterUpgrade.ENTRY_NAME);
+        }
+        return canStore;
+    }
+
+    /** Makes {@code update} bind each plain view of {@code tables} that has no columns in its binding to the current ones. */
+    public static void bindColumns(TableSet tables, CatalogUpdate update) {
+        new Definitions(update).requireSameViews();
+        tables.getState().getEntries(EntryKind.VIEW).forEach((key, view) -> {
+            Map<String, List<Column>> columnsByName = new HashMap<>();
+            if (view.binding().columnsByName().isEmpty()) {
+                view.keysByName()
+                        .forEach((name, sourceKey) ->
+                                findColumns(tables, sourceKey).ifPresent(columns -> columnsByName.put(name, columns)));
+            }
+            if (!columnsByName.isEmpty()) {
+                update.putEntry(
+                        EntryKind.VIEW,
+                        key,
+                        view.withBinding(new ViewBinding(
+                                view.keysByName(), columnsByName, view.binding().literalZone())));
+            }
+        });
+    }
+
+    /** The catalog does not have the columns of a lookup table or of an unreadable one. */
+    private static Optional<List<Column>> findColumns(TableSet tables, String key) {
+        ViewCoverage materialized = tables.findView(key);
+        if (materialized != null) {
+            return Optional.of(materialized.getDefinition().listOutputColumns());
+        }
+        PlainView plain = tables.getState().findEntry(EntryKind.VIEW, key);
+        Optional<TableSchema> schema = plain != null
+                ? Optional.of(plain.createSchema(key))
+                : tables.findTable(key)
+                        .filter(table -> table.getView() == null)
+                        .map(table -> table.getManifest().schema());
+        return schema.filter(table -> table.failure() == null).map(ViewBinding::listColumns);
+    }
+}

@@ -1,0 +1,233 @@
+package dev.zaffre.coordinator.access;
+
+import static dev.zaffre.coordinator.write.SqlSessions.assertFailure;
+import static dev.zaffre.coordinator.write.SqlSessions.execute;
+import static dev.zaffre.coordinator.write.SqlSessions.fetchRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.testing.DuckDb;
+import dev.zaffre.testing.TestCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the users ann and bob learn through views and system relations. */
+@Tag("slow")
+final class ViewAccessTest {
+    private static final String DENIED = "42501";
+
+    /** Each fails for the account with the id 2, and has a row for the one with the id 1. */
+    private static final List<String> FAILING_QUERIES = List.of(
+            "SELECT id FROM %s WHERE code::int > 0",
+            "SELECT id FROM %s WHERE 10 / (id - 2) < 0",
+            "SELECT id FROM %s WHERE id = 1 OR code::int > 0",
+            "SELECT id FROM (SELECT id, code::int AS number FROM %s) n WHERE number > 0",
+            "SELECT id FROM (SELECT id, code::int AS number FROM %s UNION ALL SELECT 5, 0) n WHERE number > 0",
+            "SELECT min(id) FROM %s GROUP BY code::int HAVING code::int > 0",
+            "SELECT id FROM %s JOIN numbers ON n = code::int",
+            "SELECT id FROM numbers JOIN %s ON n = id AND n < code::int",
+            "SELECT id FROM numbers LEFT JOIN %s ON n = code::int WHERE n = 7",
+            "SELECT n - 6 FROM numbers WHERE n IN (SELECT code::int FROM %s)",
+            "SELECT n FROM numbers WHERE EXISTS (SELECT 1 FROM %s WHERE id = n AND code::int > n)",
+            "SELECT id FROM %s WHERE (SELECT n FROM numbers WHERE n BETWEEN 1 AND id) = 1",
+            "SELECT id FROM %s WHERE CASE WHEN id = 2 THEN DATE '5000000-01-01' ELSE DATE '2026-01-01' END::timestamp > '2020-01-01'");
+
+    @AutoClose
+    private static TestCluster cluster;
+
+    @AutoClose
+    private final Connection root = connect("root");
+
+    @AutoClose
+    private final Connection ann = connect("ann");
+
+    @AutoClose
+    private final Connection bob = connect("bob");
+
+    ViewAccessTest() throws SQLException {}
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws IOException, SQLException {
+        Path users = Files.write(
+                directory.resolve("users"),
+                Stream.of("root admin", "ann user", "bob user")
+                        .map(user -> user + " " + getToken(user.substring(0, user.indexOf(' '))))
+                        .toList());
+        DuckDb.writeParquet(
+                directory.resolve("data/profile/0.parquet"),
+                "SELECT * FROM (VALUES (1, '7', true), (2, 'secret', false)) v(id, code, is_public)");
+        cluster = TestCluster.start(
+                directory.resolve("data"),
+                directory.resolve("state"),
+                1,
+                List.of("profile:id"),
+                Map.of("access.users_file", users.toString()));
+        try (Connection session = connect("root")) {
+            execute(session, """
+                    GRANT CREATE ON SCHEMA public TO ann, bob;
+                    GRANT CREATE ON DATABASE zaffre TO ann;
+                    REVOKE SELECT ON profile FROM PUBLIC;
+                    CREATE TABLE accounts AS SELECT * FROM (VALUES (1, '7', 'open'), (2, 'secret', 'closed')) v (id, code, team);
+                    CREATE TABLE teams AS SELECT 'open' AS team UNION ALL SELECT 'other ' || g FROM generate_series(1, 500) g;
+                    CREATE TABLE numbers AS SELECT * FROM (VALUES (1), (2), (7)) v (n);
+                    GRANT SELECT ON numbers TO PUBLIC""");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "VIEW visible AS SELECT id, code FROM accounts WHERE upper(team) = 'OPEN'",
+                "VIEW visible AS SELECT id, code FROM accounts JOIN teams USING (team)",
+                "VIEW visible AS SELECT id, code FROM accounts WHERE team IN (SELECT team FROM teams)",
+                "VIEW visible AS SELECT id, code::int::text AS code FROM accounts JOIN teams USING (team)",
+                "VIEW visible AS SELECT id, code::int::text AS code FROM accounts JOIN teams USING (team) UNION ALL SELECT id, code FROM accounts WHERE id > 9",
+                "VIEW visible AS SELECT id, code FROM accounts JOIN teams USING (team) GROUP BY 1, 2",
+                "MATERIALIZED VIEW visible AS SELECT id, code FROM accounts GROUP BY 1, 2 HAVING min(team) = 'open'"
+            })
+    void aConditionThatCanFailSeesOnlyTheRowsOfTheView(String definition) throws SQLException {
+        execute(root, "CREATE " + definition + "; GRANT SELECT ON visible TO bob");
+        execute(bob, "CREATE VIEW own AS TABLE visible");
+        try {
+            for (String view : List.of("visible", "own")) {
+                assertThat(fetchRows(bob, "SELECT id FROM " + view + " WHERE code = '7'"))
+                        .containsExactly("1");
+                for (String query : FAILING_QUERIES) {
+                    assertThat(fetchRows(bob, query.formatted(view))).as(query).containsExactly("1");
+                }
+            }
+        } finally {
+            execute(root, "DROP " + definition.substring(0, definition.indexOf(" AS ")) + " CASCADE");
+        }
+    }
+
+    @Test
+    void aViewOfALookupTableTakesItsReadersKeys() throws SQLException {
+        execute(
+                root,
+                "CREATE VIEW profiles AS SELECT id, code FROM profile WHERE is_public; GRANT SELECT ON profiles TO bob");
+
+        assertThat(fetchRows(bob, "SELECT id FROM numbers JOIN profiles ON id = n WHERE code::int > 0"))
+                .containsExactly("1");
+        assertThat(fetchRows(bob, "SELECT id FROM numbers JOIN profiles ON id = n AND code::int > n"))
+                .containsExactly("1");
+    }
+
+    @Test
+    void aQueryWithLeakproofConditionsKeepsItsPlan() throws SQLException {
+        execute(root, """
+                CREATE VIEW members AS SELECT id, team FROM accounts JOIN teams USING (team);
+                CREATE MATERIALIZED VIEW member_counts AS SELECT id, team, count(*) FROM accounts JOIN teams USING (team) GROUP BY 1, 2;
+                GRANT SELECT ON members TO bob""");
+        String sql =
+                "EXPLAIN SELECT id + 1, count(*) FROM members WHERE team IN ('open', 'other') AND id < 5 GROUP BY 1";
+        try {
+            assertThat(fetchRows(bob, sql)).asString().contains("Scan member_counts[");
+        } finally {
+            execute(root, "DROP MATERIALIZED VIEW member_counts");
+        }
+    }
+
+    @Test
+    void aCommitDoesNotBindAMaterializedViewToAHiddenColumn() throws SQLException {
+        execute(root, "CREATE TABLE people AS SELECT 1 AS id, 'secret' AS ssn; GRANT SELECT (id) ON people TO bob");
+        execute(bob, "CREATE TABLE keys (key int, a text, b text)");
+        execute(bob, """
+                BEGIN;
+                CREATE MATERIALIZED VIEW probe AS
+                    SELECT c::int, count(*) FROM (keys JOIN people ON key = id) j (a, b, c) GROUP BY 1""");
+        try (Connection second = connect("bob")) {
+            execute(second, "DROP TABLE keys; CREATE TABLE keys AS SELECT 1 AS key");
+        }
+
+        assertFailure("40001", bob, "COMMIT");
+    }
+
+    @Test
+    void aCommitDoesNotBuildAMaterializedViewAfterARevocation() throws SQLException {
+        execute(root, "CREATE TABLE notes (note text); GRANT SELECT ON notes TO bob");
+        execute(bob, "BEGIN; CREATE MATERIALIZED VIEW note_total AS SELECT sum(note::int) FROM notes");
+        execute(root, "REVOKE SELECT ON notes FROM bob; INSERT INTO notes VALUES ('secret')");
+
+        assertFailure(DENIED, bob, "COMMIT");
+    }
+
+    @Test
+    void listingsHideTheSizeOfAMaterializedViewWhoseOwnerLostItsTable() throws SQLException {
+        execute(
+                root,
+                "CREATE TABLE wages AS SELECT g AS amount FROM generate_series(1, 4321) g; GRANT SELECT ON wages TO bob");
+        execute(bob, "CREATE MATERIALIZED VIEW amounts AS SELECT amount FROM wages GROUP BY 1");
+        List<String> listings = List.of(
+                "SHOW TABLES",
+                "SELECT row_count FROM system.tables",
+                "SELECT reltuples FROM pg_class",
+                "SELECT n_live_tup FROM pg_stat_user_tables");
+
+        execute(root, "REVOKE SELECT ON wages FROM bob");
+
+        for (String sql : listings) {
+            assertThat(fetchRows(bob, sql)).as(sql).asString().doesNotContain("4321");
+        }
+        assertThat(fetchRows(bob, "SELECT pg_relation_size('amounts')")).containsExactly("0");
+        execute(root, "GRANT SELECT (amount) ON wages TO bob");
+        assertThat(fetchRows(bob, "SELECT reltuples::int FROM pg_class WHERE relname = 'amounts'"))
+                .containsExactly("4321");
+    }
+
+    @Test
+    void theOwnerOfAViewIsCheckedBelowAnAdministratorsView() throws SQLException {
+        execute(root, "CREATE TABLE salaries AS SELECT 100 AS amount; GRANT SELECT ON salaries TO ann");
+        execute(ann, "CREATE VIEW inner_view AS TABLE salaries");
+        execute(root, "CREATE VIEW outer_view AS TABLE inner_view; GRANT SELECT ON outer_view TO ann");
+        assertThat(fetchRows(ann, "TABLE outer_view")).containsExactly("100");
+
+        execute(root, "REVOKE SELECT ON salaries FROM ann");
+
+        assertFailure(DENIED, ann, "TABLE outer_view");
+    }
+
+    @Test
+    void noUserReplacesASystemRelation() throws SQLException {
+        execute(ann, """
+                CREATE TABLE pg_roles AS SELECT 'forged' AS rolname;
+                CREATE SCHEMA runtime;
+                CREATE TABLE runtime.jobs (id int)""");
+        for (String sql : List.of(
+                "CREATE SCHEMA \"System\"",
+                "CREATE TABLE runtime.queries (id int)",
+                "ALTER TABLE runtime.jobs RENAME TO nodes")) {
+            assertThatThrownBy(() -> execute(ann, sql)).hasMessageContaining("is reserved");
+        }
+
+        assertThat(fetchRows(root, "SELECT rolname FROM pg_roles")).contains("ann", "bob");
+        assertThatThrownBy(() -> execute(ann, "DELETE FROM pg_roles")).hasMessageContaining("system relation");
+        assertThat(fetchRows(ann, "TABLE public.pg_roles")).containsExactly("forged");
+        execute(ann, "SET search_path = public, pg_catalog");
+        assertThat(fetchRows(ann, "TABLE pg_roles")).containsExactly("forged");
+    }
+
+    private static Connection connect(String user) throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:postgresql://" + URI.create(cluster.getUrl()).getAuthority() + "/zaffre", user, getToken(user));
+    }
+
+    private static String getToken(String user) {
+        return "the-secret-token-of-" + user;
+    }
+}
