@@ -88,6 +88,27 @@ class ViewEdgeCaseTest {
         assertAnswer("SELECT name, count(*) FROM emptied, regions WHERE n > 1 GROUP BY name");
     }
 
+    @Test
+    void uncoveredRowsAreJoinedWithEverySourceThatAConditionReads() throws IOException, SQLException {
+        execute("CREATE TABLE sale AS SELECT i % 10 AS store_id, i % 7 AS quantity FROM generate_series(1, 300) g(i)");
+        execute("CREATE TABLE store AS SELECT i AS store_id, i % 3 AS region FROM generate_series(0, 8) g(i)");
+        execute("CREATE TABLE manager AS SELECT i AS store_id, i % 2 AS team FROM generate_series(0, 5) g(i)");
+        createView("team_counts", """
+                SELECT team, count(*) AS row_count FROM sale s LEFT JOIN manager m ON m.store_id = s.store_id
+                JOIN store t ON t.store_id = s.store_id GROUP BY 1""");
+        createView("quantity_counts", """
+                SELECT quantity, count(*) AS row_count FROM sale s LEFT JOIN manager m ON m.store_id = s.store_id
+                WHERE quantity > 2 OR team = 1 GROUP BY 1""");
+        execute("INSERT INTO sale VALUES (1, 4), (2, 1), (7, 3)");
+
+        assertAnswer("""
+                SELECT team, count(*) FROM sale s JOIN store t ON t.store_id = s.store_id
+                LEFT JOIN manager m ON m.store_id = t.store_id GROUP BY 1""");
+        assertAnswer("""
+                SELECT count(*) FROM sale s JOIN store t ON t.store_id = s.quantity
+                WHERE (t.store_id = 3 AND region = 0) OR (t.store_id = 4 AND region = 1)""");
+    }
+
     private static void createView(String name, String query) throws IOException, SQLException {
         tables.execute("CREATE MATERIALIZED VIEW " + name + " AS " + query, "CREATE VIEW " + name + " AS " + query);
     }
@@ -99,7 +120,7 @@ class ViewEdgeCaseTest {
     private static void assertAnswer(String sql) throws IOException, SQLException {
         assertThat(QueryRows.fetchAll(tables.client, "EXPLAIN " + sql))
                 .asString()
-                .containsPattern("Scan (large_sums|quotients|share_groups|total)\\[");
+                .containsPattern("Scan (large_sums|quotients|share_groups|total|team_counts|quantity_counts)\\[");
         assertThat(tables.oracle.runQuery(sql).findDifference(QueryResult.fetch(tables.client, sql), _ -> false))
                 .as(sql)
                 .isEmpty();

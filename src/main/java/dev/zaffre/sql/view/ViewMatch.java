@@ -335,19 +335,31 @@ final class ViewMatch {
         return uniqueKeys.catalog().hasCandidateRows(scan.toPlanNode(List.of())) ? scan : null;
     }
 
-    /** Returns the query's own join of the view's sources, with {@code factRows} for the fact table. */
+    /** Returns the view's join, with {@code factRows} for the fact table and the conjuncts of the query. */
     private Relation joinBaseTables(TableSchema factRows) {
-        List<QueryBlock.Operand> operands =
-                mapping.operands().stream().flatMap(Optional::stream).collect(Collectors.toCollection(ArrayList::new));
-        operands.set(
-                0,
-                QueryBlock.Operand.createInner(
-                        new Scan(factRows, mapping.getScan(0).columns(), List.of())));
         // The query may imply a conjunct of the view only through a table that is joined later.
         List<Expression> premises = EqualColumns.NONE.normalizeAll(baseConjuncts);
         List<Expression> missing = viewConjuncts.stream()
                 .filter(conjunct -> !Implications.isImplied(EqualColumns.NONE.normalize(conjunct), premises))
                 .toList();
+        BitSet readIds = Relations.findIds(missing);
+        List<Source> sources = mapping.getDefinition().sources();
+        List<QueryBlock.Operand> operands = new ArrayList<>();
+        for (int index = sources.size() - 1; index > 0; index--) {
+            Scan scan = mapping.getScan(index);
+            QueryBlock.Operand operand = mapping.operands().get(index).orElse(null);
+            if (operand != null && operand.kind() == JoinKind.INNER) {
+                operands.addFirst(operand);
+            } else if (operand != null || Relations.findOutputs(scan).intersects(readIds)) {
+                // Unlike the query's conditions, those of the view read only earlier sources.
+                List<Expression> conditions =
+                        mapping.instantiateAll(sources.get(index).conditions());
+                readIds.or(Relations.findIds(conditions));
+                operands.addFirst(QueryBlock.Operand.createOuter(scan, conditions));
+            }
+        }
+        operands.addFirst(QueryBlock.Operand.createInner(
+                new Scan(factRows, mapping.getScan(0).columns(), List.of())));
         return QueryBlock.join(operands, concatenate(baseConjuncts, missing));
     }
 
