@@ -11,6 +11,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlainView;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.ViewBinding;
 import dev.zaffre.storage.file.StorageDirectory;
 import dev.zaffre.table.StorageCluster;
 import dev.zaffre.table.migration.ClusterUpgrade;
@@ -222,7 +223,7 @@ class CatalogSizeTest {
     }
 
     private static PlainView createView(int index) {
-        return new PlainView("ann", "SELECT " + index + " ".repeat(VIEW_LENGTH), List.of(), Map.of());
+        return new PlainView("ann", "SELECT " + index + " ".repeat(VIEW_LENGTH), List.of(), new ViewBinding(Map.of()));
     }
 
     private void assertHasViews(String prefix, int count) {
