@@ -1,7 +1,6 @@
 package dev.zaffre.columnar;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.zaffre.common.LosslessUtf8;
 import dev.zaffre.memory.NativeMemory;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -17,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Converts single values to and from Java objects, for literals and other small inputs: Boolean, Long for every integer
- * type, Double for REAL and DOUBLE, BigDecimal, String, byte[], LocalDate, LocalDateTime, Instant and {@link Interval}.
+ * type, Double for REAL and DOUBLE, BigDecimal, String, byte[], LocalDate, LocalDateTime, Instant and {@link Interval}. A String
+ * keeps bytes that are not UTF-8, as {@link LosslessUtf8} describes.
  */
 public final class JavaValues {
     private static final long MICROS_PER_SECOND = 1_000_000;
@@ -46,7 +46,7 @@ public final class JavaValues {
                 yield number.toBigDecimal();
             }
             case INTERVAL -> Interval.read(vector, row);
-            case VARCHAR -> new String(getBytes(vector, row), UTF_8);
+            case VARCHAR -> LosslessUtf8.decodeBytes(getBytes(vector, row));
             case VARBINARY -> getBytes(vector, row);
             case BOOLEAN, TINYINT, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ ->
                 fromLong(vector.type(), vector.getLong(row));
@@ -67,7 +67,7 @@ public final class JavaValues {
                 builder.appendInt128(words.getLow(), words.getHigh());
             }
             case STRING -> {
-                byte[] bytes = value instanceof String text ? text.getBytes(UTF_8) : (byte[]) value;
+                byte[] bytes = value instanceof String text ? LosslessUtf8.encodeText(text) : (byte[]) value;
                 NativeMemory.copyFromArray(bytes, 0, builder.appendString(bytes.length), bytes.length);
             }
         }

@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.routing;
 
+import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
@@ -70,6 +71,13 @@ record ScannedOrder(PlanNode.Scan scan, List<SortKey> keys) {
 
     Column getColumn(int keyIndex) {
         return scan.columns().get(keys.get(keyIndex).columnIndex());
+    }
+
+    /** Compares the positions of two bounds in the order. */
+    int compareBounds(List<Literal> left, List<Literal> right) {
+        int comparison =
+                comparePrefixes(Lists.transform(left, Literal::getValue), Lists.transform(right, Literal::getValue));
+        return comparison == 0 ? Integer.compare(left.size(), right.size()) : comparison;
     }
 
     /** Compares two bounds, given as the Java objects of their literals, by the keys for which both have values. */

@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.routing;
 
+import com.google.common.base.Verify;
 import com.google.common.collect.Lists;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Fragment;
@@ -105,6 +106,13 @@ public final class SortRanges {
         double maxRowCount =
                 Math.max((double) maxByteCount / rowSize, MIN_LARGEST_FRACTION * rowsPerKey * sample.size());
         end = chooseEnd(start, Math.max(1, Math.min(intendedRowCount, maxRowCount) / rowsPerKey));
+        Verify.verify(
+                start.values().isEmpty()
+                        || end.values().isEmpty()
+                        || order.compareBounds(start.values(), end.values()) < 0,
+                "the range of sort keys from %s ends at %s, so the next one would repeat rows",
+                start,
+                end);
         intendedRowCount *= GROWTH_FACTOR;
         List<List<Literal>> keys = sample.subList(start.sampleIndex(), end.sampleIndex());
         double rangeRowCount = rowsPerKey * keys.size();

@@ -1,5 +1,6 @@
 package dev.zaffre.execution.sort;
 
+import com.google.common.base.Verify;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchBuilder;
 import dev.zaffre.columnar.Type;
@@ -54,6 +55,13 @@ public final class RangePartitioner {
             builder.appendJavaRow(Arrays.asList(values));
         }
         boundRows = builder.build(Batch.NO_SOURCE);
+        for (int index = 1; index < bounds.size(); index++) {
+            Verify.verify(
+                    this.order.compareRows(boundRows, index - 1, boundRows, index) <= 0,
+                    "the bound %s precedes %s in the list, but follows it in the sort order",
+                    bounds.get(index - 1),
+                    bounds.get(index));
+        }
         boundWords = new long[bounds.size()];
         packer = new BoundPacker(order, boundRows);
         secondBoundWords = new long[bounds.size()];

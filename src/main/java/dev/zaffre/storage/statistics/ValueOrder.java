@@ -1,8 +1,8 @@
 package dev.zaffre.storage.statistics;
 
 import dev.zaffre.columnar.Interval;
+import dev.zaffre.common.LosslessUtf8;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -28,7 +28,7 @@ public final class ValueOrder {
 
     /** Returns the bytes of a VARCHAR or VARBINARY value. */
     public static byte[] toBytes(Object string) {
-        return string instanceof String text ? text.getBytes(StandardCharsets.UTF_8) : (byte[]) string;
+        return string instanceof String text ? LosslessUtf8.encodeText(text) : (byte[]) string;
     }
 
     private static BigDecimal toDecimal(Object number) {

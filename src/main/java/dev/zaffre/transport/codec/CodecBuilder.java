@@ -1,10 +1,10 @@
 package dev.zaffre.transport.codec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JavaType;
 import dev.zaffre.common.Json;
+import dev.zaffre.common.LosslessUtf8;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -37,8 +37,8 @@ final class CodecBuilder {
     private static final ValueCodec BYTES =
             new ValueCodec((output, value) -> output.writeBytes((byte[]) value), WireInput::readBytes);
     private static final ValueCodec STRING = new ValueCodec(
-            (output, value) -> output.writeBytes(((String) value).getBytes(UTF_8)),
-            input -> new String(input.readBytes(), UTF_8));
+            (output, value) -> output.writeBytes(LosslessUtf8.encodeText((String) value)),
+            input -> LosslessUtf8.decodeBytes(input.readBytes()));
     private static final Map<Class<?>, ValueCodec> SCALAR_CODECS = Map.of(
             boolean.class,
             BOOLEAN,
