@@ -4,9 +4,11 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.sql.ast.Statement;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +17,14 @@ final class PlanCache {
     private static final int MAX_SQL_LENGTH = 4_096;
     private static final int RECENT_HASH_COUNT = 1_021;
 
-    private record Entry(QueryPlan plan, RecordingCatalog catalog) {}
+    /** {@code syntax} is compared here, because only an entry is softly referenced. */
+    private record Entry(@Nullable Statement syntax, QueryPlan plan, RecordingCatalog catalog) {}
 
-    /** All that a plan depends on, apart from the catalog. A plan that reads the session's times is not cached. */
+    /** All that a plan depends on, apart from the catalog. One text may stand for several syntax trees. A plan that reads the
+     * session's times is not cached. */
     private record Key(
             String text,
+            int syntaxHash,
             List<Literal> parameters,
             Map<Integer, List<Literal>> arraysByIndex,
             String user,
@@ -31,6 +36,7 @@ final class PlanCache {
         Key(SqlStatement statement) {
             this(
                     statement.text(),
+                    QueryPlanner.refuseDeepNesting(() -> Objects.hashCode(statement.syntax())),
                     statement.parameters(),
                     statement.arraysByIndex(),
                     statement.session().user(),
@@ -54,8 +60,12 @@ final class PlanCache {
     /** Returns the plan of {@code statement}, unless an answer of the catalog that it relied on has changed. */
     @Nullable
     QueryPlan find(SqlStatement statement) {
-        Entry entry = entries.getIfPresent(new Key(statement));
-        return entry != null && entry.catalog().isCurrent() ? entry.plan() : null;
+        Entry entry = statement.text().length() > MAX_SQL_LENGTH ? null : entries.getIfPresent(new Key(statement));
+        return entry != null
+                        && QueryPlanner.refuseDeepNesting(() -> Objects.equals(entry.syntax(), statement.syntax()))
+                        && entry.catalog().isCurrent()
+                ? entry.plan()
+                : null;
     }
 
     void put(SqlStatement statement, QueryPlan plan, RecordingCatalog catalog) {
@@ -66,7 +76,7 @@ final class PlanCache {
         int hash = key.hashCode();
         if (recentHashes.getAndSet(Math.floorMod(hash, RECENT_HASH_COUNT), hash) == hash) {
             catalog.detachRules();
-            entries.put(key, new Entry(plan, catalog));
+            entries.put(key, new Entry(statement.syntax(), plan, catalog));
         }
     }
 }

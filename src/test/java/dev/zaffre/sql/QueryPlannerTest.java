@@ -14,6 +14,7 @@ import dev.zaffre.plan.PlanPrinter;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.function.Session;
+import dev.zaffre.sql.parser.Parser;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
@@ -89,6 +90,18 @@ class QueryPlannerTest {
 
         assertThat(planForId.apply(1)).isSameAs(first);
         assertThat(planForId.apply(2)).isNotEqualTo(first);
+    }
+
+    @Test
+    void cachedPlanBelongsToItsSyntaxTree() {
+        IntFunction<QueryPlan> planForValue = value -> planner.plan(new SqlStatement("SELECT 0")
+                .withSyntax(Parser.parseStatement("SELECT " + value).syntax()));
+        var _ = planForValue.apply(1);
+        QueryPlan first = planForValue.apply(1);
+
+        assertThat(planForValue.apply(1)).isSameAs(first);
+        assertThat(planForValue.apply(2)).isNotEqualTo(first);
+        assertThat(planner.plan("SELECT 0")).isNotEqualTo(first);
     }
 
     private void replaceVersion(String tableName) {
