@@ -6,7 +6,6 @@ import static dev.zaffre.sql.logical.Scalars.reads;
 
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
-import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.ColumnRegistry;
@@ -209,7 +208,7 @@ final class Decorrelator {
             }
             ColumnReference groupKey = columns.assign(key.right(), assignments);
             keys.add(groupKey);
-            conditions.add(createPredicate(((Call) conjunct).function(), key.left(), groupKey));
+            conditions.add(key.createCondition(groupKey));
         }
         Aggregate grouped = new Aggregate(
                 Relations.extend(input.relation(), assignments), List.copyOf(keys), aggregate.aggregations());

@@ -99,6 +99,11 @@ public record JoinKey(Expression left, Expression right, boolean nullSafe) {
                 .orElse(null);
     }
 
+    /** Returns the condition with {@code newRight}, which has the values of the right side, in its place. */
+    public Expression createCondition(Expression newRight) {
+        return createPredicate(nullSafe ? ScalarFunction.IS_NOT_DISTINCT_FROM : ScalarFunction.EQUAL, left, newRight);
+    }
+
     public JoinKey swapSides() {
         return new JoinKey(right, left, nullSafe);
     }

@@ -5,7 +5,6 @@ import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static dev.zaffre.sql.logical.Scalars.substitute;
 
 import dev.zaffre.plan.Expression;
-import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.ScalarFunction;
@@ -155,7 +154,7 @@ final class JoinGraph {
         JoinKey key = keys.getFirst();
         ColumnReference value = columns.create(key.right());
         leaves.add(new Aggregate(new Extend(join.right(), Map.of(value, key.right())), List.of(value), Map.of()));
-        conjuncts.add(createPredicate(((Call) join.conditions().getFirst()).function(), key.left(), value));
+        conjuncts.add(key.createCondition(value));
         return true;
     }
 
