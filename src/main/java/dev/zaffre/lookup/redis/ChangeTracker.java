@@ -162,7 +162,7 @@ final class ChangeTracker implements AutoCloseable {
         ChangeLog.Suffix<Object> changes = session.readChanges(request.tableName(), request.start());
         List<Object> changedKeys = changes.keys();
         if (changedKeys == null) {
-            return new Changes(changes.end(), null, null, session.getServerSetId());
+            return new Changes(changes.end(), null, null, session.getServerSetId(request.tableName()));
         }
         VectorBuilder keys = new VectorBuilder(request.keyType(), memory);
         for (Object key : changedKeys) {
@@ -173,6 +173,9 @@ final class ChangeTracker implements AutoCloseable {
             }
         }
         return new Changes(
-                changes.end(), new Batch(changedKeys.size(), List.of(keys.build())), null, session.getServerSetId());
+                changes.end(),
+                new Batch(changedKeys.size(), List.of(keys.build())),
+                null,
+                session.getServerSetId(request.tableName()));
     }
 }

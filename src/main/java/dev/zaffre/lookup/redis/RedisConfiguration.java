@@ -1,9 +1,12 @@
 package dev.zaffre.lookup.redis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.google.common.hash.Hashing;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
@@ -98,6 +101,12 @@ public record RedisConfiguration(
                 .timeoutOptions(TimeoutOptions.create())
                 .sslOptions(sslOptions.build())
                 .build();
+    }
+
+    /** Returns an id of all that maps the keys of {@code table} to hashes on a server. Nodes share rows only if theirs are equal. */
+    String computeKeySpaceId(RedisTable table) {
+        String description = endpoints.getFirst().getDatabase() + " " + table.keyColumn() + '\0' + table.keyPrefix();
+        return Hashing.farmHashFingerprint64().hashString(description, UTF_8).toString();
     }
 
     private static RedisConfiguration parseContent(FileContent content, Path file) {

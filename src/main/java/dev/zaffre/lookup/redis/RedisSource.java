@@ -150,6 +150,7 @@ public final class RedisSource implements LookupSource {
                             decoder.decodeRows(replies),
                             computeExpiryNanos(
                                     request.serverSetId(),
+                                    configuration.computeKeySpaceId(table),
                                     replies,
                                     decoder.getRedisKeys().size(),
                                     startNanos));
@@ -185,16 +186,17 @@ public final class RedisSource implements LookupSource {
 
     /** Returns {@link LookupResult#expiryNanos}. A row with no reply is UNPROCESSED, so its time does not matter. */
     private static long @Nullable [] computeExpiryNanos(
-            @Nullable String serverSetId, List<HashReply> replies, int rowCount, long startNanos) {
+            @Nullable String serverSetId, String keySpaceId, List<HashReply> replies, int rowCount, long startNanos) {
         if (serverSetId == null) {
             return null;
         }
+        boolean tracksOtherKeys = TrackingSession.tracksOtherKeys(serverSetId, keySpaceId);
         long[] expiryNanos = new long[rowCount];
         Arrays.setAll(
                 expiryNanos,
                 row -> startNanos
                         + (row < replies.size() && replies.get(row).getStatus() != LookupResult.UNPROCESSED
-                                ? replies.get(row).getTrackedNanos(serverSetId)
+                                ? tracksOtherKeys ? 0 : replies.get(row).getTrackedNanos(serverSetId)
                                 : LookupResult.UNLIMITED_NANOS));
         return Arrays.stream(expiryNanos).allMatch(nanos -> nanos - startNanos == LookupResult.UNLIMITED_NANOS)
                 ? null
@@ -324,6 +326,7 @@ public final class RedisSource implements LookupSource {
         String message = describeCause(refusal.orElse(cause));
         String advice = message.startsWith("NOPERM") || message.startsWith("ERR unknown command")
                 ? ". Lookups need the commands HMGET, HSTRLEN, HLEN and HKEYS on the table's keys"
+                        + (configuration.cluster() ? ", and CLUSTER NODES" : "")
                 : "";
         String addresses = configuration.endpoints().stream()
                 .map(endpoint -> endpoint.getHost() + ":" + endpoint.getPort())

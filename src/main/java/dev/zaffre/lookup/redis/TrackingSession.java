@@ -21,12 +21,13 @@ import org.jspecify.annotations.Nullable;
 /** The changed keys of all tables, while the connections to one set of primaries last. */
 final class TrackingSession implements AutoCloseable {
     private static final int SERVER_ID_LENGTH = 12;
+    private static final String KEY_SPACE_SEPARATOR = "#";
     /** A longer key is recorded as a gap, which bounds the memory of a log. */
     private static final int MAX_KEY_LENGTH = 1024;
 
     /** The keys of {@code log} are of the class Long or byte[]. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record TableLog(byte[] prefix, boolean hasStringKeys, ChangeLog<Object> log) {}
+    private record TableLog(String keySpaceId, byte[] prefix, boolean hasStringKeys, ChangeLog<Object> log) {}
 
     private final RedisConfiguration configuration;
     private final Map<String, TableLog> logsByTable;
@@ -41,6 +42,7 @@ final class TrackingSession implements AutoCloseable {
                 .collect(Collectors.toMap(
                         RedisTable::name,
                         table -> new TableLog(
+                                configuration.computeKeySpaceId(table),
                                 table.keyPrefix().getBytes(UTF_8),
                                 table.getKeyType().getLayout() == Layout.STRING,
                                 new ChangeLog<>())));
@@ -48,6 +50,11 @@ final class TrackingSession implements AutoCloseable {
         List<RedisURI> addresses =
                 primaryCheck == null ? configuration.endpoints() : primaryCheck.listPrimaryAddresses();
         connections = addresses.stream().map(connector::connectSubscriber).toList();
+    }
+
+    /** Returns whether the stream of {@code serverSetId} is that of other keys than {@code keySpaceId}. Version 10 names none. */
+    static boolean tracksOtherKeys(String serverSetId, String keySpaceId) {
+        return serverSetId.contains(KEY_SPACE_SEPARATOR) && !serverSetId.endsWith(KEY_SPACE_SEPARATOR + keySpaceId);
     }
 
     /** Returns whether the stream of {@code serverSetId} reports the changes of the server with {@code runId}. */
@@ -88,13 +95,18 @@ final class TrackingSession implements AutoCloseable {
         return Objects.requireNonNull(logsByTable.get(tableName)).log().readSuffix(start);
     }
 
-    /** Lists the servers, so that any worker can tell whether it has read a row from one of them. */
-    String getServerSetId() {
+    /** Lists the servers and the table's keys on them, so that any worker can tell whether a row that it has read is one of those. */
+    String getServerSetId(String tableName) {
         return servers.stream()
                 .map(TrackedServer::getRunId)
                 .map(TrackingSession::formatServerId)
                 .sorted()
-                .collect(Collectors.joining());
+                .collect(Collectors.joining(
+                        "",
+                        "",
+                        KEY_SPACE_SEPARATOR
+                                + Objects.requireNonNull(logsByTable.get(tableName))
+                                        .keySpaceId()));
     }
 
     @Override

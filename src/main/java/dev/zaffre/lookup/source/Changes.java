@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     start, or one of another epoch, or one that is no longer retained, so any key may have changed before the barrier.
  * @param rows if the store sends them, one for each key as in {@link LookupResult#rows}, read at the barrier or later. A row
  *     that an earlier response to the same subscriber had is UNPROCESSED.
- * @param serverSetId identifies the servers whose changes the stream reports, equally on every client. It is constant within an
- *     epoch, and empty without a barrier.
+ * @param serverSetId identifies the servers and the keys whose changes the stream reports, equally on every client. It is constant
+ *     within an epoch, and empty without a barrier.
  */
 public record Changes(
         @Nullable StreamPosition barrier,

@@ -19,6 +19,7 @@ import dev.zaffre.lookup.source.StreamPosition;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import io.lettuce.core.RedisClient;
+import io.lettuce.core.RedisURI;
 import io.lettuce.core.ScriptOutputType;
 import io.lettuce.core.api.sync.RedisCommands;
 import io.lettuce.core.cluster.SlotHash;
@@ -33,6 +34,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @EnabledIf(RedisServer.IS_INSTALLED)
 @Tag("slow")
@@ -68,6 +71,29 @@ class RedisChangeStreamTest extends RedisSourceFixture {
         assertThat(listChangedKeys()).containsExactly(3L);
         server.runCommands("CONFIG SET maxmemory-policy allkeys-random maxmemory 1\nPING\nCONFIG SET maxmemory 0");
         assertThat(listChangedKeys()).containsExactly(3L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"p:, 0, true", "q:, 0, false", "p:, 1, false"})
+    void nodesShareRowsOnlyIfTheyReadTheSameKeys(String keyPrefix, int database, boolean isShared) throws IOException {
+        RedisServer server = startTrackedServer();
+        String firstServerSetId = serverSetId;
+        RedisTable table = configuration.tables().getFirst();
+        source.close();
+        source = new RedisSource(
+                new RedisConfiguration(
+                        List.of(RedisURI.create(server.getUri() + "/" + database)),
+                        /* cluster= */ false,
+                        /* allowReplica= */ false,
+                        null,
+                        List.of(new RedisTable(table.name(), table.keyColumn(), keyPrefix, table.columns(), 7))),
+                64 << 20);
+        openStream();
+
+        assertThat(serverSetId.equals(firstServerSetId)).isEqualTo(isShared);
+        assertThat(fetchRows(1).expiryNanos()).isNull();
+        serverSetId = firstServerSetId;
+        assertThat(fetchRows(1).expiryNanos() == null).isEqualTo(isShared);
     }
 
     @Test

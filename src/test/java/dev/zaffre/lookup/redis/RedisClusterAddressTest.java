@@ -1,6 +1,7 @@
 package dev.zaffre.lookup.redis;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lettuce.core.cluster.SlotHash;
 import java.io.IOException;
@@ -23,6 +24,15 @@ class RedisClusterAddressTest extends RedisSourceFixture {
         startClusterService(servers.getFirst().getUri().replace("127.0.0.1", endpointHost));
 
         assertThat(joinProfiles(List.of(1L, 2L), "age")).containsExactly(List.of(1L));
+    }
+
+    @Test
+    void aRefusedTopologyNamesItsCommand() throws IOException {
+        startCluster(1);
+        servers.getFirst().runCommands("ACL SETUSER default -cluster|nodes");
+        startClusterService(servers.getFirst().getUri());
+
+        assertThatThrownBy(() -> joinProfiles(List.of(1L), "age")).hasMessageContaining("and CLUSTER NODES");
     }
 
     @Test
