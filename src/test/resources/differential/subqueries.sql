@@ -5,6 +5,20 @@ SELECT id FROM orders WHERE k NOT IN (SELECT k FROM nothing);
 SELECT id, k IN (SELECT k FROM regions), k IN (SELECT k FROM nothing) FROM items;
 SELECT o.id FROM orders o WHERE o.k NOT IN (SELECT i.k FROM items i WHERE i.label = o.label);
 
+-- A null-safe correlation that is spelled as a disjunction.
+SELECT o.id, (SELECT count(*) FROM items i WHERE i.k = o.k OR (i.k IS NULL AND o.k IS NULL)) FROM orders o;
+SELECT o.id, (SELECT max(i.price) FROM items i WHERE (o.label IS NULL AND i.label IS NULL) OR o.label = i.label) FROM orders o;
+SELECT o.id FROM orders o WHERE EXISTS (SELECT 1 FROM items i WHERE i.k = o.k OR (i.k IS NULL AND o.k IS NULL) GROUP BY i.flag HAVING count(*) > 1);
+SELECT o.id, t.n FROM orders o, LATERAL (SELECT count(*) AS n FROM items i WHERE i.k = o.k OR (i.k IS NULL AND o.k IS NULL) GROUP BY i.flag) t;
+SELECT p.id FROM profiles p WHERE EXISTS (SELECT 1 FROM orders o WHERE o.k = p.id OR (o.k IS NULL AND p.id IS NULL)) AND p.id IN (1, 2, 3, 4, 5);
+
+-- Groups by the key of a lookup table, which share one of its rows.
+SELECT o.k, max(p.label), count(*), sum(o.id % 7 * p.id) FROM orders o JOIN profiles p ON p.id = o.k WHERE p.label <> 'a' GROUP BY 1;
+SELECT o.k, count(p.id), max(p.label), count(*) FROM orders o LEFT JOIN profiles p ON p.id = o.k AND p.label > o.label GROUP BY 1;
+SELECT p.id, o.flag, count(p.label) FROM orders o LEFT JOIN profiles p ON p.id = o.k AND p.label IS NULL GROUP BY ROLLUP (1, 2);
+SELECT o.id, p.label, count(*) OVER (PARTITION BY o.k) FROM orders o JOIN profiles p ON p.id = o.k WHERE p.label IS NOT NULL;
+SELECT o.k % 5, max(p.label), min(q.label) FROM orders o JOIN profiles p ON p.id = o.k % 5 LEFT JOIN profiles q ON q.id = p.id + 1 GROUP BY 1;
+
 -- A correlated count is 0, not NULL, without a match.
 SELECT o.id, (SELECT count(*) + 1 FROM regions r WHERE r.k = o.k) FROM orders o;
 SELECT o.id FROM orders o WHERE (SELECT count(*) FROM regions r WHERE r.k = o.k) = 0;

@@ -20,11 +20,13 @@ class DistributionPlanTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 6, 300})
-    void aSelectiveLookupPrecedesAShuffleOfManyGroups(int workerCount) {
+    void aLookupOnAGroupKeyFollowsTheMergeOfTheGroups(int workerCount) {
         catalog.workerCount = workerCount;
 
-        assertThat(describeShape(plan(TOP_CUSTOMERS)).getFirst())
-                .isEqualTo("SOURCE: sales, INNER lookup, Partial -> Hash");
+        assertThat(describeShape(plan(TOP_CUSTOMERS)))
+                .startsWith(
+                        "SOURCE: sales, Partial -> Hash",
+                        "PARTITIONED: RemoteSource, Aggregate, INNER lookup, Project, Sort -> Merge");
     }
 
     @ParameterizedTest
@@ -46,7 +48,7 @@ class DistributionPlanTest {
         assertThat(describeShape(plan))
                 .containsExactly(
                         "SOURCE: sales, Partial -> Hash",
-                        "PARTITIONED: RemoteSource, INNER lookup, Aggregate, Project, Sort -> Merge",
+                        "PARTITIONED: RemoteSource, Aggregate, INNER lookup, Project, Sort -> Merge",
                         "ROOT: RemoteSource, Limit");
         assertThat(PlanPrinter.print(plan)).contains("bucket_local=[customer_id]");
     }
@@ -63,12 +65,12 @@ class DistributionPlanTest {
     }
 
     @Test
-    void aFilteringLookupPrecedesTheMergeOfGroupsWhoseKeyIsRenamed() {
+    void aFilteringLookupFollowsTheMergeOfGroupsWhoseKeyIsRenamed() {
         assertThat(describeShape(plan(
                                 "SELECT id, n, city FROM (SELECT count(*) AS n, customer_id AS id FROM sales GROUP BY 2) t"
                                         + " JOIN customer_profile ON id = customer_id WHERE segment = 'x'"))
                         .get(1))
-                .startsWith("PARTITIONED: RemoteSource, INNER lookup, Aggregate");
+                .matches("PARTITIONED: RemoteSource, Aggregate, .*INNER lookup.*");
     }
 
     @ParameterizedTest

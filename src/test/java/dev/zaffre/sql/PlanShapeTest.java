@@ -216,9 +216,10 @@ class PlanShapeTest {
         assertThat(describeShape("SELECT c.city, count(*)" + from + " WHERE s.store_id = 1 AND" + MONTH + " GROUP BY 1")
                         .getFirst())
                 .isEqualTo("SOURCE: sales, INNER lookup, Partial -> Gather");
-        assertThat(describeShape("SELECT c.city, sum(amount / quantity)" + from + " GROUP BY 1, customer_id")
-                        .getFirst())
-                .startsWith("SOURCE: sales, INNER lookup");
+        assertThat(String.join(
+                        "; ",
+                        describeShape("SELECT c.city, sum(amount / quantity)" + from + " GROUP BY 1, customer_id")))
+                .matches("SOURCE: sales, LEFT lookup.*Window.*Aggregate.*");
         assertThat(describeShape("SELECT c.city, sum(amount * quantity)" + from + " GROUP BY 1, customer_id")
                         .getFirst())
                 .isEqualTo("SOURCE: sales, Project, Partial -> Hash");

@@ -184,6 +184,7 @@ record RecursionBinder(BindContext context, WithDefinition definition) {
     }
 
     private Relation optimize(Relation rows) {
-        return Optimizer.applyRewrites(rows, context.columns, context.estimator, context.uniqueKeys);
+        return Optimizer.applyRewrites(
+                rows, context.columns, context.estimator, context.uniqueKeys, context.repeatability);
     }
 }

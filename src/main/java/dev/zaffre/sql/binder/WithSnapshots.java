@@ -88,8 +88,8 @@ final class WithSnapshots {
     }
 
     private static double estimateRowCount(BindContext context, Relation rows) {
-        return context.estimator.estimateRowCount(
-                Optimizer.applyRewrites(rows, context.columns, context.estimator, context.uniqueKeys));
+        return context.estimator.estimateRowCount(Optimizer.applyRewrites(
+                rows, context.columns, context.estimator, context.uniqueKeys, context.repeatability));
     }
 
     /** Lists the columns in operand order, which is the same for each reference. */
@@ -124,7 +124,8 @@ final class WithSnapshots {
                         new ReproducibleSums(context.columns).replaceSums(Relations.removeOrder(rows))),
                 context.columns,
                 context.estimator,
-                context.uniqueKeys);
+                context.uniqueKeys,
+                context.repeatability);
         if (needsOuterKeys(optimized)) {
             return Optional.empty();
         }

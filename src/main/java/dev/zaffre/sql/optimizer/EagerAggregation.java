@@ -33,8 +33,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Aggregates by the join's columns below a lookup join, where looking up each key once in the whole cluster costs less, and below a
- * join that no scan absorbs, where few groups remain.
+ * Aggregates by the join's columns below a lookup join, where looking up each key once in the whole cluster costs less or {@link
+ * GroupedLookups} requires it, and below a join that no scan absorbs, where few groups remain.
  */
 record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
     /** The groups then stay in the CPU's caches. */
@@ -85,7 +85,8 @@ record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
         boolean keepsGroups = lookupKey != null && groupedValues.containsAll(earlyKeys);
         if (lookupKey == null
                 ? !hasFewGroups(join.left(), earlyKeys)
-                : !isEagerPlanCheaper(aggregate, join, lookupKey, earlyKeys, keepsGroups)) {
+                : !GroupedLookups.determinesKey(substitute(aggregate.keys(), parts.assignments()), lookupKey, columns)
+                        && !isEagerPlanCheaper(aggregate, join, lookupKey, earlyKeys, keepsGroups)) {
             return null;
         }
         Function<Map<ColumnReference, Aggregation>, Relation> joinGroups = aggregations -> {

@@ -5,6 +5,7 @@ import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Barrier;
 import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.Repeatability;
 import dev.zaffre.sql.logical.UniqueKeys;
 import java.util.List;
 
@@ -14,12 +15,17 @@ public final class Optimizer {
 
     public static Relation optimize(
             LogicalQuery query, ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
-        return LookupSnapshots.rewrite(applyRewrites(query.root(), columns, estimator, uniqueKeys), query, columns);
+        return LookupSnapshots.rewrite(
+                applyRewrites(query.root(), columns, estimator, uniqueKeys, query.repeatability()), query, columns);
     }
 
     /** Optimizes {@code root}, except for the rows of its snapshots. */
     public static Relation applyRewrites(
-            Relation root, ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
+            Relation root,
+            ColumnRegistry columns,
+            Estimator estimator,
+            UniqueKeys uniqueKeys,
+            Repeatability repeatability) {
         Relation ordered = orderJoins(root, columns, estimator, uniqueKeys);
         Relation expanded = new AggregationBelowExpand(columns, estimator).rewrite(ordered);
         Relation aggregated = new EagerAggregation(columns, estimator).rewrite(expanded);
@@ -32,7 +38,8 @@ public final class Optimizer {
         Relation grouped = new OuterJoinGroups(columns, estimator).rewrite(bounded);
         Relation reversed =
                 estimator.avoidsBroadcasts() ? grouped : new ReversedExistenceJoins(estimator).rewrite(grouped);
-        return new PartitionTotals(columns, estimator).rewrite(reversed);
+        Relation totaled = new PartitionTotals(columns, estimator).rewrite(reversed);
+        return new GroupedLookups(columns, repeatability).rewrite(totaled);
     }
 
     /** Applies the first rewrites, which place the conjuncts and the joins of {@code root} and repeat no relation. */

@@ -179,7 +179,7 @@ final class JoinPlanner {
                 probe.rows(), layout.get(probe.keyPositions().getFirst()));
         return probe.rows()
                 .append(
-                        node -> LookupBeforeMerge.rewrite(new PlanNode.LookupJoin(
+                        node -> new PlanNode.LookupJoin(
                                 node,
                                 JoinType.valueOf(join.kind().name()),
                                 table.table().name(),
@@ -188,7 +188,7 @@ final class JoinPlanner {
                                 RowStream.toPositions(residual, concatenate(layout, fetched)),
                                 RowStream.findPositions(leftOutputs, layout),
                                 RowStream.findPositions(rightOutputs, fetched),
-                                hasLocalKeys)),
+                                hasLocalKeys),
                         concatenate(leftOutputs, rightOutputs));
     }
 
