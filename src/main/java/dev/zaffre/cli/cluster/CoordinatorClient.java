@@ -10,6 +10,7 @@ import dev.zaffre.table.backup.BackupMessages;
 import dev.zaffre.table.load.DirectoryImport;
 import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.transaction.CatalogAdministration;
+import dev.zaffre.table.write.LoadReport;
 import dev.zaffre.table.write.WriteProgress;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
@@ -98,6 +99,10 @@ public record CoordinatorClient(
         try (Transport transport = createTransport(secret, caFile)) {
             transport.registerSyncHandler(WriteProgress.REPORT_PROGRESS, (_, progress) -> {
                 progressListener.accept(progress);
+                return Empty.INSTANCE;
+            });
+            transport.registerSyncHandler(LoadReport.REPORT_LOAD, (_, report) -> {
+                report.sentences().forEach(System.err::println);
                 return Empty.INSTANCE;
             });
             transport.registerSyncHandler(BackupMessages.REPORT_PROGRESS, (_, progress) -> {

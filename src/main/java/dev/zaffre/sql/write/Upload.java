@@ -20,6 +20,7 @@ import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,6 +66,10 @@ public final class Upload implements WritePlan {
         return targets.columns();
     }
 
+    public ZoneId getZone() {
+        return session.zone();
+    }
+
     @Override
     public boolean isRepeatable() {
         return false;
@@ -74,8 +79,17 @@ public final class Upload implements WritePlan {
         return url == null && !matchesByName;
     }
 
-    /** Returns all columns of {@code file}, for {@link #createRows}. */
+    /** Returns all columns of {@code file}, for {@link #createRows}. It omits those of an unsupported type, and refuses one that is a target. */
     public InternalQuery selectRows(TableSchema file) {
+        for (TableSchema.TableColumn column : file.columns()) {
+            if (column.type() == null
+                    && !Names.selectBestMatches(getColumns(), Column::name, column.name())
+                            .isEmpty()) {
+                throw new ZaffreException(
+                        ErrorCode.INVALID_VALUE,
+                        "Column '" + column.name() + "' has an unsupported type in the Parquet file; write it as text");
+            }
+        }
         return columns -> InternalQuery.Rows.scanTable(file, /* hasRowId= */ false, columns);
     }
 

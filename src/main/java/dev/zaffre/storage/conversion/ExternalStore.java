@@ -5,6 +5,7 @@ import dev.zaffre.memory.Buffer;
 import dev.zaffre.plan.ExternalSlice;
 import dev.zaffre.storage.file.FileIndex;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Reads immutable Parquet files outside the cluster by byte ranges. Its methods block. Thread-safe. */
 public interface ExternalStore {
@@ -13,12 +14,19 @@ public interface ExternalStore {
         FileIndex index = readIndex(slice);
         return SplitStream.of(
                 index.getSplitCount(),
-                (splitIndex, memory) -> new EncodedSplit(
+                (splitIndex, memory) -> ConvertedSplit.readParquetSplit(
                         index,
                         splitIndex,
                         columns,
                         (offset, target) -> readRange(slice.location(), offset, target),
+                        () -> countRows(new ExternalSlice(slice.location(), 0, slice.firstSplitIndex() + splitIndex)),
                         memory));
+    }
+
+    private long countRows(ExternalSlice slice) {
+        return IntStream.range(0, slice.splitCount())
+                .mapToLong(readIndex(slice)::getRowCount)
+                .sum();
     }
 
     /** Returns the file's name and columns, and the locations of the splits of {@code slice} alone. */

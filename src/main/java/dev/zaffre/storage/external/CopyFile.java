@@ -47,7 +47,7 @@ public final class CopyFile implements SplitStream {
         }
     }
 
-    /** Returns the targets of {@code format} with the types in which they are read. A cast converts those to the table's. */
+    /** Returns the targets of {@code format} with the types in which they are read. The load converts those to the table's. */
     public static List<Column> listColumns(FileFormat.Copy format) {
         return Streams.zip(
                         format.targets().stream().map(Column::name),

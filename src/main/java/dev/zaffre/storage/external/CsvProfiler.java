@@ -1,8 +1,10 @@
 package dev.zaffre.storage.external;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
@@ -34,11 +36,12 @@ final class CsvProfiler {
     private static final Pattern TOTAL_LINE = Pattern.compile(
             "(?i)[,;|\t\" ]*((?:grand )?totals?|sum|summe|gesamt|totale):?\"?[,;|\t][\\P{Alpha}]*\\d[\\P{Alpha}]*");
 
-    private record BlockProfile(FileSummary.Part part, List<ValueProfile> profiles) {}
+    private record BlockProfile(FileSummary.Part part, List<ValueProfile> profiles, List<SkippedLines> skippedLines) {}
 
     private final StoredObject object;
     private final FileFormat.Csv format;
     private final RangeReader reader;
+    private final SkippedLines.Builder skippedLines = new SkippedLines.Builder();
 
     CsvProfiler(StoredObject object, FileFormat.Csv format, RangeReader reader) {
         this.object = object;
@@ -55,7 +58,7 @@ final class CsvProfiler {
             String encoding = options.encoding() != null ? options.encoding() : CsvText.readEncoding(content);
             InputStream input = CsvText.transcode(content, encoding);
             byte[] sample = input.readNBytes(CsvSniffer.SAMPLE_SIZE);
-            CsvSniffer.Start start = new CsvSniffer(format, encoding, sample).findStart();
+            CsvSniffer.Start start = new CsvSniffer(format, encoding, sample, skippedLines).findStart();
             CsvLayout layout = start.layout();
             CsvText text = new CsvText(
                     new SequenceInputStream(
@@ -76,6 +79,7 @@ final class CsvProfiler {
                     for (BlockProfile result :
                             BlockingTasks.mapConcurrently(blocks, threadCount, each -> profileBlock(each, layout))) {
                         parts.add(result.part());
+                        result.skippedLines().forEach(skippedLines::addLines);
                         profiles = Streams.zip(profiles.stream(), result.profiles().stream(), ValueProfile::merge)
                                 .toList();
                     }
@@ -89,8 +93,31 @@ final class CsvProfiler {
                     new FileSummary.StoredColumns(listUsedNames(start, profiles), List.of(), Map.of()),
                     parts,
                     List.of(),
-                    new CsvSummary(layout, profiles, endOffset, CsvText.isSeekable(object, encoding)));
+                    new CsvSummary(
+                            layout.withHeader(layout.columnNames(), hasRepeatedHeaders(profiles)),
+                            profiles,
+                            endOffset,
+                            CsvText.isSeekable(object, encoding),
+                            skippedLines.build()));
         }
+    }
+
+    /** A repeat of the header is certain only if the other rows have numbers, dates or booleans where it has a name. */
+    private boolean hasRepeatedHeaders(List<ValueProfile> profiles) {
+        List<SkippedLines> lines = skippedLines.build();
+        SkippedLines repeats =
+                Iterables.find(lines, each -> each.reason() == SkippedLines.Reason.REPEATED_HEADER, null);
+        if (repeats != null
+                && profiles.stream()
+                        .noneMatch(profile ->
+                                profile.hasValues() && !profile.shapes().isEmpty())) {
+            SkippedLines header = Iterables.find(lines, each -> each.reason() == SkippedLines.Reason.HEADER);
+            throw CsvText.createError(
+                    repeats.firstNumbers().getFirst(),
+                    "it may be a row or a repeat of the header. Remove it, or load it with the options header=false and skip_lines="
+                            + requireNonNull(header).firstNumbers().getLast());
+        }
+        return repeats != null;
     }
 
     /** A column with neither a name nor a value results from a delimiter at the end of each line. */
@@ -107,6 +134,7 @@ final class CsvProfiler {
         // Latin-1 has one character for each byte.
         String text = new String(block.bytes(), 0, block.length(), StandardCharsets.ISO_8859_1);
         Integer footerLineCount = format.options().footerLineCount();
+        long endLine = block.firstLine() + text.lines().count();
         for (int line = 0; line < requireNonNullElse(footerLineCount, 0); line++) {
             text = FINAL_CHARACTERS.trimTrailingFrom(text);
             if (text.isEmpty() && block.length() > 0) {
@@ -124,8 +152,12 @@ final class CsvProfiler {
                     block.firstLine() - 1 + trimmed.lines().count(),
                     "it may be a row or the totals of the others. Pass the option skip_footer=0 to load it, or skip_footer=1 to skip it");
         }
-        return new CsvText.Block(
-                block.bytes(), (layout.keepsEmptyRows() ? text : trimmed).length(), block.offset(), block.firstLine());
+        String rows = layout.keepsEmptyRows() ? text : trimmed;
+        skippedLines.addRange(
+                requireNonNullElse(footerLineCount, 0) > 0 ? SkippedLines.Reason.FOOTER : SkippedLines.Reason.EMPTY,
+                block.firstLine() + rows.lines().count(),
+                endLine);
+        return new CsvText.Block(block.bytes(), rows.length(), block.offset(), block.firstLine());
     }
 
     private BlockProfile profileBlock(CsvText.Block block, CsvLayout layout) {
@@ -133,7 +165,8 @@ final class CsvProfiler {
                 .map(_ -> new ValueProfile.Builder(object.location()))
                 .toList();
         AtomicLong rowCount = new AtomicLong();
-        CsvRecords.parseBlock(block, layout, (fields, line) -> {
+        SkippedLines.Builder blockLines = new SkippedLines.Builder();
+        CsvRecords.parseBlock(block, layout, blockLines, (fields, line) -> {
             rowCount.incrementAndGet();
             for (int index = 0; index < fields.size(); index++) {
                 builders.get(index).addValue(fields.get(index), line);
@@ -141,6 +174,7 @@ final class CsvProfiler {
         });
         return new BlockProfile(
                 new FileSummary.Part(rowCount.get(), block.offset(), block.firstLine()),
-                builders.stream().map(ValueProfile.Builder::build).toList());
+                builders.stream().map(ValueProfile.Builder::build).toList(),
+                blockLines.build());
     }
 }

@@ -3,7 +3,9 @@ package dev.zaffre.storage.external;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -16,14 +18,21 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the records of a block of CSV text. */
 final class CsvRecords {
     static final String ENCODING_ERROR =
             "the text is not UTF-8. Name its charset with the option encoding, such as encoding=windows-1252";
+
+    /** Each of several concatenated files may start with a byte order mark. */
+    private static final CharMatcher NAME_PADDING = CharMatcher.whitespace().or(CharMatcher.is('\uFEFF'));
 
     /** Takes the rows of a block. */
     interface RowConsumer {
@@ -34,14 +43,21 @@ final class CsvRecords {
     private CsvRecords() {}
 
     /** Passes each row to {@code consumer}. It throws INVALID_VALUE with the line of a malformed record. */
-    static void parseBlock(CsvText.Block block, CsvLayout layout, RowConsumer consumer) {
+    static void parseBlock(
+            CsvText.Block block, CsvLayout layout, SkippedLines.Builder skippedLines, RowConsumer consumer) {
         int columnCount = layout.columnNames().size();
+        // The header has no name for a column that is named by its index.
+        List<String> header = Streams.mapWithIndex(
+                        layout.columnNames().stream(), (name, index) -> name.equals("_c" + index) ? "" : name)
+                .toList();
+        Set<String> names = new HashSet<>(header);
         parseRecords(decodeText(block), block.firstLine(), layout, (fields, line) -> {
             boolean isEmpty = fields.getFirst() == null && Iterables.all(fields, Objects::isNull);
             boolean isBlankLine = fields.size() == 1
                     && (isEmpty || requireNonNull(fields.getFirst()).isBlank());
             // A blank line is the NULL of a file with one column.
             if (columnCount > 1 && (isBlankLine || isEmpty) && !layout.keepsEmptyRows()) {
+                skippedLines.addRange(SkippedLines.Reason.EMPTY, line, line + 1);
                 return;
             }
             if (fields.size() != columnCount) {
@@ -50,8 +66,27 @@ final class CsvRecords {
                         "the record has %d fields, but the file has %d columns, with the delimiter %s"
                                 .formatted(fields.size(), columnCount, describeDelimiter(layout.delimiter())));
             }
+            if (layout.skipsRepeatedHeaders() && !isEmpty && names.contains(trimName(fields.getFirst()))) {
+                if (repeatsNames(fields, header)) {
+                    skippedLines.addRange(SkippedLines.Reason.REPEATED_HEADER, line, line + 1);
+                    return;
+                }
+                if (names.equals(fields.stream().map(CsvRecords::trimName).collect(Collectors.toSet()))) {
+                    throw CsvText.createError(line, "it has the names of the header in another order");
+                }
+            }
             consumer.acceptRow(fields, line);
         });
+    }
+
+    /** Returns whether {@code fields} are those of {@code header}, which has as many, as in a concatenation of files. */
+    static boolean repeatsNames(List<? extends @Nullable String> fields, List<String> header) {
+        return IntStream.range(0, header.size())
+                .allMatch(index -> trimName(fields.get(index)).equals(trimName(header.get(index))));
+    }
+
+    private static String trimName(@Nullable String field) {
+        return field == null ? "" : NAME_PADDING.trimFrom(field);
     }
 
     /** Passes every record to {@code consumer}, whatever its number of fields. */

@@ -12,7 +12,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.external.CsvLayout;
 import dev.zaffre.plan.external.CsvOptions;
 import dev.zaffre.plan.external.FileFormat;
-import dev.zaffre.storage.file.ColumnNames;
+import dev.zaffre.storage.external.CsvHeaders.Line;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -26,31 +26,20 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Infers the delimiter, the title lines and the header of a CSV file from its start. It refuses what it cannot decide. */
 final class CsvSniffer {
     static final int SAMPLE_SIZE = 1 << 20;
 
     private static final int SAMPLE_RECORD_COUNT = 1_000;
-    private static final int MAX_TITLE_RECORD_COUNT = 20;
+    private static final String MALFORMED_START_ERROR =
+            "the first record has a quote that is not closed, or text after a closing quote";
     private static final String DELIMITERS = ",;\t|";
     private static final Pattern DELIMITER_LINE = Pattern.compile("\"?sep=(\\p{ASCII})\"?(\r\n|\r|\n)");
     private static final Pattern LINE_END = Pattern.compile("\r\n|\r|\n");
 
-    /** Text that is far more likely to be a value than the name of a column: an address, a URL or a code. */
-    private static final Pattern VALUE_TEXT = Pattern.compile("(?s).*(\\w@\\w|://|\\d{4}).*|\\d.*");
-
-    private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
-
     /** The layout of a file, and the position of its first row. The header gives the columns at {@code unnamedIndexes} no name. */
     record Start(CsvLayout layout, int offset, long line, Set<Integer> unnamedIndexes) {}
-
-    private record Line(List<String> fields, long number) {
-        long countValues() {
-            return fields.stream().filter(field -> !field.isBlank()).count();
-        }
-    }
 
     /** The records of the sample for one delimiter, of which {@code matchCount} have the usual {@code fieldCount}. */
     private record Reading(CsvLayout layout, List<Line> lines, int fieldCount, int matchCount) {
@@ -66,15 +55,19 @@ final class CsvSniffer {
 
     private final CsvOptions options;
     private final List<String> tableColumnNames;
+    private final CsvHeaders headers;
+    private final SkippedLines.Builder skippedLines;
     private final String encoding;
 
     private final byte[] sample;
     private final String text;
     private final int textOffset;
 
-    CsvSniffer(FileFormat.Csv format, String encoding, byte[] sample) {
+    CsvSniffer(FileFormat.Csv format, String encoding, byte[] sample, SkippedLines.Builder skippedLines) {
         options = format.options();
         tableColumnNames = format.tableColumnNames();
+        headers = new CsvHeaders(options, tableColumnNames);
+        this.skippedLines = skippedLines;
         this.encoding = encoding;
 
         this.sample = sample;
@@ -92,23 +85,35 @@ final class CsvSniffer {
         Reading reading = delimiter != null ? readSample(delimiter.charAt(0), firstLine) : chooseReading(firstLine);
         List<Line> lines = reading.lines();
         if (options.isStrict()) {
-            long line = !Boolean.TRUE.equals(options.hasHeader()) ? firstLine : findLineAfter(lines, 0);
-            return createStart(reading, tableColumnNames, line, Set.of());
+            if (!Boolean.TRUE.equals(options.hasHeader()) || text.isEmpty()) {
+                return createStart(reading.layout().withHeader(tableColumnNames, false), firstLine, Set.of());
+            }
+            if (lines.isEmpty()) {
+                throw CsvText.createError(firstLine, MALFORMED_START_ERROR);
+            }
+            return createStart(
+                    reading.layout().withHeader(tableColumnNames, false), findLineAfter(lines.getFirst()), Set.of());
         }
-        int firstIndex = findFirstRecord(reading);
+        int firstIndex = findFirstRecord(reading, firstLine);
+        long firstRecordLine = firstIndex < 0
+                ? 1 + text.lines().count()
+                : lines.get(firstIndex).number();
+        skippedLines.addRange(SkippedLines.Reason.TITLE, 1, firstRecordLine);
         if (firstIndex < 0) {
-            return createStart(reading, List.of(), findLineAfter(List.of(), 0), Set.of());
+            return createStart(reading.layout(), firstRecordLine, Set.of());
         }
         Line first = lines.get(firstIndex);
-        if (!hasHeader(first, lines.subList(firstIndex + 1, lines.size()))) {
-            return createStart(reading, nameByPosition(first), first.number(), Set.of());
+        List<Line> rest = lines.subList(firstIndex + 1, lines.size());
+        if (!headers.hasHeader(first, rest)) {
+            return createStart(reading.layout().withHeader(nameByPosition(first), false), first.number(), Set.of());
         }
         if (options.hasHeader() == null) {
-            refuseSecondHeader(lines.subList(firstIndex + 1, lines.size()));
+            headers.refuseSecondHeader(rest);
         }
+        skippedLines.addRange(SkippedLines.Reason.HEADER, first.number(), findLineAfter(first));
         Set<Integer> unnamedIndexes = new HashSet<>();
         List<String> names = readNames(first, unnamedIndexes);
-        return createStart(reading, names, findLineAfter(lines, firstIndex), unnamedIndexes);
+        return createStart(reading.layout().withHeader(names, true), findLineAfter(first), unnamedIndexes);
     }
 
     private Reading chooseReading(long firstLine) {
@@ -150,7 +155,9 @@ final class CsvSniffer {
     private boolean isSingleColumn(Reading reading) {
         List<Line> lines =
                 reading.lines().stream().filter(line -> line.countValues() > 0).toList();
-        return lines.getFirst().fields().size() == 1 && (reading.getConsistency() < 0.5 || findTitleEnd(reading) < 0);
+        return lines.getFirst().fields().size() == 1
+                && (reading.getConsistency() < 0.5
+                        || headers.findLaterHeader(reading.lines(), reading.fieldCount()) < 0);
     }
 
     private Reading readSample(char delimiter, long firstLine) {
@@ -186,7 +193,8 @@ final class CsvSniffer {
                 options.nullText(),
                 skipsInitialSpace,
                 options.keepsEmptyRows(),
-                List.of());
+                List.of(),
+                /* skipsRepeatedHeaders= */ false);
         List<Line> lines = new ArrayList<>();
         String records =
                 text.substring(findLineStart(text, firstLine), findLineStart(text, firstLine + SAMPLE_RECORD_COUNT));
@@ -217,122 +225,19 @@ final class CsvSniffer {
     }
 
     /** Returns the index of the header or of the first row, or -1 if the file is blank. */
-    private int findFirstRecord(Reading reading) {
-        int titleEnd = options.skippedLineCount() == null ? findTitleEnd(reading) : -1;
-        int index = titleEnd >= 0 ? titleEnd : Iterables.indexOf(reading.lines(), line -> line.countValues() > 0);
-        if (index < 0
-                && !text.substring(findLineStart(text, 1L + requireNonNullElse(options.skippedLineCount(), 0)))
-                        .isBlank()) {
-            throw CsvText.createError(
-                    1, "the first record has a quote that is not closed, or text after a closing quote");
+    private int findFirstRecord(Reading reading, long firstLine) {
+        List<Line> lines = reading.lines();
+        int headerIndex =
+                options.skippedLineCount() == null ? headers.findLaterHeader(lines, reading.fieldCount()) : -1;
+        if (headerIndex >= 0) {
+            headers.requireTitles(lines, headerIndex);
+            return headerIndex;
+        }
+        int index = Iterables.indexOf(lines, line -> line.countValues() > 0);
+        if (index < 0 && !text.substring(findLineStart(text, firstLine)).isBlank()) {
+            throw CsvText.createError(firstLine, MALFORMED_START_ERROR);
         }
         return index;
-    }
-
-    /** Returns the index of a complete header that follows only title lines, or -1. */
-    private int findTitleEnd(Reading reading) {
-        List<Line> lines = reading.lines();
-        for (int index = 0; index < Math.min(lines.size(), MAX_TITLE_RECORD_COUNT); index++) {
-            Line line = lines.get(index);
-            if (line.countValues() > 1 && line.fields().size() == reading.fieldCount()) {
-                boolean followsTitle = lines.subList(0, index).stream().anyMatch(title -> title.countValues() > 0);
-                // Without evidence that this line is a header, the earlier ones may be rows.
-                return followsTitle
-                                && !Boolean.FALSE.equals(options.hasHeader())
-                                && (Boolean.TRUE.equals(compareTypes(line, lines.subList(index + 1, lines.size())))
-                                        || (lines.get(index - 1).countValues() == 0
-                                                && line.countValues() == reading.fieldCount()))
-                        ? index
-                        : -1;
-            }
-        }
-        return -1;
-    }
-
-    private boolean hasHeader(Line first, List<Line> rest) {
-        if (options.hasHeader() != null) {
-            return options.hasHeader();
-        }
-        if (first.fields().stream()
-                .anyMatch(field ->
-                        ColumnNames.findName(tableColumnNames, field.strip()).isPresent())) {
-            return true;
-        }
-        Boolean differsInType = compareTypes(first, rest);
-        List<String> values = first.fields().stream()
-                .map(String::strip)
-                .filter(field -> !field.isEmpty())
-                .toList();
-        boolean hasLabel = values.stream().anyMatch(value -> !CsvValues.isTyped(value));
-        boolean recurs = IntStream.range(0, first.fields().size())
-                .anyMatch(index -> !first.fields().get(index).isBlank()
-                        && listValues(rest, index, first.fields().size())
-                                .anyMatch(first.fields().get(index)::equals));
-        if (Boolean.TRUE.equals(differsInType)
-                || (differsInType == null
-                        && !recurs
-                        && hasLabel
-                        && values.stream().noneMatch(VALUE_TEXT.asMatchPredicate()))) {
-            return true;
-        }
-        // A table of numbers may have years or dates as its names.
-        boolean mayNamePeriods = !recurs
-                && values.stream()
-                                .filter(value -> YEAR.matcher(value).matches())
-                                .count()
-                        > 1
-                && rest.stream().flatMap(line -> line.fields().stream()).noneMatch(YEAR.asMatchPredicate());
-        if (!mayNamePeriods && (differsInType != null || !hasLabel)) {
-            return false;
-        }
-        throw CsvText.createError(
-                first.number(), "it may be a header or a row. Pass the option header=true or header=false");
-    }
-
-    /** Loading a line of names or units would make text of every column of numbers. In a single column, titles look like a header. */
-    private void refuseSecondHeader(List<Line> followingLines) {
-        List<Line> lines =
-                followingLines.stream().filter(line -> line.countValues() > 0).toList();
-        int firstTypedIndex = Iterables.indexOf(
-                lines,
-                line -> line.fields().stream()
-                        .map(String::strip)
-                        .anyMatch(field -> !field.isEmpty() && CsvValues.isTyped(field)));
-        if (firstTypedIndex < 1 || firstTypedIndex > MAX_TITLE_RECORD_COUNT) {
-            return;
-        }
-        Line second = lines.get(firstTypedIndex - 1);
-        List<Line> rest = lines.subList(firstTypedIndex, lines.size());
-        if (rest.size() > 1 && Boolean.TRUE.equals(compareTypes(second, rest))) {
-            throw CsvText.createError(
-                    second.number(),
-                    "it may be a row or a second line of the header. Pass the option header=true to load it, or skip_lines="
-                            + (second.number() - 1) + " to take the names from it");
-        }
-    }
-
-    /** Returns whether {@code first} has text in a column of numbers, dates or booleans; null if it has no value in such a column. */
-    private @Nullable Boolean compareTypes(Line first, List<Line> rest) {
-        Boolean differs = null;
-        for (int index = 0; index < first.fields().size(); index++) {
-            List<String> values = listValues(rest, index, first.fields().size())
-                    .filter(value -> !CsvValues.isMissing(value.strip()) && !value.equals(options.nullText()))
-                    .toList();
-            String value = first.fields().get(index).strip();
-            if (!values.isEmpty()
-                    && !CsvValues.isMissing(value)
-                    && !value.equals(options.nullText())
-                    && values.stream().allMatch(other -> CsvValues.isTyped(other.strip()))) {
-                differs = Boolean.TRUE.equals(differs) || !CsvValues.isTyped(value);
-            }
-        }
-        return differs;
-    }
-
-    private static Stream<String> listValues(List<Line> lines, int index, int fieldCount) {
-        return lines.stream()
-                .filter(line -> line.fields().size() == fieldCount)
-                .map(line -> line.fields().get(index));
     }
 
     private List<String> nameByPosition(Line first) {
@@ -371,12 +276,8 @@ final class CsvSniffer {
         return names;
     }
 
-    /** Returns the line that follows the record at {@code index}. */
-    private long findLineAfter(List<Line> lines, int index) {
-        if (index >= lines.size()) {
-            return 1 + text.lines().count();
-        }
-        Line line = lines.get(index);
+    /** Returns the number of the line that follows the record. */
+    private static long findLineAfter(Line line) {
         return line.number()
                 + 1
                 + line.fields().stream()
@@ -384,26 +285,14 @@ final class CsvSniffer {
                         .sum();
     }
 
-    private Start createStart(Reading reading, List<String> names, long line, Set<Integer> unnamedIndexes) {
-        CsvLayout layout = reading.layout();
+    private Start createStart(CsvLayout layout, long line, Set<Integer> unnamedIndexes) {
         // Latin-1 has one character for each byte.
         String bytes = new String(sample, textOffset, sample.length - textOffset, StandardCharsets.ISO_8859_1);
         int offset = textOffset + findLineStart(bytes, line);
         if (offset == SAMPLE_SIZE) {
             throw CsvText.createError(1, "the file has no row in its first " + Units.formatSize(SAMPLE_SIZE));
         }
-        return new Start(
-                new CsvLayout(
-                        encoding,
-                        layout.delimiter(),
-                        layout.quote(),
-                        layout.nullText(),
-                        layout.skipsInitialSpace(),
-                        layout.keepsEmptyRows(),
-                        names),
-                offset,
-                line,
-                unnamedIndexes);
+        return new Start(layout, offset, line, unnamedIndexes);
     }
 
     private static int findLineStart(String content, long line) {

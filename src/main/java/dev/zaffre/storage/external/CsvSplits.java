@@ -7,17 +7,12 @@ import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.columnar.VectorBuilder;
-import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.StoredObject;
-import dev.zaffre.common.UserText;
-import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
-import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.external.CsvLayout;
-import dev.zaffre.plan.external.CsvNotation;
 import dev.zaffre.plan.external.ExternalFile;
 import dev.zaffre.plan.external.FileFormat;
-import dev.zaffre.storage.conversion.EncodedSplit;
+import dev.zaffre.storage.conversion.ConvertedSplit;
 import dev.zaffre.storage.conversion.SourceSplit;
 import dev.zaffre.storage.conversion.SplitStream;
 import dev.zaffre.storage.file.ColumnNames;
@@ -25,11 +20,19 @@ import dev.zaffre.storage.file.DataFile;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a range of a CSV file, with one split for each block of its text. The casts of SQL convert the values. */
+/** Reads a range of a CSV file, with one split for each block of its text. A {@link ConvertedSplit} converts the values. */
 final class CsvSplits implements SplitStream {
+    private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]++={0,2}");
+
+    /** Also valid as Base64, but far more likely to be hexadecimal. */
+    private static final Pattern DIGEST = Pattern.compile("\\p{XDigit}{16,}+");
+
     private final ExternalFile file;
     private final FileFormat.CsvRange range;
     private final List<Column> columns;
@@ -77,7 +80,7 @@ final class CsvSplits implements SplitStream {
                 .map(_ -> new VectorBuilder(Type.VARCHAR, memory))
                 .toList();
         LongArrayList lines = new LongArrayList();
-        CsvRecords.parseBlock(block, range.layout(), (fields, line) -> {
+        CsvRecords.parseBlock(block, range.layout(), new SkippedLines.Builder(), (fields, line) -> {
             lines.add(line);
             for (int index = 0; index < fieldIndexes.length; index++) {
                 if (fieldIndexes[index] >= 0) {
@@ -86,7 +89,12 @@ final class CsvSplits implements SplitStream {
                 }
             }
         });
-        return new TextSplit(builders.stream().map(VectorBuilder::build).toList(), lines, block.length());
+        return new ConvertedSplit(
+                new TextSplit(builders.stream().map(VectorBuilder::build).toList(), lines.size(), block.length()),
+                columns,
+                index -> fieldIndexes[index] >= 0,
+                ConvertedSplit.Origin.of(file, /* refusesCodes= */ false),
+                row -> "line " + lines.getLong(row));
     }
 
     @Override
@@ -100,6 +108,9 @@ final class CsvSplits implements SplitStream {
 
     private @Nullable String normalizeField(@Nullable String field, int columnIndex, long line) {
         Column column = columns.get(columnIndex);
+        if (field != null && column.type().kind() == Type.Kind.VARBINARY) {
+            return normalizeBytes(field, column, line);
+        }
         if (field == null || column.type().getLayout() == Layout.STRING || range.isStrict()) {
             return field;
         }
@@ -107,85 +118,60 @@ final class CsvSplits implements SplitStream {
         if (CsvValues.isMissing(value)) {
             return null;
         }
-        CsvNotation notation = range.notations().get(fieldIndexes[columnIndex]);
-        String normalized = CsvValues.normalizeValue(value, notation);
-        // The cast to a DATE would drop a time of day.
-        if (normalized == null
-                || (notation != CsvNotation.TEXT
-                        && column.type().equals(Type.DATE)
-                        && normalized.matches(".* .*[1-9].*"))) {
+        String normalized = CsvValues.normalizeValue(value, range.notations().get(fieldIndexes[columnIndex]));
+        if (normalized == null) {
             throw CsvText.createError(
                     line,
-                    describeInvalidValue(value, column)
-                            + ". With --column %s=%s it is cast as in SQL, which drops leading zeros; `table replace --column %1$s=text` keeps it"
+                    ConvertedSplit.describeInvalidValue(value, column)
+                            + ". With --column %s=%s it is read as in SQL, which drops leading zeros; `table replace --column %1$s=text` keeps it"
                                     .formatted(column.name(), column.type().getCastName()));
         }
         return normalized;
     }
 
-    private static String describeInvalidValue(String value, Column column) {
-        return "the value '%s' of column %s is not a %s"
-                .formatted(
-                        UserText.truncateText(value, 100),
-                        column.name(),
-                        column.type().getCastName());
+    /** The CSV results of queries have bytes in Base64, which the cast of SQL would take for the bytes themselves. */
+    private String normalizeBytes(String field, Column column, long line) {
+        boolean isUuid = column.type().equals(Type.UUID);
+        boolean isPadded = field.endsWith("=");
+        if (field.startsWith("\\x") || field.isEmpty() || ((isUuid || range.isStrict()) && !isPadded)) {
+            return field;
+        }
+        boolean isBase64 = field.length() % 4 == 0
+                && BASE64.matcher(field).matches()
+                && !DIGEST.matcher(field).matches();
+        if (range.isStrict() && !isUuid) {
+            if (isBase64) {
+                throw CsvText.createError(
+                        line,
+                        "the value of column %s may be Base64, which `table append` decodes, or the bytes of that text. Write \\x and hexadecimal digits"
+                                .formatted(column.name()));
+            }
+            return field;
+        }
+        if (!isBase64) {
+            throw CsvText.createError(
+                    line,
+                    ConvertedSplit.describeInvalidValue(field, column)
+                            + ": expected Base64, or \\x and hexadecimal digits");
+        }
+        return "\\x" + HexFormat.of().formatHex(Base64.getDecoder().decode(field));
     }
 
-    /** The text of each field of the rows at {@code lines}. */
-    private final class TextSplit implements SourceSplit {
-        private final List<Vector> texts;
-        private final LongArrayList lines;
-        private final int byteCount;
-
-        TextSplit(List<Vector> texts, LongArrayList lines, int byteCount) {
-            this.texts = texts;
-            this.lines = lines;
-            this.byteCount = byteCount;
-        }
-
-        @Override
-        public int getRowCount() {
-            return lines.size();
-        }
-
+    /** The text of each field, from {@code byteCount} bytes of the file. */
+    private record TextSplit(List<Vector> texts, int getRowCount, int byteCount) implements SourceSplit {
         @Override
         public int getColumnCount() {
-            return columns.size();
+            return texts.size();
         }
 
         @Override
         public long estimateDecodedSize() {
-            return byteCount + 2L * Long.BYTES * columns.size() * lines.size();
+            return byteCount + 2L * Long.BYTES * texts.size() * getRowCount;
         }
 
         @Override
         public Vector decodeColumn(int columnIndex, int firstRow, int rowCount, MemoryContext memory) {
-            Column column = columns.get(columnIndex);
-            if (fieldIndexes[columnIndex] < 0) {
-                Literal value = PartitionValues.findValue(file.name(), column);
-                return EncodedSplit.repeatValue(column.type(), value.getValue(), rowCount, memory);
-            }
-            Vector values = texts.get(columnIndex).slice(firstRow, rowCount);
-            try {
-                return column.type().equals(Type.VARCHAR)
-                        ? values
-                        : EncodedSplit.castValues(values, column.type(), rowCount, memory);
-            } catch (ZaffreException e) {
-                if (e.getCode() == ErrorCode.MEMORY_LIMIT_EXCEEDED) {
-                    throw e;
-                }
-                if (rowCount == 1) {
-                    throw DataFile.createReadError(
-                            file.object().location(),
-                            CsvText.createError(
-                                    lines.getLong(firstRow),
-                                    describeInvalidValue(String.valueOf(JavaValues.get(values, 0)), column)));
-                }
-                // The half with the first invalid value throws.
-                var _ = decodeColumn(columnIndex, firstRow, rowCount / 2, memory);
-                var _ = decodeColumn(columnIndex, firstRow + rowCount / 2, rowCount - rowCount / 2, memory);
-                throw e;
-            }
+            return texts.get(columnIndex).slice(firstRow, rowCount);
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.zaffre.storage.external;
 
 import dev.zaffre.plan.external.CsvLayout;
+import dev.zaffre.transport.codec.Ignorable;
 import java.util.List;
 
 /**
@@ -9,4 +10,9 @@ import java.util.List;
  * @param endOffset the end of its last record
  * @param isSeekable whether the offsets of its text are those of the file, which is neither compressed nor transcoded
  */
-public record CsvSummary(CsvLayout layout, List<ValueProfile> profiles, long endOffset, boolean isSeekable) {}
+public record CsvSummary(
+        CsvLayout layout,
+        List<ValueProfile> profiles,
+        long endOffset,
+        boolean isSeekable,
+        @Ignorable List<SkippedLines> skippedLines) {}

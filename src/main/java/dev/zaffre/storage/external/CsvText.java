@@ -16,7 +16,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
@@ -61,8 +61,15 @@ final class CsvText implements Closeable {
         return mark == null ? UTF_8.name() : mark.getCharsetName();
     }
 
+    /** The GZIPInputStream of the JDK would take a damaged header of a later member for the end of the file. */
     static BufferedInputStream decompress(StoredObject object, InputStream stored) throws IOException {
-        return new BufferedInputStream(isCompressed(object) ? new GZIPInputStream(stored, 64 << 10) : stored);
+        return new BufferedInputStream(
+                isCompressed(object)
+                        ? GzipCompressorInputStream.builder()
+                                .setInputStream(new BufferedInputStream(stored, 64 << 10))
+                                .setDecompressConcatenated(true)
+                                .get()
+                        : stored);
     }
 
     static InputStream transcode(InputStream content, String encoding) throws IOException {

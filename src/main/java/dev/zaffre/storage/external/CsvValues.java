@@ -38,6 +38,25 @@ final class CsvValues {
     private static final Pattern DATE_OF_UNKNOWN_ORDER = DATES.get(1);
     private static final int ISO_DATE_LENGTH = 10;
 
+    private static final Pattern GROUPED_TEXT =
+            Pattern.compile("\\d{3}(,\\d{3}){2,}+|[12]?\\d{1,2}(\\.[0-2]\\d\\d){3}");
+
+    /** The years before 1 and after 9999, as ISO 8601 and the results of queries write them. */
+    private static final Pattern EXTENDED_DATE = Pattern.compile(
+            "(?<year>[+-]\\d{4,7}|0000)(?<day>-\\d\\d-\\d\\d)(?:T(?<time>\\d\\d:\\d\\d:\\d\\d(?:\\.\\d{6})?)(?<zone>Z)?)?");
+
+    /** As the exports write it. */
+    private static final Pattern DATE_BEFORE_CHRIST = Pattern.compile(
+            "(?<date>\\d{4}-\\d\\d-\\d\\d(?: \\d\\d:\\d\\d:\\d\\d(?:\\.\\d{1,6})?)?)(?<zone>[+-][\\d:]{2,8})? BC");
+
+    /** What a value looks like. */
+    enum ValueKind {
+        TEXT,
+        NUMBER,
+        DATE,
+        BOOLEAN
+    }
+
     private CsvValues() {}
 
     static boolean isMissing(String value) {
@@ -48,11 +67,26 @@ final class CsvValues {
         return skipDigits(value, 0) == value.length();
     }
 
-    /** Returns whether {@code value} has any notation but that of text, or is a code of digits. */
     static boolean isTyped(String value) {
-        return isDigits(value)
-                || Stream.of(CsvNotation.values())
-                        .anyMatch(notation -> notation != CsvNotation.TEXT && normalizeValue(value, notation) != null);
+        return classifyValue(value) != ValueKind.TEXT;
+    }
+
+    /** A code of digits counts as a number. */
+    static ValueKind classifyValue(String value) {
+        if (isDigits(value)
+                || normalizeValue(value, CsvNotation.DECIMAL_POINT) != null
+                || normalizeValue(value, CsvNotation.DECIMAL_COMMA) != null) {
+            return ValueKind.NUMBER;
+        }
+        if (normalizeDate(value, false) != null || normalizeDate(value, true) != null) {
+            return ValueKind.DATE;
+        }
+        return normalizeValue(value, CsvNotation.BOOLEAN) != null ? ValueKind.BOOLEAN : ValueKind.TEXT;
+    }
+
+    /** Returns whether the grouped digits of a number may also be an IP address, or a list such as {@code 101,102,103}. */
+    static boolean mayBeText(String number) {
+        return GROUPED_TEXT.matcher(number).matches();
     }
 
     /** Returns {@code value}, which has no surrounding space, as SQL spells it; null if it does not have {@code notation}. */
@@ -122,23 +156,23 @@ final class CsvValues {
         return end;
     }
 
-    /** Returns {@code yyyy-mm-dd}, followed by a space and the time, and by a space and the offset, if the value has those. */
+    /** Returns {@code yyyy-mm-dd}, followed by a space and the time, by a space and the offset, and by {@code BC}, if the value has those. */
     private static @Nullable String normalizeDate(String value, boolean isMonthFirst) {
         try {
+            if (value.startsWith("0000-")) {
+                return normalizeExtendedDate(value);
+            }
             if (value.length() == ISO_DATE_LENGTH
                     && skipDigits(value, 0) == 4
                     && value.charAt(4) == '-'
                     && skipDigits(value, 5) == 7
                     && value.charAt(7) == '-'
                     && skipDigits(value, 8) == ISO_DATE_LENGTH) {
-                return LocalDate.of(
-                                                Integer.parseInt(value, 0, 4, 10),
-                                                Integer.parseInt(value, 5, 7, 10),
-                                                Integer.parseInt(value, 8, 10, 10))
-                                        .getYear()
-                                > 0
-                        ? value
-                        : null;
+                var _ = LocalDate.of(
+                        Integer.parseInt(value, 0, 4, 10),
+                        Integer.parseInt(value, 5, 7, 10),
+                        Integer.parseInt(value, 8, 10, 10));
+                return value;
             }
             for (Pattern pattern : DATES) {
                 Matcher date = pattern.matcher(value);
@@ -146,10 +180,30 @@ final class CsvValues {
                     return formatDate(date, isMonthFirst && pattern.equals(DATE_OF_UNKNOWN_ORDER));
                 }
             }
-            return null;
+            return normalizeExtendedDate(value);
         } catch (DateTimeException _) {
             return null;
         }
+    }
+
+    private static @Nullable String normalizeExtendedDate(String value) {
+        if (value.equalsIgnoreCase("infinity") || value.equalsIgnoreCase("-infinity")) {
+            return value.startsWith("-") ? "-Infinity" : "Infinity";
+        }
+        Matcher early = DATE_BEFORE_CHRIST.matcher(value);
+        if (early.matches()) {
+            return early.group("date") + (early.group("zone") == null ? "" : " " + early.group("zone")) + " BC";
+        }
+        Matcher date = EXTENDED_DATE.matcher(value);
+        if (!date.matches()) {
+            return null;
+        }
+        int year = LocalDate.parse(date.group("year") + date.group("day")).getYear();
+        return "%04d".formatted(year > 0 ? year : 1 - year)
+                + date.group("day")
+                + (date.group("time") == null ? "" : " " + date.group("time"))
+                + (date.group("zone") == null ? "" : " +00")
+                + (year > 0 ? "" : " BC");
     }
 
     private static @Nullable String formatDate(Matcher date, boolean isSwapped) {

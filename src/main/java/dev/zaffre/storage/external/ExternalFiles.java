@@ -15,6 +15,7 @@ import dev.zaffre.plan.ExternalSlice;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.external.ExternalFile;
 import dev.zaffre.plan.external.FileFormat;
+import dev.zaffre.storage.conversion.ConvertedSplit;
 import dev.zaffre.storage.conversion.SourceSplit;
 import dev.zaffre.storage.conversion.SplitStream;
 import dev.zaffre.storage.file.BlockingHandlers;
@@ -96,7 +97,13 @@ public final class ExternalFiles implements AutoCloseable {
         RangeReader reader = createReader(file.host());
         SplitStream splits = readFile(file.object(), () -> switch (file.format()) {
             case FileFormat.CsvRange range -> new CsvSplits(file, range, columns, reader);
-            case FileFormat.Copy copy -> new CopyFile(file.object(), copy, reader);
+            case FileFormat.Copy copy ->
+                ConvertedSplit.convertSplits(
+                        new CopyFile(file.object(), copy, reader),
+                        columns,
+                        _ -> true,
+                        ConvertedSplit.Origin.of(file, /* refusesCodes= */ false),
+                        0);
             default ->
                 new ParquetReader(file, deleteFiles, reader, scratchDirectory)
                         .openRowGroups(slice.firstSplitIndex(), slice.splitCount(), columns);

@@ -2,14 +2,17 @@ package dev.zaffre.storage.external;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.external.ExternalFile;
 import dev.zaffre.plan.external.FileFormat;
 import dev.zaffre.plan.external.TableField;
 import dev.zaffre.storage.conversion.ColumnStatistics;
+import dev.zaffre.storage.conversion.ConvertedSplit;
 import dev.zaffre.storage.conversion.SourceSplit;
 import dev.zaffre.storage.conversion.SplitStream;
+import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.storage.file.ContentHash;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.storage.parquet.ParquetFooter;
@@ -126,7 +129,14 @@ final class ParquetReader implements AutoCloseable {
 
     private SplitStream openRowGroup(int groupIndex, long firstPosition, List<Column> columns) throws IOException {
         SplitStream splits = parquet.openRowGroup(groupIndex, listReadFields(columns));
-        return deletedRows.isEmpty() ? splits : deletedRows.removeRows(splits, firstPosition, columns.size());
+        return ConvertedSplit.convertSplits(
+                deletedRows.isEmpty() ? splits : deletedRows.removeRows(splits, firstPosition, columns.size()),
+                columns,
+                index -> table != null
+                        || parquet.findField(TableField.ofColumn(columns.get(index)))
+                                .isPresent(),
+                ConvertedSplit.Origin.of(file, /* refusesCodes= */ true),
+                firstPosition);
     }
 
     /** Returns the fields of {@code columns}, followed by the keys of the equality deletes. */
@@ -145,21 +155,17 @@ final class ParquetReader implements AutoCloseable {
                 .toList();
     }
 
+    /** Returns the field with the values of {@code column}, in the type that the source gives them. */
     private TableField findField(Column column) {
         if (table != null) {
-            return table.fields().stream()
-                    .filter(field -> field.name().equals(column.name()))
-                    .findFirst()
-                    .orElseThrow();
+            List<String> names = Lists.transform(table.fields(), TableField::name);
+            return table.fields()
+                    .get(names.indexOf(
+                            ColumnNames.findName(names, column.name()).orElseThrow()));
         }
-        TableField field = TableField.ofColumn(column);
-        return parquet.findField(field).isPresent()
-                ? field
-                : new TableField(
-                        field.name(),
-                        field.type(),
-                        TableField.NO_ID,
-                        List.of(),
-                        PartitionValues.findValue(file.name(), column));
+        return TableField.ofColumn(parquet.findField(TableField.ofColumn(column))
+                .map(StoredField::column)
+                .map(stored -> new Column(stored.name(), stored.type()))
+                .orElse(column));
     }
 }

@@ -10,24 +10,11 @@ import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.storage.conversion.EncodedSplit;
-import dev.zaffre.storage.file.ColumnNames;
-import dev.zaffre.storage.file.Partitions;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the text of a partition value. */
 public final class PartitionValues {
     private PartitionValues() {}
-
-    /** Returns the value that the directories of {@code fileName} give {@code column}, or else NULL. */
-    static Literal findValue(String fileName, Column column) {
-        Map<String, @Nullable String> values = Partitions.parseValues(fileName);
-        return parseValue(
-                ColumnNames.findName(values.keySet(), column.name())
-                        .map(values::get)
-                        .orElse(null),
-                column);
-    }
 
     /** Returns {@code text} cast to the type of {@code column}. */
     public static Literal parseValue(@Nullable String text, Column column) {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -36,17 +37,28 @@ public final class SchemaMerger {
     /** Up to this magnitude, every integer is a DOUBLE. */
     private static final long MAX_EXACT_DOUBLE = 1L << 53;
 
+    private static final List<Type> TIMESTAMP_TYPES = List.of(Type.TIMESTAMP, Type.TIMESTAMPTZ);
+
     /**
      * The columns of one file, or of several that were merged before.
      *
      * @param typesByName in the order of the columns; an unsupported column has no type
      * @param findFileName returns a file that has the named column, for an error message
      * @param getStatistics is called only if the types differ, so it may read the column
+     * @param convertsExactly whether every value of a column of the file is also one of the given type; it may read the column
      */
     public record FileSchema(
             Map<String, @Nullable Type> typesByName,
             UnaryOperator<String> findFileName,
-            Function<Column, ChunkStatistics> getStatistics) {
+            Function<Column, ChunkStatistics> getStatistics,
+            BiPredicate<Column, Type> convertsExactly) {
+        public FileSchema(
+                Map<String, @Nullable Type> typesByName,
+                UnaryOperator<String> findFileName,
+                Function<Column, ChunkStatistics> getStatistics) {
+            this(typesByName, findFileName, getStatistics, (_, _) -> false);
+        }
+
         /** Describes all files of {@code manifest}. In an error message, {@code location} follows a file's name. */
         public static FileSchema of(Manifest manifest, String location) {
             Map<String, @Nullable Type> types = new LinkedHashMap<>();
@@ -64,7 +76,7 @@ public final class SchemaMerger {
         }
     }
 
-    private record FileColumn(
+    record FileColumn(
             FileSchema file, String name, @Nullable Type type, Supplier<ChunkStatistics> statistics) {
         FileColumn(FileSchema file, String name, @Nullable Type type) {
             this(
@@ -79,12 +91,27 @@ public final class SchemaMerger {
         String findFileName() {
             return file.findFileName().apply(name);
         }
+
+        boolean hasValues() {
+            return statistics.get().mayHaveValues();
+        }
+
+        boolean convertsExactly(Type targetType) {
+            return type != null && file.convertsExactly().test(new Column(name, type), targetType);
+        }
     }
 
     private SchemaMerger() {}
 
     /** Returns the types by name, in the order and spelling of first occurrence. A conflict is DATA_CORRUPT, with both files. */
     public static Map<String, @Nullable Type> mergeSchemas(List<FileSchema> files) {
+        Map<String, @Nullable Type> types = new LinkedHashMap<>();
+        groupColumns(files).forEach((name, columns) -> types.put(name, mergeTypes(columns)));
+        return types;
+    }
+
+    /** Returns the columns of {@code files} by their names in the table. */
+    static Map<String, List<FileColumn>> groupColumns(List<FileSchema> files) {
         Map<String, List<FileColumn>> spellingsByFoldedName = new HashMap<>();
         Map<String, List<FileColumn>> columnsByName = new LinkedHashMap<>();
         for (FileSchema file : files) {
@@ -99,15 +126,17 @@ public final class SchemaMerger {
                 columnsByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(column);
             }
         }
-        Map<String, @Nullable Type> types = new LinkedHashMap<>();
-        columnsByName.forEach((name, columns) -> types.put(name, mergeTypes(columns)));
-        return types;
+        return columnsByName;
     }
 
     /** Returns whether a table column of {@code tableType} can have resulted from a merge with a file's {@code fileType}. */
     public static boolean isReadableAs(Type fileType, Type tableType) {
-        return tableType.equals(widenTypes(fileType, tableType))
-                || (fileType.isInteger() && tableType.equals(Type.DOUBLE));
+        return isLossless(fileType, tableType) || (fileType.isInteger() && tableType.equals(Type.DOUBLE));
+    }
+
+    /** Returns whether {@code targetType} has every value of {@code sourceType}. */
+    static boolean isLossless(Type sourceType, Type targetType) {
+        return targetType.equals(widenTypes(targetType, sourceType));
     }
 
     /** Names have equal results exactly if {@link String#equalsIgnoreCase} is true for them. */
@@ -133,18 +162,17 @@ public final class SchemaMerger {
         return column.name();
     }
 
-    private static @Nullable Type mergeTypes(List<FileColumn> columns) {
+    static @Nullable Type mergeTypes(List<FileColumn> columns) {
         Type firstType = columns.getFirst().type();
         if (columns.stream().allMatch(column -> Objects.equals(firstType, column.type()))) {
             return firstType;
         }
-        List<FileColumn> withValues = columns.stream()
-                .filter(column -> column.statistics().get().mayHaveValues())
-                .toList();
+        List<FileColumn> withValues =
+                columns.stream().filter(FileColumn::hasValues).toList();
         return withValues.isEmpty() ? firstType : mergeTypesOfValues(withValues);
     }
 
-    private static @Nullable Type mergeTypesOfValues(List<FileColumn> columns) {
+    static @Nullable Type mergeTypesOfValues(List<FileColumn> columns) {
         // Stored format 3 recorded UUIDs as plain bytes, and such a column stays plain bytes.
         if (Type.VARBINARY.equals(columns.getFirst().type())
                 && columns.stream()
@@ -162,7 +190,10 @@ public final class SchemaMerger {
             columnsByType.forEach((type, column) -> {
                 if (!Objects.equals(first.getKey(), type) && widenTypes(first.getKey(), type) == null) {
                     throw createConflict(
-                            first.getValue(), describeType(first.getValue()), column, describeType(column));
+                            first.getValue(),
+                            describeType(first.getValue().type()),
+                            column,
+                            describeType(column.type()));
                 }
             });
             merged = widenTypes(merged, first.getKey());
@@ -171,21 +202,23 @@ public final class SchemaMerger {
     }
 
     private static boolean hasOnlyExactDoubles(FileColumn column) {
+        if (column.type() == null || !column.type().isInteger()) {
+            return false;
+        }
         ChunkStatistics statistics = column.statistics().get();
-        return column.type() != null
-                && column.type().isInteger()
-                && statistics.minimum() != null
-                && Long.parseLong(statistics.minimum()) >= -MAX_EXACT_DOUBLE
-                && statistics.maximum() != null
-                && Long.parseLong(statistics.maximum()) <= MAX_EXACT_DOUBLE;
+        return !statistics.mayHaveValues()
+                || (statistics.minimum() != null
+                        && Long.parseLong(statistics.minimum()) >= -MAX_EXACT_DOUBLE
+                        && statistics.maximum() != null
+                        && Long.parseLong(statistics.maximum()) <= MAX_EXACT_DOUBLE);
     }
 
-    /** Returns the narrowest type with every value of both, if there is one. */
+    /** Returns the narrowest type with every value of both, if there is one. Of two timestamp types it is {@code left}. */
     private static @Nullable Type widenTypes(@Nullable Type left, @Nullable Type right) {
         if (left == null || right == null) {
             return null;
         }
-        if (left.equals(right)) {
+        if (left.equals(right) || (TIMESTAMP_TYPES.contains(left) && TIMESTAMP_TYPES.contains(right))) {
             return left;
         }
         if (left.getLayout() == Layout.DOUBLE && right.getLayout() == Layout.DOUBLE) {
@@ -217,8 +250,8 @@ public final class SchemaMerger {
         };
     }
 
-    private static String describeType(FileColumn column) {
-        return column.type() == null ? "of an unsupported type" : column.type().getCastName();
+    static String describeType(@Nullable Type type) {
+        return type == null ? "of an unsupported type" : type.getCastName();
     }
 
     private static ZaffreException createConflict(

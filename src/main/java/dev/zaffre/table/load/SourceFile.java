@@ -1,13 +1,14 @@
 package dev.zaffre.table.load;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.storage.conversion.ColumnStatistics;
+import dev.zaffre.storage.conversion.ConvertedSplit;
+import dev.zaffre.storage.conversion.SplitStream;
+import dev.zaffre.storage.conversion.VerifyingSource;
 import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.storage.file.ContentHash;
 import dev.zaffre.storage.file.DataFile;
@@ -16,9 +17,7 @@ import dev.zaffre.storage.file.MetadataCache;
 import dev.zaffre.storage.file.MetadataCodec;
 import dev.zaffre.storage.file.Partitions;
 import dev.zaffre.storage.parquet.ChunkStatistics;
-import dev.zaffre.storage.parquet.ParquetColumn;
 import dev.zaffre.storage.parquet.ParquetFile;
-import dev.zaffre.storage.parquet.ParquetLayout;
 import dev.zaffre.storage.scan.FileColumns;
 import dev.zaffre.storage.segment.ByteSource;
 import dev.zaffre.storage.statistics.StatisticsUnion;
@@ -32,7 +31,6 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -88,24 +86,6 @@ public record SourceFile(
         return new FileIndex(file, index.layout(), index.segment(), index.statistics());
     }
 
-    /** Returns this Parquet file with its timestamps read as their columns' {@code typesByName}, to which it adds its other ones. */
-    SourceFile adoptTimestampTypes(Map<String, Type> typesByName) {
-        ParquetLayout layout = requireNonNull(index().layout());
-        Set<String> knownNames = Set.copyOf(typesByName.keySet());
-        List<ParquetColumn> columns = layout.columns().stream()
-                .map(column -> column.isTimestamp()
-                        ? column.withType(typesByName.computeIfAbsent(
-                                ColumnNames.findName(knownNames, column.name()).orElse(column.name()),
-                                _ -> column.type()))
-                        : column)
-                .toList();
-        if (columns.equals(layout.columns())) {
-            return this;
-        }
-        FileIndex index = new FileIndex(file, new ParquetLayout(columns, layout.splits()), null, null);
-        return new SourceFile(path, file, compressIndex(index), columnNames, sourceIndex, durationUnits);
-    }
-
     /** Returns the stored columns, followed by the partition columns that they do not hide. */
     SchemaMerger.FileSchema describeSchema(Map<String, Type> partitionTypes) {
         Map<String, @Nullable Type> types = new LinkedHashMap<>();
@@ -117,6 +97,28 @@ public record SourceFile(
             }
         }
         return new SchemaMerger.FileSchema(types, _ -> file().name(), this::computeStatistics);
+    }
+
+    /** Throws INVALID_VALUE unless a load can convert every value of {@code column} to its type. */
+    public void verifyConversion(Column column) {
+        FileIndex index = index();
+        try {
+            var _ = ByteSource.readFile(path, source -> {
+                SplitStream.of(
+                                index.getSplitCount(),
+                                (splitIndex, memory) -> ConvertedSplit.readParquetSplit(
+                                        index,
+                                        splitIndex,
+                                        List.of(column),
+                                        new VerifyingSource(file, source),
+                                        () -> 0,
+                                        memory))
+                        .forEachBatch(_ -> {});
+                return true;
+            });
+        } catch (IOException e) {
+            throw DataFile.createReadError(file.name(), e);
+        }
     }
 
     List<Vector> readSplit(int splitIndex, List<Column> columns, MemoryContext memory) {
@@ -149,7 +151,7 @@ public record SourceFile(
     }
 
     /** Reads the column of a Parquet file, because its own statistics are not verified. */
-    ChunkStatistics computeStatistics(Column column) {
+    public ChunkStatistics computeStatistics(Column column) {
         FileIndex index = index();
         List<ChunkStatistics> splits = new ArrayList<>();
         for (int splitIndex = 0; splitIndex < index.getSplitCount(); splitIndex++) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * How the files of a source are read.
  *
  * @param values {@code format}, and the keys of {@link CsvOptions}
- * @param columnTypes by column name, the SQL types that are declared for CSV files
+ * @param columnTypes by column name, the SQL types that are declared for the files
  * @param icebergTable the table of the REST catalog that is the source
  * @param copyColumns for a {@code COPY} of other files than Parquet, their columns, so that nothing is inferred
  */
@@ -47,7 +47,9 @@ public record SourceOptions(
         boolean isCsv = format.isEmpty()
                 ? !locations.isEmpty() && locations.stream().allMatch(CSV_NAME.asMatchPredicate())
                 : format.equals("csv");
-        if (!isCsv && (!columnTypes.isEmpty() || !Set.of("format").containsAll(values.keySet()))) {
+        if (!isCsv
+                && ((!columnTypes.isEmpty() && locations.isEmpty())
+                        || !Set.of("format").containsAll(values.keySet()))) {
             var _ = getCsvOptions();
             throw new ZaffreException(
                     ErrorCode.INVALID_REQUEST,
@@ -75,11 +77,7 @@ public record SourceOptions(
                 if (!(Parser.parseExpression("NULL::" + text) instanceof SqlExpression.TypeCast cast)) {
                     throw new ZaffreException(ErrorCode.INVALID_SQL, "expected the name of a type");
                 }
-                Type type = Binder.resolveType(cast.type());
-                if (type.kind() == Type.Kind.VARCHAR && !type.equals(Type.VARCHAR)) {
-                    throw new ZaffreException(ErrorCode.UNSUPPORTED, "load it as text, and cast it in SQL");
-                }
-                types.put(name, type);
+                types.put(name, Binder.resolveType(cast.type()));
             } catch (ZaffreException e) {
                 throw new ZaffreException(
                         ErrorCode.INVALID_REQUEST,

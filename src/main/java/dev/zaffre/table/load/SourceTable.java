@@ -1,5 +1,6 @@
 package dev.zaffre.table.load;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
@@ -19,10 +20,14 @@ import dev.zaffre.table.metadata.MergedSchema;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +41,12 @@ public final class SourceTable {
 
     private final List<SourceFile> files;
     private final List<ColumnUnit> durationUnits;
-    /** In table order; an unsupported column has no type. */
-    private final Map<String, @Nullable Type> typesByName;
+    private final Map<String, Type> partitionTypes;
+
+    /** The keys are the types by column name. */
+    private final Map<Map<String, @Nullable Type>, List<SourceFile>> filesBySchema = new LinkedHashMap<>();
+
+    private final Supplier<Map<String, @Nullable Type>> mergedTypes;
 
     private final List<SourceSplit> splits = new ArrayList<>();
 
@@ -46,10 +55,13 @@ public final class SourceTable {
 
         this.files = files;
         durationUnits = DurationUnits.mergeUnits(Lists.transform(files, SourceFile::durationUnits));
-        Map<String, Type> partitionTypes =
+        partitionTypes =
                 Partitions.inferTypes(Lists.transform(files, file -> file.file().name()), knownColumns);
-        typesByName = SchemaMerger.mergeSchemas(Lists.transform(files, file -> file.describeSchema(partitionTypes)));
+        mergedTypes = Suppliers.memoize(this::mergeSchemas);
         for (SourceFile file : files) {
+            filesBySchema
+                    .computeIfAbsent(file.describeSchema(partitionTypes).typesByName(), _ -> new ArrayList<>())
+                    .add(file);
             for (int index = 0; index < file.index().getSplitCount(); index++) {
                 splits.add(new SourceSplit(file, index, file.index().getRowCount(index)));
             }
@@ -68,7 +80,9 @@ public final class SourceTable {
                 SourceScanner.listFiles(request, Path.of(""), Instant.now()).files().parallelStream()
                         .map(file -> new DescribedFile(file, SourceScanner.describeFile(file)).toLocation())
                         .toList();
-        return open(name, locations, List.of());
+        SourceTable table = open(name, locations, List.of());
+        var _ = table.getTypesByName();
+        return table;
     }
 
     /**
@@ -81,23 +95,35 @@ public final class SourceTable {
                 .parallel()
                 .mapToObj(index -> SourceFile.open(locations.get(index), index))
                 .toList();
-        // A timestamp column keeps the type that it has in the table or in the first file; times without a zone count
-        // as UTC.
-        Map<String, Type> timestampTypes = new HashMap<>();
-        knownColumns.stream()
-                .filter(column -> List.of(Type.TIMESTAMP, Type.TIMESTAMPTZ).contains(column.type()))
-                .forEach(column -> timestampTypes.put(column.name(), column.type()));
-        return new SourceTable(
-                name,
-                knownColumns,
-                files.stream()
-                        .map(file -> file.adoptTimestampTypes(timestampTypes))
-                        .toList());
+        return new SourceTable(name, knownColumns, files);
     }
 
-    /** Returns all columns in table order; an unsupported one has no type. */
+    /** Returns all columns in table order; an unsupported one has no type. A conflict between files is DATA_CORRUPT. */
     public Map<String, @Nullable Type> getTypesByName() {
-        return typesByName;
+        return mergedTypes.get();
+    }
+
+    /** Returns the columns of the files, without those of a file that has neither other names nor another type than earlier ones. */
+    public List<Map<String, @Nullable Type>> listDistinctSchemas() {
+        Set<Set<String>> nameSets = new HashSet<>();
+        Set<Map.Entry<String, @Nullable Type>> columns = new HashSet<>();
+        List<Map<String, @Nullable Type>> distinctSchemas = new ArrayList<>();
+        for (Map<String, @Nullable Type> schema : filesBySchema.keySet()) {
+            boolean hasNewColumn = columns.addAll(schema.entrySet());
+            if (nameSets.add(schema.keySet()) || hasNewColumn) {
+                distinctSchemas.add(schema);
+            }
+        }
+        return distinctSchemas;
+    }
+
+    /** Returns the files that have a column or a partition directory with exactly this {@code columnName} and {@code type}. */
+    public List<SourceFile> selectFiles(String columnName, @Nullable Type type) {
+        return filesBySchema.entrySet().stream()
+                .filter(group -> group.getKey().containsKey(columnName)
+                        && Objects.equals(group.getKey().get(columnName), type))
+                .flatMap(group -> group.getValue().stream())
+                .toList();
     }
 
     public List<ColumnUnit> getDurationUnits() {
@@ -106,6 +132,7 @@ public final class SourceTable {
 
     /** Reads the files, and returns by name the statistics of those of a table's {@code columns} that can hold their values. */
     public Map<String, ChunkStatistics> computeBounds(List<Column> columns) {
+        Map<String, @Nullable Type> typesByName = getTypesByName();
         return columns.stream()
                 .filter(column -> ColumnNames.findName(typesByName.keySet(), column.name())
                         .map(typesByName::get)
@@ -122,7 +149,7 @@ public final class SourceTable {
 
     /** Returns the columns of a supported type. */
     public List<Column> getColumns() {
-        return MergedSchema.listColumns(typesByName);
+        return MergedSchema.listColumns(getTypesByName());
     }
 
     public List<SourceFile> getFiles() {
@@ -145,6 +172,7 @@ public final class SourceTable {
 
     /** Returns the schema, with estimates from a sample of the rows. */
     public TableSchema computeSchema() {
+        Map<String, @Nullable Type> typesByName = getTypesByName();
         List<Manifest.Entry> entries = files.stream()
                 .map(file -> ManifestEntries.createEntry(file.index(), getColumns()))
                 .toList();
@@ -158,6 +186,10 @@ public final class SourceTable {
                 })
                 .toList();
         return new TableSchema(name, Manifest.computeVersion(entries), columns, getRowCount(), null);
+    }
+
+    private Map<String, @Nullable Type> mergeSchemas() {
+        return SchemaMerger.mergeSchemas(Lists.transform(files, file -> file.describeSchema(partitionTypes)));
     }
 
     private static <T> T withMemory(Function<MemoryContext, T> operation) {

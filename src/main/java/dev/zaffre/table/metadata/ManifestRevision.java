@@ -2,6 +2,7 @@ package dev.zaffre.table.metadata;
 
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.storage.file.ContentHash;
 import dev.zaffre.table.load.DurationUnits;
 import java.util.ArrayList;
@@ -110,11 +111,27 @@ public final class ManifestRevision {
         return new Manifest(
                 merged.createSchema(ContentHash.compute(UUID.randomUUID().toString()), parts, rowCount),
                 previous.replicaCount(),
-                properties,
+                properties.withDeclaredTypes(listDeclaredNames(merged.getColumns(), parts)),
                 previous.isModified() || removedRowCount > 0 || sources.size() > 1,
                 parts,
                 DurationUnits.mergeUnits(Lists.transform(sources, Manifest::durationUnits)),
                 deletedLineages.isEmpty() ? loadHistory : loadHistory.recordDeletion(deletedLineages));
+    }
+
+    /** Besides the appended files' declared types, text that loses its last value stays text, unlike a column that never had one. */
+    private List<String> listDeclaredNames(List<Column> columns, List<ManifestPart> parts) {
+        return columns.stream()
+                .filter(column -> !properties.isTypeDeclared(column.name()))
+                .filter(column -> sources.stream()
+                                .skip(1)
+                                .anyMatch(files -> files.properties().isTypeDeclared(column.name()))
+                        || (removedRowCount > 0
+                                && column.type().equals(Type.VARCHAR)
+                                && !ManifestPart.computeUnion(parts, column).mayHaveValues()
+                                && ManifestPart.computeUnion(base.getManifest().parts(), column)
+                                        .mayHaveValues()))
+                .map(Column::name)
+                .toList();
     }
 
     private List<ManifestPart> createParts(List<Manifest.Entry> appended, List<Column> columns) {

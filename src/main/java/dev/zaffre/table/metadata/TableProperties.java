@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Type;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,7 @@ public record TableProperties(
     public static final TableProperties NONE =
             new TableProperties(null, null, List.of(), DEFAULT_FILE_ROW_COUNT, List.of(), null, null, 0);
 
-    /** What every write enforces for {@code column}. {@code maxLength} is in characters, and 0 for no limit. */
+    /** What every write enforces for {@code column}, and no load changes its type. {@code maxLength} is in characters, and 0 for no limit. */
     public record ColumnConstraint(String column, boolean isNotNull, int maxLength) {}
 
     /** A partition has one value of {@code column}, or of its {@code date_trunc} to {@code truncationUnit}. */
@@ -170,6 +171,22 @@ public record TableProperties(
     public TableProperties withConstraints(List<ColumnConstraint> newConstraints) {
         return new TableProperties(
                 partitioning, distribution, clusteringKey, fileRowCount, newConstraints, owner, clusterJoin, layoutId);
+    }
+
+    /** Returns whether the type of the column {@code name} is not one that a load has inferred and may change. */
+    public boolean isTypeDeclared(String name) {
+        return owner != null
+                || constraints.stream().anyMatch(each -> each.column().equalsIgnoreCase(name));
+    }
+
+    /** Returns these properties with {@link #isTypeDeclared} true for each of {@code names}. */
+    public TableProperties withDeclaredTypes(List<String> names) {
+        return withConstraints(Stream.concat(
+                        constraints.stream(),
+                        names.stream()
+                                .filter(name -> !isTypeDeclared(name))
+                                .map(name -> new ColumnConstraint(name, /* isNotNull= */ false, 0)))
+                .toList());
     }
 
     public TableProperties withOwner(String newOwner) {

@@ -1,5 +1,6 @@
 package dev.zaffre.table.write;
 
+import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -49,7 +50,9 @@ record ColumnAddition(TableIdentity table, List<WritePlan.NewColumn> columns, Re
         ManifestRevision revision = new ManifestRevision(latest.getIndex());
         revision.appendFiles(
                 Manifest.of(new TableSchema(table.name(), "", added, 0, null), manifest.replicaCount(), List.of()));
-        revision.setProperties(manifest.properties().withConstraints(List.copyOf(constraints)));
+        revision.setProperties(manifest.properties()
+                .withConstraints(List.copyOf(constraints))
+                .withDeclaredTypes(Lists.transform(added, TableSchema.TableColumn::name)));
         committer.addRevision(update, table.name(), revision);
     }
 }

@@ -3,25 +3,30 @@ package dev.zaffre.table.write;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import dev.zaffre.columnar.Column;
-import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.TimeZones;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.ExternalSlice;
 import dev.zaffre.plan.WriteSpec;
 import dev.zaffre.plan.external.CsvNotation;
 import dev.zaffre.plan.external.ExternalFile;
 import dev.zaffre.plan.external.FileFormat;
 import dev.zaffre.plan.external.TableField;
+import dev.zaffre.storage.conversion.ColumnStatistics;
+import dev.zaffre.storage.conversion.ConvertedSplit;
 import dev.zaffre.storage.external.CsvSummary;
 import dev.zaffre.storage.external.CsvTypes;
 import dev.zaffre.storage.external.FileSummary;
+import dev.zaffre.storage.external.SkippedLines;
 import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.storage.file.Partitions;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.storage.statistics.StatisticsUnion;
+import dev.zaffre.table.load.ColumnTypeResolver;
 import dev.zaffre.table.load.DurationUnits;
 import dev.zaffre.table.load.FileDescriber;
 import dev.zaffre.table.load.ImportTarget;
@@ -36,31 +41,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The source files of one load that each worker reads by itself: those in S3, in CSV, or of an Iceberg or Delta table. */
 final class ExternalSource implements OpenSource {
-    private static final List<Type> TIMESTAMP_TYPES = List.of(Type.TIMESTAMP, Type.TIMESTAMPTZ);
-
     private final ImportTarget target;
     private final List<SourceLocation> files;
     private final WriteServices services;
     private final Map<String, Type> partitionTypes;
-    private final Map<String, Type> csvTypesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    private final Map<String, CsvNotation> notationsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    private final Map<String, Type> timestampTypesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final Map<String, Worker> hostsById = new HashMap<>();
 
-    ExternalSource(ImportTarget target, List<SourceLocation> files, WriteServices services) {
+    /** Present for CSV files, unless they are those of a COPY. */
+    private final @Nullable CsvTypes csvTypes;
+
+    ExternalSource(
+            ImportTarget target, List<SourceLocation> files, ColumnTypeResolver resolver, WriteServices services) {
         this.target = target;
         this.files = files;
         this.services = services;
         partitionTypes = Partitions.inferTypes(Lists.transform(files, SourceLocation::name), target.listKnownColumns());
-        target.listKnownColumns().forEach(this::adoptTimestampType);
         for (SourceLocation file : files) {
             String workerId = file.workerId();
             Worker host = workerId == null ? null : services.locations().findWorker(workerId);
@@ -75,8 +76,16 @@ final class ExternalSource implements OpenSource {
                 .map(file -> getSummary(file).csv())
                 .filter(Objects::nonNull)
                 .toList();
-        if (!csvFiles.isEmpty() && target.fields() == null) {
-            chooseCsvTypes(new CsvTypes(csvFiles, target.options().getCsvOptions()));
+        csvTypes = csvFiles.isEmpty() || target.fields() != null
+                ? null
+                : new CsvTypes(
+                        csvFiles, target.options().getCsvOptions(), resolver::findPreferredType, resolver::hasOption);
+        if (csvTypes != null
+                && !target.isAppend()
+                && files.stream()
+                        .allMatch(file -> getSummary(file).schema().names().isEmpty())) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_VALUE, files.getFirst().path() + " is empty, so the table would have no column");
         }
     }
 
@@ -86,9 +95,11 @@ final class ExternalSource implements OpenSource {
         if (fields != null) {
             Map<String, @Nullable Type> typesByName = new LinkedHashMap<>();
             fields.forEach(field -> typesByName.put(field.name(), field.type()));
-
-            return List.of(
-                    new SchemaMerger.FileSchema(typesByName, _ -> "the source" + role, _ -> ChunkStatistics.UNKNOWN));
+            return List.of(new SchemaMerger.FileSchema(
+                    typesByName,
+                    _ -> "the source" + role,
+                    _ -> ChunkStatistics.UNKNOWN,
+                    (column, type) -> convertsExactly(files, new Column(column.name(), type))));
         }
         return files.stream()
                 .collect(Collectors.groupingBy(this::listTypes, LinkedHashMap::new, Collectors.toList()))
@@ -97,8 +108,22 @@ final class ExternalSource implements OpenSource {
                 .map(group -> new SchemaMerger.FileSchema(
                         group.getKey(),
                         _ -> group.getValue().getFirst().path() + role,
-                        column -> computeBounds(group.getValue(), column)))
+                        column -> computeBounds(group.getValue(), column),
+                        (column, type) -> convertsExactly(group.getValue(), new Column(column.name(), type))))
                 .toList();
+    }
+
+    @Override
+    public List<String> describeSkippedLines() {
+        Map<String, List<SkippedLines>> linesByPath = new LinkedHashMap<>();
+        for (SourceLocation file : files) {
+            CsvSummary csv = getSummary(file).csv();
+            if (csv != null) {
+                linesByPath.put(
+                        file.path() + (file.workerId() == null ? "" : " on " + file.workerId()), csv.skippedLines());
+            }
+        }
+        return SkippedLines.describeFiles(linesByPath);
     }
 
     @Override
@@ -150,63 +175,36 @@ final class ExternalSource implements OpenSource {
     @Override
     public void close() {}
 
-    private void chooseCsvTypes(CsvTypes inference) {
-        Map<String, Type> declaredTypes = target.options().resolveColumnTypes();
-        Map<String, Type> storedTypes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-        // The plain cast does not validate the variants of VARCHAR, so a merge with one reports a conflict.
-        target.listKnownColumns()
-                .forEach(column -> storedTypes.put(
-                        column.name(), column.type().kind() == Type.Kind.VARCHAR ? Type.VARCHAR : column.type()));
-        for (SourceLocation file : files) {
-            for (String name : getSummary(file).schema().names()) {
-                csvTypesByName.computeIfAbsent(name, _ -> {
-                    Type type = declaredTypes.containsKey(name)
-                            ? declaredTypes.get(name)
-                            : inference.chooseType(name, storedTypes.get(name));
-                    notationsByName.put(
-                            name,
-                            type.getLayout() == Layout.STRING
-                                    ? CsvNotation.TEXT
-                                    : inference.chooseNotation(name, type, declaredTypes.containsKey(name)));
-                    return type;
-                });
-            }
-        }
-        if (csvTypesByName.isEmpty() && !target.isAppend()) {
-            throw new ZaffreException(
-                    ErrorCode.INVALID_VALUE, files.getFirst().path() + " is empty, so the table would have no column");
-        }
-        Set<String> unknownNames = Sets.difference(declaredTypes.keySet(), csvTypesByName.keySet());
-        if (!unknownNames.isEmpty()) {
-            throw new ZaffreException(
-                    ErrorCode.INVALID_REQUEST,
-                    "--column names " + unknownNames + ", but the files have the columns " + csvTypesByName.keySet());
-        }
-    }
-
     /** Returns the columns of {@code file} and of its partition directories, in order; an unsupported one has no type. */
     private Map<String, @Nullable Type> listTypes(SourceLocation file) {
         FileSummary.StoredColumns schema = getSummary(file).schema();
         Map<String, @Nullable Type> types = new LinkedHashMap<>();
-        schema.names().forEach(name -> types.put(name, csvTypesByName.get(name)));
-        schema.columns().forEach(column -> types.put(column.name(), adoptTimestampType(column)));
+        schema.names().forEach(name -> types.put(name, csvTypes == null ? null : csvTypes.getType(name)));
+        schema.columns().forEach(column -> types.put(column.name(), column.type()));
         Partitions.parseValues(file.name()).keySet().stream()
                 .filter(name -> ColumnNames.findName(schema.names(), name).isEmpty())
                 .forEach(name -> types.put(name, partitionTypes.get(name)));
         return types;
     }
 
-    /** A timestamp column keeps the type that it has in the table or in the first file. */
-    private Type adoptTimestampType(Column column) {
-        return !TIMESTAMP_TYPES.contains(column.type())
-                ? column.type()
-                : timestampTypesByName.computeIfAbsent(column.name(), _ -> column.type());
+    /** The type of a CSV file's own column is already the table's, if its values permit that. */
+    private boolean convertsExactly(List<SourceLocation> group, Column column) {
+        if (csvTypes != null && !group.stream().allMatch(file -> isPartitionColumn(file, column))) {
+            return false;
+        }
+        return ConvertedSplit.isExact(() -> {
+            var _ = computeBounds(group, column);
+        });
     }
 
     /** Reads the column, because a file's own statistics may be incorrect. */
     private ChunkStatistics computeBounds(List<SourceLocation> group, Column column) {
-        if (getSummary(group.getFirst()).csv() != null) {
-            return ChunkStatistics.UNKNOWN;
+        if (group.stream().allMatch(file -> isPartitionColumn(file, column))) {
+            return StatisticsUnion.compute(
+                    column.type(), Lists.transform(group, file -> computePartitionBounds(file, column)));
+        }
+        if (csvTypes != null) {
+            return csvTypes.hasValues(column.name()) ? ChunkStatistics.UNKNOWN : ChunkStatistics.ALL_NULL;
         }
         List<FileSummary> summaries = new FileDescriber(services.workerCalls(), target.drainedWorkerIds())
                 .describeFiles(
@@ -217,6 +215,21 @@ final class ExternalSource implements OpenSource {
         return StatisticsUnion.compute(
                 column.type(),
                 Lists.transform(summaries, summary -> summary.bounds().getFirst()));
+    }
+
+    private boolean isPartitionColumn(SourceLocation file, Column column) {
+        return target.fields() == null
+                && ColumnNames.findName(getSummary(file).schema().names(), column.name())
+                        .isEmpty();
+    }
+
+    private static ChunkStatistics computePartitionBounds(SourceLocation file, Column column) {
+        try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
+            return ColumnStatistics.compute(
+                    ConvertedSplit.Origin.of(requireNonNull(file.external()), /* refusesCodes= */ true)
+                            .repeatPartitionValue(column, 1, memory),
+                    1);
+        }
     }
 
     /** Returns the rows of the splits to store. The blocks of a CSV file are smaller than splits, so they are joined. */
@@ -242,18 +255,22 @@ final class ExternalSource implements OpenSource {
                 : new FileFormat.CsvRange(
                         csv.layout(),
                         csv.layout().columnNames().stream()
-                                .map(name -> notationsByName.getOrDefault(name, CsvNotation.TEXT))
+                                .map(name -> csvTypes == null ? CsvNotation.TEXT : csvTypes.chooseNotation(csv, name))
                                 .toList(),
                         parts.get(start).startOffset(),
                         end < parts.size() ? parts.get(end).startOffset() : csv.endOffset(),
                         parts.get(start).firstLine(),
                         target.options().copyColumns() != null);
         Worker host = hostsById.get(file.workerId());
+        ImportTarget.CopyTarget copy = target.copyTarget();
         return new ExternalFile(
                 summary.object(),
                 file.name(),
                 format,
-                host == null ? services.transport().getAddress() : host.report().address());
+                host == null ? services.transport().getAddress() : host.report().address(),
+                copy == null || TimeZones.isUtc(copy.zone())
+                        ? null
+                        : copy.zone().getId());
     }
 
     private static FileSummary getSummary(SourceLocation file) {

@@ -8,6 +8,7 @@ import dev.zaffre.common.Futures;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.ExternalSlice;
+import dev.zaffre.storage.external.FileSummary.StoredColumns;
 import dev.zaffre.table.load.DurationUnits;
 import dev.zaffre.table.load.ImportTarget;
 import dev.zaffre.table.load.SchemaMerger;
@@ -15,13 +16,16 @@ import dev.zaffre.table.load.SourceLocation;
 import dev.zaffre.table.metadata.Lineage;
 import dev.zaffre.table.placement.ReplicaLocations.Worker;
 import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.RequestType;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The source files of one load on one node, which its {@link SourceHost} serves until this is closed. Its methods block. */
@@ -37,6 +41,8 @@ final class HostedSource implements OpenSource {
     private final List<Integer> fileNumbers;
     private final @Nullable String workerId;
     private final CompletableFuture<SourceHost.SourceSummary> summary;
+    private final Map<SourceHost.ColumnRequest, SourceHost.ColumnSummary> columnSummaries = new HashMap<>();
+    private final Map<SourceHost.ConversionRequest, SourceHost.ConversionResult> conversionResults = new HashMap<>();
 
     /** Starts to open those of {@code allFiles} with the indexes {@code fileNumbers}, which are on one node. */
     HostedSource(
@@ -58,7 +64,7 @@ final class HostedSource implements OpenSource {
         connection = worker == null ? services.transport().connect(address) : worker.connection();
         summary = connection.call(
                 SourceHost.OPEN_SOURCE,
-                new SourceHost.OpenRequest(sourceId, target.tableName(), files, knownColumns),
+                new SourceHost.OpenRequest(sourceId, target.tableName(), files, knownColumns, /* listsSchemas= */ true),
                 TIMEOUT);
     }
 
@@ -69,13 +75,35 @@ final class HostedSource implements OpenSource {
     /** The host reads a column only if a merge needs its statistics. */
     @Override
     public List<SchemaMerger.FileSchema> describeSchemas(String role) {
-        Map<String, @Nullable Type> typesByName = new LinkedHashMap<>();
-        getSummary().columnNames().forEach(name -> typesByName.put(name, null));
-        getSummary().columns().forEach(column -> typesByName.put(column.name(), column.type()));
-        return List.of(new SchemaMerger.FileSchema(
-                typesByName,
-                name -> describeColumn(name).fileName() + (workerId == null ? "" : " on " + workerId) + role,
-                column -> describeColumn(column.name()).statistics()));
+        SourceHost.SourceSummary source = getSummary();
+        // A host of cluster version 10 merges the schemas itself.
+        boolean isMerged = source.schemas().isEmpty();
+        List<StoredColumns> schemas = isMerged
+                ? List.of(new StoredColumns(source.columnNames(), source.columns(), Map.of()))
+                : source.schemas();
+        return schemas.stream()
+                .map(schema -> {
+                    Map<String, @Nullable Type> typesByName = new LinkedHashMap<>();
+                    schema.names().forEach(name -> typesByName.put(name, null));
+                    schema.columns().forEach(column -> typesByName.put(column.name(), column.type()));
+                    Function<String, SourceHost.ColumnSummary> describeColumn = name -> callHost(
+                            SourceHost.DESCRIBE_COLUMN,
+                            new SourceHost.ColumnRequest(sourceId, name, isMerged ? null : typesByName.get(name)),
+                            columnSummaries);
+                    return new SchemaMerger.FileSchema(
+                            typesByName,
+                            name -> describeColumn.apply(name).fileName()
+                                    + (workerId == null ? "" : " on " + workerId)
+                                    + role,
+                            column -> describeColumn.apply(column.name()).statistics(),
+                            (column, type) -> !isMerged
+                                    && callHost(
+                                                    SourceHost.VERIFY_CONVERSION,
+                                                    new SourceHost.ConversionRequest(sourceId, column, type),
+                                                    conversionResults)
+                                            .isExact());
+                })
+                .toList();
     }
 
     @Override
@@ -118,9 +146,9 @@ final class HostedSource implements OpenSource {
         var _ = summary.thenRun(() -> connection.send(SourceHost.CLOSE_SOURCE, sourceId));
     }
 
-    private SourceHost.ColumnSummary describeColumn(String name) {
-        return awaitResponse(
-                connection.call(SourceHost.DESCRIBE_COLUMN, new SourceHost.ColumnRequest(sourceId, name), TIMEOUT));
+    /** Several schemas may have the same column, which the host reads once. */
+    private <H, R> R callHost(RequestType<H, R> type, H request, Map<H, R> responses) {
+        return responses.computeIfAbsent(request, _ -> awaitResponse(connection.call(type, request, TIMEOUT)));
     }
 
     private <R> R awaitResponse(CompletableFuture<R> response) {

@@ -13,6 +13,11 @@ interface OpenSource extends AutoCloseable {
 
     List<DurationUnits.ColumnUnit> listDurationUnits();
 
+    /** Returns sentences that name the lines of the files that are not rows. */
+    default List<String> describeSkippedLines() {
+        return List.of();
+    }
+
     /** Cuts each file at its splits into slices of at least about {@code sliceRowCount} rows, or of as many splits as a stored file may have. */
     List<InputSlice> listSlices(long sliceRowCount, int columnCount);
 

@@ -4,20 +4,25 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.storage.conversion.ConvertedSplit;
 import dev.zaffre.storage.conversion.VerifyingSource;
+import dev.zaffre.storage.external.FileSummary.StoredColumns;
 import dev.zaffre.storage.file.BlockingHandlers;
 import dev.zaffre.storage.file.DataFile;
 import dev.zaffre.storage.file.FileIndex;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.storage.parquet.ParquetLayout;
 import dev.zaffre.storage.segment.ByteSource;
+import dev.zaffre.storage.statistics.StatisticsUnion;
 import dev.zaffre.table.load.DurationUnits.ColumnUnit;
 import dev.zaffre.table.load.SourceFile;
 import dev.zaffre.table.load.SourceLocation;
 import dev.zaffre.table.load.SourceTable;
+import dev.zaffre.table.metadata.MergedSchema;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.MessageType;
@@ -25,6 +30,7 @@ import dev.zaffre.transport.Payloads;
 import dev.zaffre.transport.RequestType;
 import dev.zaffre.transport.Response;
 import dev.zaffre.transport.Transport;
+import dev.zaffre.transport.codec.Ignorable;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.List;
@@ -33,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the source files on this node's machine to the workers of a load. A source stays open until its coordinator closes
@@ -43,6 +50,8 @@ public final class SourceHost {
             new RequestType<>("source.open", OpenRequest.class, SourceSummary.class);
     static final RequestType<ColumnRequest, ColumnSummary> DESCRIBE_COLUMN =
             new RequestType<>("source.describe_column", ColumnRequest.class, ColumnSummary.class);
+    static final RequestType<ConversionRequest, ConversionResult> VERIFY_CONVERSION =
+            new RequestType<>("source.verify_conversion", ConversionRequest.class, ConversionResult.class);
     static final RequestType<IndexRequest, FileIndex> READ_INDEX =
             new RequestType<>("source.read_index", IndexRequest.class, FileIndex.class);
 
@@ -54,25 +63,42 @@ public final class SourceHost {
 
     public record SourceId(long value) {}
 
-    /** See {@link SourceTable#open(String, List, List)}. */
+    /**
+     * See {@link SourceTable#open(String, List, List)}.
+     *
+     * @param listsSchemas whether the coordinator merges the schemas of the files, as it does from cluster version 11 on
+     */
     public record OpenRequest(
-            SourceId sourceId, String tableName, List<SourceLocation> files, List<Column> knownColumns) {}
+            SourceId sourceId,
+            String tableName,
+            List<SourceLocation> files,
+            List<Column> knownColumns,
+            @Ignorable boolean listsSchemas) {}
 
     /**
-     * The merged schema of a source's files, and the rows of the splits of each.
+     * The columns of a source's files, and the rows of the splits of each.
      *
-     * @param columnNames also those that {@code columns} lacks, because their type is unsupported
+     * @param columnNames with {@code columns}, the merged schema; empty if there are {@code schemas}
+     * @param schemas see {@link SourceTable#listDistinctSchemas}
      */
     public record SourceSummary(
             List<String> columnNames,
             List<Column> columns,
             List<ColumnUnit> durationUnits,
-            List<List<Integer>> splitRowCounts) {}
+            List<List<Integer>> splitRowCounts,
+            List<StoredColumns> schemas) {}
 
-    record ColumnRequest(SourceId sourceId, String columnName) {}
+    /** Names the column of the files that have it with {@code type}; that is absent for an unsupported type, or for all files. */
+    record ColumnRequest(
+            SourceId sourceId, String columnName, @Nullable Type type) {}
 
-    /** The bounds of a column over all files, and the name of one that has it. */
+    /** The bounds of a column over those files, and the name of one that has values in it. */
     record ColumnSummary(String fileName, ChunkStatistics statistics) {}
+
+    /** Asks whether every value of the files with {@code column} is also one of {@code targetType}. */
+    record ConversionRequest(SourceId sourceId, Column column, Type targetType) {}
+
+    record ConversionResult(boolean isExact) {}
 
     record FileKey(SourceId sourceId, int fileIndex) {}
 
@@ -91,6 +117,7 @@ public final class SourceHost {
         BlockingHandlers handlers = new BlockingHandlers(transport, executor);
         handlers.register(OPEN_SOURCE, host::openSource);
         handlers.register(DESCRIBE_COLUMN, (_, request) -> host.describeColumn(request));
+        handlers.register(VERIFY_CONVERSION, (_, request) -> host.verifyConversion(request));
         handlers.register(READ_INDEX, (_, request) -> host.readIndex(request));
         transport.registerHandler(
                 READ_RANGE, (_, request, _) -> CompletableFuture.supplyAsync(() -> host.readRange(request), executor));
@@ -99,20 +126,27 @@ public final class SourceHost {
 
     private SourceSummary openSource(Connection coordinator, OpenRequest request) {
         SourceTable table = SourceTable.open(request.tableName(), request.files(), request.knownColumns());
+        Map<String, @Nullable Type> mergedTypes = request.listsSchemas() ? Map.of() : table.getTypesByName();
         SourceId sourceId = request.sourceId();
         OpenSource source = new OpenSource(table, () -> sources.remove(sourceId));
         sources.put(sourceId, source);
         coordinator.addCloseListener(source.closeListener());
         return new SourceSummary(
-                List.copyOf(table.getTypesByName().keySet()),
-                table.getColumns(),
+                List.copyOf(mergedTypes.keySet()),
+                MergedSchema.listColumns(mergedTypes),
                 table.getDurationUnits(),
                 table.getFiles().stream()
                         .map(SourceFile::index)
                         .map(index -> IntStream.range(0, index.getSplitCount())
                                 .mapToObj(index::getRowCount)
                                 .toList())
-                        .toList());
+                        .toList(),
+                !request.listsSchemas()
+                        ? List.of()
+                        : table.listDistinctSchemas().stream()
+                                .map(types -> new StoredColumns(
+                                        List.copyOf(types.keySet()), MergedSchema.listColumns(types), Map.of()))
+                                .toList());
     }
 
     private void closeSource(Connection coordinator, SourceId sourceId) {
@@ -125,6 +159,21 @@ public final class SourceHost {
     private ColumnSummary describeColumn(ColumnRequest request) {
         SourceTable table = getTable(request.sourceId());
         String name = request.columnName();
+        Type type = request.type();
+        List<SourceFile> files = table.selectFiles(name, type);
+        if (type == null) {
+            return files.isEmpty()
+                    ? describeMergedColumn(table, name)
+                    : new ColumnSummary(files.getFirst().file().name(), ChunkStatistics.UNKNOWN);
+        }
+        List<ChunkStatistics> statistics = files.parallelStream()
+                .map(file -> file.computeStatistics(new Column(name, type)))
+                .toList();
+        SourceFile file = files.get(Math.max(0, Iterables.indexOf(statistics, ChunkStatistics::mayHaveValues)));
+        return new ColumnSummary(file.file().name(), StatisticsUnion.compute(type, statistics));
+    }
+
+    private static ColumnSummary describeMergedColumn(SourceTable table, String name) {
         SourceFile file = Iterables.find(
                 table.getFiles(),
                 candidate -> candidate.columnNames().contains(name),
@@ -135,6 +184,14 @@ public final class SourceHost {
         return new ColumnSummary(
                 requireNonNull(file).file().name(),
                 table.computeBounds(supported).getOrDefault(name, ChunkStatistics.UNKNOWN));
+    }
+
+    private ConversionResult verifyConversion(ConversionRequest request) {
+        Column column = request.column();
+        Column target = new Column(column.name(), request.targetType());
+        return new ConversionResult(
+                getTable(request.sourceId()).selectFiles(column.name(), column.type()).parallelStream()
+                        .allMatch(file -> ConvertedSplit.isExact(() -> file.verifyConversion(target))));
     }
 
     /** The index omits the block checksums of the whole file, because this node verifies the ranges. */

@@ -1,19 +1,22 @@
 package dev.zaffre.table.write;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ClusterVersions;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.sql.PredicatePlanner;
 import dev.zaffre.storage.file.Partitions;
-import dev.zaffre.storage.parquet.ChunkStatistics;
+import dev.zaffre.table.load.ColumnTypeResolver;
 import dev.zaffre.table.load.DurationUnits;
 import dev.zaffre.table.load.DurationUnits.ColumnUnit;
 import dev.zaffre.table.load.ImportTarget;
@@ -24,6 +27,7 @@ import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.MergedSchema;
 import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableVersion;
+import dev.zaffre.table.placement.ReplicaLocations.Worker;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -33,21 +37,26 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Merges the schemas of a load's source files, and has the workers convert them. */
+/** Decides the types of a load's source files, and has the workers convert them. */
 record SourceLoader(WriteJob job, WriteServices services) implements SourceWriter {
     @Override
-    public Manifest writeFiles(ImportTarget request, List<SourceLocation> files, @Nullable String predicate) {
-        int workerCount = services.workerCalls()
-                .listEligibleWorkers(request.drainedWorkerIds())
-                .size();
-        WorkerCalls.requireWorkers(request.replicaCount(), workerCount);
+    public Manifest writeFiles(ImportTarget requested, List<SourceLocation> files, @Nullable String predicate) {
+        List<Worker> workers = services.workerCalls().listEligibleWorkers(requested.drainedWorkerIds());
+        int workerCount = workers.size();
+        WorkerCalls.requireWorkers(requested.replicaCount(), workerCount);
+        boolean hasExactCasts =
+                workers.stream().allMatch(worker -> worker.connection().getProtocolVersion() >= ClusterVersions.SECOND);
+        // Without them, the files of a COPY keep their types until the casts of its INSERT.
+        ImportTarget request = hasExactCasts ? requested : requested.withCopyTarget(null);
+        ColumnTypeResolver resolver = new ColumnTypeResolver(request, hasExactCasts);
         List<Column> knownColumns = listKnownColumns(request, files);
         List<OpenSource> sources = new ArrayList<>();
         try {
             if (request.fields() != null || files.getFirst().external() != null) {
-                sources.add(new ExternalSource(request, files, services));
+                sources.add(new ExternalSource(request, files, resolver, services));
             } else {
                 IntStream.range(0, files.size())
                         .boxed()
@@ -62,7 +71,7 @@ record SourceLoader(WriteJob job, WriteServices services) implements SourceWrite
             long rowCount = files.stream().mapToLong(SourceLocation::rowCount).sum();
             job.addPendingRows(rowCount);
             StateWriter.reserveProgress(job, services.pins().getCurrent(), request.tableName(), rowCount);
-            return writeSources(request, sources, rowCount, workerCount, predicate);
+            return writeSources(request, resolver, sources, rowCount, workerCount, predicate);
         } finally {
             sources.forEach(OpenSource::close);
         }
@@ -80,6 +89,7 @@ record SourceLoader(WriteJob job, WriteServices services) implements SourceWrite
 
     private Manifest writeSources(
             ImportTarget request,
+            ColumnTypeResolver resolver,
             List<OpenSource> sources,
             long rowCount,
             int workerCount,
@@ -87,16 +97,23 @@ record SourceLoader(WriteJob job, WriteServices services) implements SourceWrite
         List<SchemaMerger.FileSchema> schemas = sources.stream()
                 .flatMap(source -> source.describeSchemas(request.isAppend() ? " (appended)" : "").stream())
                 .toList();
-        Map<String, @Nullable Type> tableTypes = mergeSchemas(request, schemas);
+        Map<String, @Nullable Type> tableTypes = resolver.resolveTypes(schemas);
         Set<String> sourceNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         schemas.forEach(schema -> sourceNames.addAll(schema.typesByName().keySet()));
+        requireOptionColumns(request, sourceNames);
         Map<String, @Nullable Type> sourceTypes = new LinkedHashMap<>(tableTypes);
         sourceTypes.keySet().removeIf(name -> !sourceNames.contains(name));
         List<Column> columns = MergedSchema.listColumns(sourceTypes);
         List<ColumnUnit> durationUnits =
                 DurationUnits.mergeUnits(Lists.transform(sources, OpenSource::listDurationUnits));
 
-        WriteTarget target = services.placeBuckets(createTarget(request, columns, workerCount));
+        job.setLoadReport(new LoadReport(Stream.concat(
+                        resolver.describeChanges(tableTypes).stream(),
+                        sources.stream().flatMap(source -> source.describeSkippedLines().stream()))
+                .toList()));
+
+        WriteTarget placed = services.placeBuckets(createTarget(request, columns, workerCount));
+        WriteTarget target = placed.withProperties(resolver.declareTypes(placed.properties(), columns));
         RowFilter rows = RowFilter.keepAllRows(columns).enforceConstraints(target);
         if (predicate != null) {
             rows = rows.requireRows(
@@ -141,22 +158,14 @@ record SourceLoader(WriteJob job, WriteServices services) implements SourceWrite
                 .toList();
     }
 
-    /** Returns the columns that the table will have, so that a conflict is refused before any row is written. */
-    private static Map<String, @Nullable Type> mergeSchemas(
-            ImportTarget request, List<SchemaMerger.FileSchema> sourceSchemas) {
-        List<SchemaMerger.FileSchema> schemas = new ArrayList<>();
-        if (request.isAppend()) {
-            Manifest table = requireNonNull(request.table()).getManifest();
-            SchemaMerger.FileSchema stored = SchemaMerger.FileSchema.of(table, " (stored)");
-            // The type that SQL has declared for a column holds although the column has no values yet.
-            schemas.add(
-                    table.properties().owner() == null
-                            ? stored
-                            : new SchemaMerger.FileSchema(
-                                    stored.typesByName(), stored.findFileName(), _ -> ChunkStatistics.UNKNOWN));
+    private static void requireOptionColumns(ImportTarget request, Set<String> sourceNames) {
+        Set<String> unknownNames =
+                Sets.difference(request.options().columnTypes().keySet(), sourceNames);
+        if (!unknownNames.isEmpty()) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "--column names " + unknownNames + ", but the files have the columns " + sourceNames);
         }
-        schemas.addAll(sourceSchemas);
-        return SchemaMerger.mergeSchemas(schemas);
     }
 
     private WriteTarget createTarget(ImportTarget request, List<Column> columns, int workerCount) {

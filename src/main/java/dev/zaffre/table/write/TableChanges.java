@@ -240,7 +240,9 @@ public final class TableChanges {
         try (CatalogChange change = beginChange(() -> job)) {
             change.setClient(client);
             change.setAuthor(createAuthor(arguments));
-            return command.runCommand(change, job);
+            R result = command.runCommand(change, job);
+            job.getLoadReport().sendTo(client);
+            return result;
         } finally {
             commandsByJob.remove(job);
             reports.cancel(false);

@@ -35,6 +35,7 @@ public final class WriteJob {
     private final ProgressMeter meter = new ProgressMeter();
 
     private volatile boolean mayCommit;
+    private volatile LoadReport loadReport = LoadReport.EMPTY;
 
     public WriteJob(WriteExecutor executor) {
         this(executor, new CompletableFuture<>());
@@ -80,6 +81,15 @@ public final class WriteJob {
 
     public WriteProgress getProgress() {
         return meter.getProgress();
+    }
+
+    /** Returns that of the last attempt to load files. */
+    LoadReport getLoadReport() {
+        return loadReport;
+    }
+
+    void setLoadReport(LoadReport report) {
+        loadReport = report;
     }
 
     void addPendingRows(long count) {

@@ -3,14 +3,17 @@ package dev.zaffre.table.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.RowCounts;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -24,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CsvLoadTest {
     private static final AtomicInteger TABLE_COUNT = new AtomicInteger();
@@ -54,6 +58,8 @@ class CsvLoadTest {
                 "Sales, by day\nExported today\n\n" + CLEAN,
                 "Sales,,,\n,,,\n" + CLEAN + ",,,\n",
                 CLEAN.replace("\n", ",\n"),
+                "Sales\n2026-02-02\n" + CLEAN,
+                CLEAN.replace("\n2,", "\n\uFEFFid,day,price,name\n2,"),
                 "sep=;\nid;day;price;name\n1;13.01.2026;1.234,5;Zoë\n\n2;01.02.2026;NA;\"a, \"\"b\"\"\"\n",
                 "id\tday\tprice\tname\n1\t1/13/2026\t1,234.5\tZoë\n2\t2/1/2026\t\\N\ta, \"b\"\n",
                 "id, day, price, name\n1, 13-Jan-2026, 1234.5, Zoë\n2, \"Feb 1, 2026\", , \"a, \"\"b\"\"\"\n");
@@ -130,6 +136,16 @@ class CsvLoadTest {
                 Arguments.of(
                         "Campaign\nInternal\nid\n17\n42\n", "line 3: it may be a row or a second line of the header"),
                 Arguments.of("2025,2026\n1,2\n", "line 1: it may be a header or a row"),
+                Arguments.of("id,n\n1,2\nid,n,m\n3,4,5\n6,7,8\n9,10,11\n", "line 1: it may be a title or a part"),
+                Arguments.of("id\n1\n2\nid,n\n3,4\n5,6\n", "line 1: it may be a title or a part"),
+                Arguments.of("Al,Rome\n\nname,city,land\nBo,Oslo,NO\n", "line 1: it may be a title or a part"),
+                Arguments.of(",amount\nfirst,unknown\nb,1\nc,2\n", "line 1: it may be a title or a part"),
+                Arguments.of("Alice\nBob\nCarol\n", "line 1: it may be a header or a row"),
+                Arguments.of("Alice,Rome\nBob,Oslo\n", "line 1: it may be a header or a row"),
+                Arguments.of("1,unknown\n2,3\n4,5\n", "line 1: it may be a header or a row"),
+                Arguments.of("name,city\nAl,Rome\nname,city\nBo,Oslo\n", "line 3: it may be a row or a repeat"),
+                Arguments.of("id,n\n1,2\nn,id\n3,4\n", "line 3: it has the names of the header in another order"),
+                Arguments.of("pumps,price\n\"1,2\",1.799\n", "the value '1.799' of column price may be"),
                 Arguments.of("", "is empty"));
     }
 
@@ -179,6 +195,101 @@ class CsvLoadTest {
                 .hasMessageContaining("line 2: the value '00501' of column zip");
         loadFile(Action.REPLACE, file, Map.of(), Map.of("zip", "bigint"));
         assertThat(cluster.fetchRows("SELECT zip FROM " + table)).containsExactly("[501]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "First Name,Home\nAl,Rome\nBo,Oslo\n",
+                "who,where\nAl,Rome\nBo,Oslo\n",
+                "Part,Maker\nX12,Acme\nY7,Bolt\n",
+                "Store,2026-01-01,2026-01-02\nRome,1,2\nOslo,3,4\n"
+            })
+    void aHeaderIsRecognizedByItsWordsOrItsForm(String text) throws IOException {
+        cluster.addTable(table, writeFile("a.csv", text));
+
+        assertThat(cluster.describeTable(table).getFirst())
+                .isEqualTo(text.substring(0, text.indexOf(',')) + " VARCHAR");
+        assertThat(cluster.fetchRows("SELECT count(*) FROM " + table)).containsExactly("[2]");
+    }
+
+    @Test
+    void addressesAndListsStayText() throws IOException {
+        cluster.addTable(table, writeFile("a.csv", """
+                host,stores,people
+                192.168.100.200,"101,102,103","101,102,103"
+                10.100.200.250,104,"1,234,567"
+                """));
+
+        assertThat(cluster.fetchRows("SELECT * FROM " + table + " ORDER BY host"))
+                .containsExactly(
+                        "[\"10.100.200.250\",\"104\",1234567]", "[\"192.168.100.200\",\"101,102,103\",101102103]");
+    }
+
+    @Test
+    void neitherATextColumnNorAFileOfAnotherDelimiterDecidesTheDecimalSeparator() throws IOException {
+        cluster.fetchRows("CREATE TABLE " + table + " (id int, pumps text, price numeric(8,3))");
+        writeFile("a.csv", "id,pumps,price\n1,\"1,2\",1.799\n");
+
+        cluster.appendFiles(
+                table, writeFile("b.csv", "id;pumps;price\n2;3;1,5\n").getParent());
+
+        assertThat(cluster.fetchRows("SELECT price FROM " + table + " ORDER BY id"))
+                .containsExactly("[\"1.799\"]", "[\"1.500\"]");
+    }
+
+    @Test
+    void aNumberThatADoubleWouldRoundKeepsItsDigits() throws IOException {
+        cluster.addTable(
+                table, writeFile("a.csv", "long,tiny,printed\n0.12345678901234567,1e-400,1.000000000000000056e-01\n"));
+
+        assertThat(cluster.fetchRows("SELECT * FROM " + table))
+                .containsExactly("[\"0.12345678901234567\",\"1e-400\",0.1]");
+    }
+
+    @Test
+    void nanosecondsAreRoundedDown() throws IOException {
+        cluster.addTable(table, writeFile("a.csv", "at\n9999-12-31 23:59:59.9999999\n"));
+
+        assertThat(cluster.fetchRows("SELECT at::TEXT FROM " + table))
+                .containsExactly("[\"9999-12-31 23:59:59.999999\"]");
+    }
+
+    @Test
+    void aDamagedLaterMemberOfAGzipFileIsRefused() throws IOException {
+        ByteArrayOutputStream member = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(member)) {
+            output.write("1,2\n".getBytes(StandardCharsets.UTF_8));
+        }
+        byte[] members = Bytes.concat(member.toByteArray(), member.toByteArray());
+        Path file = Files.write(writeFile("a.csv.gz", ""), members);
+        cluster.addTable(table, file);
+        assertThat(cluster.fetchRows("SELECT count(*) FROM " + table)).containsExactly("[2]");
+
+        Files.write(file, Arrays.copyOf(members, member.size() + 6));
+        assertThatThrownBy(() -> loadFile(Action.REPLACE, file, Map.of(), Map.of()))
+                .hasMessageContaining("a.csv.gz");
+        members[member.size()]--;
+        Files.write(file, members);
+        assertThatThrownBy(() -> loadFile(Action.REPLACE, file, Map.of(), Map.of()))
+                .hasMessageContaining("a.csv.gz");
+    }
+
+    @Test
+    void aCommandReportsItsSkippedLinesAndChangedColumns() throws IOException {
+        cluster.addTable(table, writeFile("a.csv", "id,price\n1,2\n"));
+        Path file = writeFile("b.csv", "Prices\n\nid,price,note\n2,2.5,x\n,,\nid,price,note\n3,4,y\n\n");
+
+        cluster.appendFiles(table, file);
+
+        assertThat(cluster.getReport())
+                .containsExactly(
+                        "Changed column price from BIGINT to DECIMAL(20,1).",
+                        "Added column note VARCHAR.",
+                        "Skipped lines 1, 2 of " + file + ": above the table.",
+                        "Skipped line 3 of " + file + ": the header.",
+                        "Skipped line 6 of " + file + ": a repeat of the header.",
+                        "Skipped lines 5, 8 of " + file + ": without any value.");
     }
 
     @Test

@@ -137,7 +137,7 @@ class ImportValuesTest {
     @Test
     void aPartitionColumnWidensToADecimalOf128Bits() {
         writeFile("first/y=2026/a.parquet", "SELECT range AS v FROM range(5000)");
-        writeFile("second/a.parquet", "SELECT 2027::DECIMAL(38,18) AS y");
+        writeFile("second/a.parquet", "SELECT 2027.5::DECIMAL(38,18) AS y");
         addTable("first");
         appendFiles("second");
 

@@ -12,8 +12,10 @@ import dev.zaffre.table.load.TableAdministration.Source;
 import dev.zaffre.table.load.TableAdministration.Sync;
 import dev.zaffre.table.load.TableAdministration.SyncResult;
 import dev.zaffre.table.load.TableAdministration.TableChange;
+import dev.zaffre.table.write.LoadReport;
 import dev.zaffre.testing.QueryRows;
 import dev.zaffre.testing.TestCluster;
+import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.RequestType;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
@@ -32,11 +34,16 @@ final class LoadCluster implements AutoCloseable {
     final TestCluster nodes;
     final ZaffreClient client;
     private final Transport commands = TestNodes.startTransport("client");
+    private volatile List<String> report = List.of();
 
     LoadCluster(Path root, Map<String, String> settings) throws IOException {
         nodes = TestCluster.start(
                 Files.createDirectories(root.resolve("data")), root.resolve("state"), 3, List.of(), settings);
         client = nodes.createClient();
+        commands.registerSyncHandler(LoadReport.REPORT_LOAD, (_, load) -> {
+            report = load.sentences();
+            return Empty.INSTANCE;
+        });
     }
 
     static Source createSource(Object location, Map<String, String> properties, SourceOptions options) {
@@ -52,9 +59,15 @@ final class LoadCluster implements AutoCloseable {
     }
 
     <H, R> R runCommand(RequestType<H, R> type, H request) {
+        report = List.of();
         return Futures.getResult(
                 commands.connect(nodes.getNode(TestCluster.COORDINATOR).getRpcAddress())
                         .call(type, request, Duration.ofMinutes(2)));
+    }
+
+    /** Returns what the last command has printed about the columns and the skipped lines. */
+    List<String> getReport() {
+        return report;
     }
 
     void changeTable(Action action, String tableName, Source source) {

@@ -1,0 +1,155 @@
+package dev.zaffre.table.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.table.load.TableAdministration.Action;
+import dev.zaffre.testing.DuckDb;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Tag("slow")
+class ColumnTypeResolverTest {
+    private static final AtomicInteger NAME_COUNT = new AtomicInteger();
+
+    @TempDir
+    static Path root;
+
+    private static LoadCluster cluster;
+
+    private final String table = "t" + NAME_COUNT.incrementAndGet();
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = new LoadCluster(root, Map.of());
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void anAddedColumnKeepsItsTypeAlsoUnderAnotherName() {
+        cluster.addTable(table, writeParquet("SELECT 1 AS id"));
+        cluster.fetchRows("ALTER TABLE " + table + " ADD COLUMN n smallint, ADD COLUMN zip varchar(5)");
+        cluster.fetchRows("ALTER TABLE " + table + " RENAME n TO amount");
+
+        cluster.appendFiles(table, writeParquet("SELECT 2 AS id, 7::DOUBLE AS amount, 10115 AS zip"));
+
+        assertThat(cluster.describeTable(table)).containsExactly("id INTEGER", "amount SMALLINT", "zip VARCHAR");
+        assertThat(cluster.fetchRows("SELECT * FROM " + table + " WHERE id = 2"))
+                .containsExactly("[2,7,\"10115\"]");
+        Path fractions = writeParquet("SELECT 3 AS id, IF(range = 70000, 0.5, 1)::DOUBLE AS amount FROM range(80000)");
+        assertThatThrownBy(() -> cluster.appendFiles(table, fractions))
+                .hasMessageContaining(".parquet: row 70001: the value '0.5' of column amount is not a SMALLINT");
+    }
+
+    @Test
+    void onlyTheOptionOfAReplacementChangesADeclaredType() throws IOException {
+        loadTable(Action.ADD, writeCsv("price\n1.5\n"), Map.of(), Map.of("price", "numeric(6,1)"));
+        Path file = writeParquet("SELECT 2.25 AS price");
+
+        assertThatThrownBy(() -> cluster.appendFiles(table, file)).hasMessageContaining("'2.25' of column price");
+        assertThatThrownBy(() -> loadTable(Action.REPLACE, file, Map.of(), Map.of()))
+                .hasMessageContaining("'2.25' of column price");
+        loadTable(Action.REPLACE, file, Map.of(), Map.of("price", "numeric(8,2)"));
+
+        assertThat(cluster.getReport()).containsExactly("Changed column price from DECIMAL(6,1) to DECIMAL(8,2).");
+    }
+
+    @Test
+    void wholeNumbersWithAPointKeepAnIntegerColumn() throws IOException {
+        cluster.addTable(table, writeParquet("SELECT 1 AS id"));
+
+        cluster.appendFiles(table, writeCsv("id\n7.0\n1e+3\n"));
+        cluster.appendFiles(table, writeParquet("SELECT 8::DOUBLE AS id"));
+
+        assertThat(cluster.describeTable(table)).containsExactly("id INTEGER");
+        assertThat(cluster.fetchRows("SELECT id FROM " + table + " ORDER BY 1"))
+                .containsExactly("[1]", "[7]", "[8]", "[1000]");
+    }
+
+    @Test
+    void aColumnThatNeverHadAValueTakesTheTypeOfItsFirstOnes() throws IOException {
+        cluster.addTable(table, writeCsv("id,refund\n1,\n2,\n"));
+        cluster.fetchRows("DELETE FROM " + table + " WHERE id = 1");
+
+        cluster.appendFiles(table, writeCsv("id,refund\n3,9.5\n4,10.5\n"));
+
+        assertThat(cluster.fetchRows("SELECT max(refund) FROM " + table)).containsExactly("[\"10.5\"]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TRUNCATE %s", "DELETE FROM %s WHERE zip IS NOT NULL"})
+    void aColumnThatLosesItsValuesKeepsItsType(String statement) throws IOException {
+        cluster.addTable(
+                table, writeParquet("SELECT '00501' AS zip, 0.5::DOUBLE AS ratio UNION ALL SELECT NULL, NULL"));
+        cluster.fetchRows(statement.formatted(table));
+
+        cluster.appendFiles(table, writeCsv("zip,ratio\n10115,1\n"));
+
+        assertThat(cluster.describeTable(table)).containsExactly("zip VARCHAR", "ratio DOUBLE");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"range::DOUBLE", "range::DECIMAL(12,2)", "NULL::DOUBLE"})
+    void aHashKeyNeverReturnsToAnEarlierType(String firstKey) {
+        String keys = "SELECT %s AS id FROM range(3000)";
+        Map<String, String> layout = Map.of("distribute_by", "hash(id)", "file_rows", "1000");
+        loadTable(Action.ADD, writeParquet(keys.formatted(firstKey)), layout, Map.of());
+        if (!firstKey.startsWith("NULL")) {
+            cluster.fetchRows("TRUNCATE " + table);
+        }
+
+        cluster.appendFiles(table, writeParquet(keys.formatted("range::INTEGER")));
+        cluster.appendFiles(table, writeParquet(keys.formatted("(2999 - range)::DOUBLE")));
+
+        assertThat(cluster.fetchRows(
+                        "SELECT count(*) FROM (SELECT id FROM " + table + " GROUP BY id HAVING count(*) = 2)"))
+                .containsExactly("[3000]");
+    }
+
+    @Test
+    void filesThatConflictWithEachOtherMayFitTheTable() {
+        cluster.fetchRows("CREATE TABLE " + table + " (price numeric(6,2), month smallint)");
+        Path directory = root.resolve(table);
+        DuckDb.writeParquet(directory.resolve("month=01/a.parquet"), "SELECT 0.1::DOUBLE AS price");
+        DuckDb.writeParquet(directory.resolve("month=02/a.parquet"), "SELECT 2.5 AS price");
+
+        cluster.appendFiles(table, directory);
+
+        assertThat(cluster.fetchRows("SELECT * FROM " + table + " ORDER BY 1"))
+                .containsExactly("[\"0.10\",1]", "[\"2.50\",2]");
+        DuckDb.writeParquet(directory.resolve("month=70000/a.parquet"), "SELECT 3 AS price");
+        assertThatThrownBy(() -> cluster.appendFiles(table, directory))
+                .hasMessageContaining("'70000' of column month is not a SMALLINT");
+    }
+
+    private void loadTable(Action action, Path file, Map<String, String> properties, Map<String, String> columnTypes) {
+        cluster.changeTable(
+                action,
+                table,
+                LoadCluster.createSource(file, properties, new SourceOptions(Map.of(), columnTypes, null, null)));
+    }
+
+    private static Path writeParquet(String query) {
+        Path file = root.resolve(NAME_COUNT.incrementAndGet() + ".parquet");
+        DuckDb.writeParquet(file, query);
+        return file;
+    }
+
+    private static Path writeCsv(String text) throws IOException {
+        return Files.writeString(root.resolve(NAME_COUNT.incrementAndGet() + ".csv"), text);
+    }
+}
