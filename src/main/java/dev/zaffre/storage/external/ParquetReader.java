@@ -87,7 +87,8 @@ final class ParquetReader implements AutoCloseable {
                         .mapToObj(index -> StatisticsUnion.compute(
                                 boundedColumns.get(index).type(), statistics.get(index)))
                         .toList(),
-                null);
+                null,
+                table == null ? parquet.hashTail() : null);
     }
 
     /** Closing the stream closes this reader. */

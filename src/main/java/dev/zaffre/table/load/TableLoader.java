@@ -59,7 +59,7 @@ public final class TableLoader {
         TableSet base = change.readLatestTables();
         String name = resolveName(request, base.getState());
         WrittenTable table =
-                request.action() == Action.DROP ? null : writeTable(name, requireNonNull(request.source()), base);
+                request.action() == Action.DROP ? null : writeTable(name, requireNonNull(request.source()), null, base);
         if (request.isPrivate()) {
             change.addUpdateExtension((update, _) ->
                     AccessEntries.makePrivate(update, Securable.ofRelation(resolveName(request, update.getBase()))));
@@ -70,9 +70,11 @@ public final class TableLoader {
         } while (!change.commitTable(base, name, table == null ? null : createVersion(table, name, base)));
     }
 
-    /** Stores the rows of {@code source} like those of a new table, and commits nothing. */
-    public Manifest writeSource(String name, Source source, TableSet tables) throws IOException {
-        return writeTable(name, source, tables).manifest();
+    /** Stores the rows of {@code source} like those of a new table, in the types of any {@code copyTarget}, and commits nothing. */
+    public Manifest writeSource(
+            String name, Source source, ImportTarget.@Nullable CopyTarget copyTarget, TableSet tables)
+            throws IOException {
+        return writeTable(name, source, copyTarget, tables).manifest();
     }
 
     public static void requireValidName(String name) {
@@ -97,7 +99,9 @@ public final class TableLoader {
         return storedName.orElse(name);
     }
 
-    private WrittenTable writeTable(String name, Source request, TableSet tables) throws IOException {
+    private WrittenTable writeTable(
+            String name, Source request, ImportTarget.@Nullable CopyTarget copyTarget, TableSet tables)
+            throws IOException {
         CatalogState state = tables.getState();
         int workerCount =
                 workerCalls.listEligibleWorkers(state.drainedWorkerIds()).size();
@@ -128,12 +132,13 @@ public final class TableLoader {
         }
         FileSelection files = FileSelection.of(source.describeFiles(source.listFiles()));
         ImportTarget target = new ImportTarget(
-                name,
-                replicaCount,
-                state.drainedWorkerIds(),
-                request.getPropertyValues(),
-                tables.findTable(name).orElse(null),
-                /* isAppend= */ false);
+                        name,
+                        replicaCount,
+                        state.drainedWorkerIds(),
+                        request.getPropertyValues(),
+                        tables.findTable(name).orElse(null),
+                        /* isAppend= */ false)
+                .withCopyTarget(copyTarget);
         return new WrittenTable(files, source.writeFiles(writer, target, files, null), sync, source.findSnapshot());
     }
 

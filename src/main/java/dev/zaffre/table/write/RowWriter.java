@@ -14,6 +14,7 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.sql.write.InternalQuery;
 import dev.zaffre.sql.write.Upload;
 import dev.zaffre.sql.write.WritePlan;
+import dev.zaffre.table.load.ImportTarget;
 import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.load.TableLoader;
 import dev.zaffre.table.metadata.Manifest;
@@ -86,7 +87,7 @@ record RowWriter(
         return new PreparedWrite(createChange(table, List.of(), files), tableName, files.schema()::rowCount);
     }
 
-    /** The workers first load {@code file}, or else the files at the URL, as they are, and then convert its rows like those of an INSERT. */
+    /** The workers first load {@code file} as it is, or else the files at the URL in the types of the table, and then insert those rows. */
     PreparedWrite copyRows(Upload upload, @Nullable Path file, TableLoader loader) {
         String name = ScratchTable.createName();
         int replicaCount = tables.getTables()
@@ -101,6 +102,7 @@ record RowWriter(
                             ? TableAdministration.Source.ofCopy(
                                     requireNonNull(upload.getUrl()), upload.getColumns(), replicaCount)
                             : new TableAdministration.Source(file.toString(), false, replicaCount),
+                    file == null ? new ImportTarget.CopyTarget(upload.getColumns(), upload.getZone()) : null,
                     tables.getTables());
         } catch (IOException e) {
             throw CatalogDraft.createManifestError(e);

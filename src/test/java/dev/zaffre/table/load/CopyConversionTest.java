@@ -1,0 +1,103 @@
+package dev.zaffre.table.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.coordinator.write.SqlSessions;
+import dev.zaffre.storage.object.Locations;
+import dev.zaffre.storage.object.S3Server;
+import dev.zaffre.testing.DuckDb;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
+
+@EnabledIf(S3Server.IS_INSTALLED)
+class CopyConversionTest {
+    @TempDir
+    static Path root;
+
+    private static S3Server server;
+    private static LoadCluster cluster;
+
+    private final String prefix = server.createPrefix();
+    private final String table = Locations.getFileName(prefix).replace('-', '_');
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        server = S3Server.getShared();
+        cluster = new LoadCluster(root, server.getSettings());
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            text         | csv, HEADER | "v" x            | a: line 1: the first record
+            numeric(6,2) | csv         | 1.799            | a: line 1: the value '1.799' of column v
+            numeric(6,2) | text        | 1.799            | a: row 1: the value '1.799' of column v
+            date         | text        | 2026-01-02 03:04 | a: row 1: the value '2026-01-02 03:04' of column v
+            bytea        | csv         | AP8=             | a: line 1: the value of column v may be Base64
+            """)
+    void aLineThatWouldBeLostOrChangedIsRefused(String type, String format, String line, String expectedMessage) {
+        cluster.fetchRows("CREATE TABLE %s (v %s)".formatted(table, type));
+        server.getStore().writeObject(prefix + "/a", (line + "\n").getBytes(UTF_8));
+
+        assertThatThrownBy(() -> cluster.fetchRows("COPY %s FROM '%s' (FORMAT %s)".formatted(table, prefix, format)))
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void aParquetColumnOfAnUnsupportedTypeIsNotStoredAsNull() throws IOException, SQLException {
+        cluster.fetchRows("CREATE TABLE " + table + " (id INTEGER, opening TIME)");
+        byte[] content = writeParquet("a.parquet", "SELECT 1 AS id, TIME '08:30' AS opening");
+
+        assertThatThrownBy(() -> cluster.fetchRows("COPY %s FROM '%s'".formatted(table, prefix)))
+                .hasMessageContainingAll("opening", "unsupported type");
+        try (Connection session = SqlSessions.connect(cluster.nodes.getUrl())) {
+            assertThatThrownBy(() -> session.unwrap(PGConnection.class)
+                            .getCopyAPI()
+                            .copyIn(
+                                    "COPY " + table + " FROM STDIN (FORMAT parquet)",
+                                    new ByteArrayInputStream(content)))
+                    .hasMessageContainingAll("opening", "unsupported type");
+        }
+    }
+
+    @Test
+    void parquetFilesConvertToTheTypesOfTheTableInTheZoneOfTheSession() throws IOException, SQLException {
+        cluster.fetchRows("CREATE TABLE " + table + " (at TIMESTAMPTZ, month TEXT)");
+        writeParquet("month=01/a.parquet", "SELECT TIMESTAMP '2026-01-01 20:00' AS at");
+        writeParquet("month=02/a.parquet", "SELECT TIMESTAMPTZ '2026-01-01 20:00+00' AS at");
+
+        try (Connection session = SqlSessions.connect(cluster.nodes.getUrl())) {
+            SqlSessions.execute(session, "SET TIME ZONE 'Asia/Tokyo'");
+            SqlSessions.execute(session, "COPY %s FROM '%s'".formatted(table, prefix));
+        }
+
+        assertThat(cluster.fetchRows("SELECT month, at FROM " + table + " ORDER BY 1"))
+                .containsExactly("[\"01\",\"2026-01-01T11:00:00Z\"]", "[\"02\",\"2026-01-01T20:00:00Z\"]");
+    }
+
+    private byte[] writeParquet(String relativePath, String query) throws IOException {
+        Path file = root.resolve(table).resolve(relativePath);
+        DuckDb.writeParquet(file, query);
+        byte[] content = Files.readAllBytes(file);
+        server.getStore().writeObject(prefix + "/" + relativePath, content);
+        return content;
+    }
+}
