@@ -130,10 +130,11 @@ final class S3Requests implements AutoCloseable {
     private static boolean isTransient(AwsServiceException error) {
         int status = error.statusCode();
         return (status >= 500 && status != 501)
+                || status == 200
                 || status == 408
                 || status == 429
                 || error.isThrottlingException()
-                || List.of("RequestTimeout", "BadDigest", "InternalError", "ServiceUnavailable", "OperationAborted")
+                || List.of("RequestTimeout", "BadDigest", "InternalError", "OperationAborted")
                         .contains(getErrorCode(error));
     }
 

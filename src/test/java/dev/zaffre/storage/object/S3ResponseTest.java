@@ -66,7 +66,8 @@ class S3ResponseTest {
                 "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>sa",
                 "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
                 "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>a</NextContinuationToken></ListBucketResult>",
-                "<Error><Code>ServiceUnavailable</Code></Error>"
+                "<Error><Code>ServiceUnavailable</Code></Error>",
+                "<Error><Code>OtherFailure</Code></Error>"
             })
     void anInvalidPageIsRequestedAgain(String body) {
         responses.addAll(List.of(createPage("a", true), new Response(body, ""), createPage("b", false)));
