@@ -102,6 +102,10 @@ class S3LoadTest {
 
         assertThatThrownBy(() -> cluster.appendFiles(table, prefix))
                 .hasMessageContaining("a.parquet was changed or uploaded again");
+        uploadInParts(file, prefix + "/copy.parquet");
+        for (Object copy : List.of(prefix + "/copy.parquet", file)) {
+            assertThatThrownBy(() -> cluster.appendFiles(table, copy)).hasMessageContaining("is probably a copy");
+        }
     }
 
     @Test
