@@ -71,6 +71,11 @@ public interface Catalog {
         return null;
     }
 
+    /** Both names are exact. A relation that is no stored table has no rules. */
+    default ColumnRules getColumnRules(String tableKey, String columnName) {
+        return ColumnRules.NONE;
+    }
+
     /** Returns the schemas other than {@code public}, including the temporary ones of all sessions. */
     default Collection<String> listSchemaNames() {
         return List.of();

@@ -1,6 +1,7 @@
 package dev.zaffre.sql;
 
 import dev.zaffre.plan.Catalog;
+import dev.zaffre.plan.ColumnRules;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.PlainView;
 import dev.zaffre.plan.PlanNode;
@@ -84,6 +85,11 @@ final class RecordingCatalog implements Catalog {
         return plainViewsByKey
                 .computeIfAbsent(key, _ -> Optional.ofNullable(catalog.findPlainView(key)))
                 .orElse(null);
+    }
+
+    @Override
+    public ColumnRules getColumnRules(String tableKey, String columnName) {
+        return catalog.getColumnRules(tableKey, columnName);
     }
 
     @Override

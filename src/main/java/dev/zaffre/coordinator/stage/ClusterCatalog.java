@@ -12,6 +12,7 @@ import dev.zaffre.coordinator.history.SystemTables;
 import dev.zaffre.coordinator.scheduling.ScanDistributions;
 import dev.zaffre.lookup.LookupCatalog;
 import dev.zaffre.plan.Catalog;
+import dev.zaffre.plan.ColumnRules;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.PlainView;
 import dev.zaffre.plan.PlanNode;
@@ -106,6 +107,16 @@ final class ClusterCatalog implements Catalog {
     @Override
     public @Nullable PlainView findPlainView(String key) {
         return getState().findEntry(EntryKind.VIEW, key);
+    }
+
+    @Override
+    public ColumnRules getColumnRules(String tableKey, String columnName) {
+        return PINNED_TABLES.get().getTables().findTable(tableKey).stream()
+                .flatMap(table -> table.getManifest().properties().constraints().stream())
+                .filter(constraint -> constraint.column().equals(columnName))
+                .map(constraint -> new ColumnRules(constraint.isNotNull(), constraint.maxLength()))
+                .findFirst()
+                .orElse(ColumnRules.NONE);
     }
 
     @Override

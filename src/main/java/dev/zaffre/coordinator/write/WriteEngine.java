@@ -12,11 +12,14 @@ import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.QueryPlanner;
 import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.StatementDescription;
+import dev.zaffre.sql.ast.WriteStatement.CopyFrom;
+import dev.zaffre.sql.write.Upload;
 import dev.zaffre.sql.write.WritePlanner;
 import dev.zaffre.table.metadata.CoordinatorStorage;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.transaction.CatalogChange;
 import dev.zaffre.table.transaction.CommittedChange;
+import dev.zaffre.table.transaction.UploadTarget;
 import dev.zaffre.table.transaction.WriteTransaction;
 import dev.zaffre.table.write.StatementContext;
 import dev.zaffre.table.write.TableChanges;
@@ -81,17 +84,40 @@ public record WriteEngine(
             User user, SqlStatement statement, UnaryOperator<QueryPlanner> adaptPlanner) {
         TableSnapshot tables = storage.pinTables(statement);
         try {
+            SqlStatement bound = applyUploadTarget(statement, tables);
             return new StatementContext.Attempt(
                     engine.planWith(
                             user,
                             tables,
                             (planner, catalog) ->
-                                    new WritePlanner(adaptPlanner.apply(planner), catalog, statement).planStatement()),
+                                    new WritePlanner(adaptPlanner.apply(planner), catalog, bound).planStatement()),
                     tables);
         } catch (RuntimeException | Error e) {
             tables.close();
             throw e;
         }
+    }
+
+    @Override
+    public UploadTarget bindUpload(User user, SqlStatement statement) {
+        StatementContext.Attempt attempt = planStatement(user, statement, UnaryOperator.identity());
+        try (TableSnapshot tables = attempt.tables()) {
+            Upload upload = (Upload) attempt.plan();
+            return new UploadTarget(
+                    upload.getTableName(),
+                    upload.getColumns(),
+                    tables.getTables().getState());
+        }
+    }
+
+    private static SqlStatement applyUploadTarget(SqlStatement statement, TableSnapshot tables) {
+        WriteTransaction.UploadedRows rows = statement.transaction() instanceof WriteTransaction transaction
+                ? transaction.createTicket().upload()
+                : null;
+        return rows != null && QueryPlanner.parseStatement(statement, /* isDescribed= */ false) instanceof CopyFrom copy
+                ? statement.withSyntax(
+                        rows.target().applyTo(copy, tables.getTables().getState()))
+                : statement;
     }
 
     @Override

@@ -19,7 +19,7 @@ final class ClientErrors {
             Pattern.compile("^Cannot drop .*CASCADE"), SqlState.DEPENDENT_OBJECTS_EXIST,
             Pattern.compile("^Schema .* already exists$"), SqlState.DUPLICATE_SCHEMA,
             Pattern.compile("^A table or view named .* already exists$"), SqlState.DUPLICATE_TABLE,
-            Pattern.compile("; remove it with DROP [A-Z ]+$"), SqlState.WRONG_OBJECT_TYPE);
+            Pattern.compile("; (remove it with DROP|change it with ALTER) [A-Z ]+$"), SqlState.WRONG_OBJECT_TYPE);
 
     private ClientErrors() {}
 

@@ -31,6 +31,8 @@ import dev.zaffre.sql.ast.SessionStatement.Unlisten;
 import dev.zaffre.storage.postgres.BinaryCopyDecoder;
 import dev.zaffre.storage.postgres.CopyOptions;
 import dev.zaffre.storage.postgres.SqlState;
+import dev.zaffre.table.transaction.UploadTarget;
+import dev.zaffre.table.transaction.WriteTransaction;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -201,7 +203,8 @@ final class CommandExecutor {
             runWrite(portal, commits, rowCountConsumer);
             return;
         }
-        List<Column> columns = runner.describeQuery(write.query(), List.of()).columns();
+        UploadTarget target = runner.bindUpload(write.query());
+        List<Column> columns = target.columns();
         CopyUpload opened = runner.createUpload(options, columns);
         upload = opened;
         steps.addGuardedStep(
@@ -211,7 +214,8 @@ final class CommandExecutor {
                     writer.flush();
                     steps.suspendSteps();
                     steps.addStep(() -> {
-                        runner.getWrites().setNextUpload(opened.finishFile());
+                        runner.getWrites()
+                                .setNextUpload(new WriteTransaction.UploadedRows(opened.finishFile(), target));
                         runWrite(portal, commits, rowCountConsumer);
                     });
                 },

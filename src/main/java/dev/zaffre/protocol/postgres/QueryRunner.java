@@ -20,6 +20,7 @@ import dev.zaffre.sql.parser.Parser;
 import dev.zaffre.storage.postgres.CopyOptions;
 import dev.zaffre.storage.postgres.ParameterDecoder;
 import dev.zaffre.storage.postgres.SqlState;
+import dev.zaffre.table.transaction.UploadTarget;
 import dev.zaffre.table.transaction.WriteTransaction;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -118,6 +119,11 @@ final class QueryRunner {
     StatementDescription describeQuery(QueryText query, List<@Nullable Object> values) {
         SqlStatement statement = bindValues(query, values, getZone());
         return runPlanning(query.sql(), () -> catalog.describeStatement(user, statement));
+    }
+
+    UploadTarget bindUpload(QueryText query) {
+        SqlStatement statement = bindValues(query, List.of(), getZone());
+        return runPlanning(query.sql(), () -> catalog.bindUpload(user, statement));
     }
 
     /** Adds the step that passes the admitted query to {@code resultConsumer}. */

@@ -24,4 +24,10 @@ public record TypeReference(
     public TypeReference getElementType() {
         return new TypeReference(position, name, modifiers, intervalField, false);
     }
+
+    /** Returns the precision or the length that this type declares, or 0 if it declares none. */
+    public int getLeadingModifier() {
+        boolean hasDefaultLength = name.equals("char") || name.equals("character");
+        return modifiers.isEmpty() ? (hasDefaultLength ? 1 : 0) : modifiers.getFirst();
+    }
 }

@@ -74,7 +74,9 @@ public sealed interface WriteStatement extends Statement {
         }
     }
 
-    record AlterTable(QualifiedName name, boolean ifExists, Alteration alteration) implements WriteStatement {}
+    /** With the {@code kind} TABLE, the relation may be of any kind. */
+    record AlterTable(ObjectKind kind, QualifiedName name, boolean ifExists, Alteration alteration)
+            implements WriteStatement {}
 
     /** Without UNIQUE. It has no effect, because block bounds and images do the work of indexes. */
     record CreateIndex(QualifiedName table, List<Identifier> columnNames) implements WriteStatement {}

@@ -220,6 +220,13 @@ final class SelectBinder {
             if (value instanceof Untyped untyped) {
                 columns.add(projection.assignSeparately(untyped));
                 untypedValues.put(columns.getLast(), untyped);
+            } else if (context.columns.tracksModifiers() && !(output instanceof ColumnName)) {
+                columns.add(projection.assignSeparately(value));
+                context.columns.setModifier(
+                        columns.getLast(),
+                        output instanceof SqlExpression.TypeCast cast
+                                ? cast.type().getLeadingModifier()
+                                : 0);
             } else {
                 columns.add(projection.assign(value));
             }

@@ -57,10 +57,16 @@ public record TableResolver(Catalog catalog, Session session) {
             path = path.subList(0, Math.max(0, path.indexOf("pg_catalog")));
         }
         TableSchema table = findInSchema(session.findTemporarySchema(), name);
-        for (Iterator<String> schemas = path.iterator(); table == null && schemas.hasNext(); ) {
-            table = findInSchema(expandAlias(schemas.next()), name);
+        // An exact match wins over another letter case in an earlier schema.
+        for (Iterator<String> schemas = path.iterator(); !hasExactName(table, name) && schemas.hasNext(); ) {
+            TableSchema later = findInSchema(expandAlias(schemas.next()), name);
+            table = table == null || hasExactName(later, name) ? later : table;
         }
         return table;
+    }
+
+    private static boolean hasExactName(@Nullable TableSchema table, QualifiedName name) {
+        return table != null && RelationName.parseKey(table.name()).simpleName().equals(name.getSimpleName());
     }
 
     /** Returns the spelling of an existing schema that the session may name. */

@@ -29,6 +29,8 @@ public final class ColumnRegistry {
     private final Map<ColumnReference, Expression> definitions = new HashMap<>();
     private final Map<ColumnReference, Supplier<ZaffreException>> denials = new HashMap<>();
     private final BitSet partialIds = new BitSet();
+    private final Map<ColumnReference, Integer> modifiers = new HashMap<>();
+    private boolean tracksModifiers;
 
     /** Returns the name and type of {@code column}, or throws UNSUPPORTED if it has no SQL type. */
     public static Column describe(TableSchema table, TableColumn column) {
@@ -114,6 +116,24 @@ public final class ColumnRegistry {
 
     public @Nullable Expression findDefinition(ColumnReference column) {
         return definitions.get(column);
+    }
+
+    /** Makes the binder give each computed select item a column of its own, and call {@link #setModifier} for it. */
+    public void trackModifiers() {
+        tracksModifiers = true;
+    }
+
+    public boolean tracksModifiers() {
+        return tracksModifiers;
+    }
+
+    /** Records the precision or the length that the statement declares for {@code column}, which is 0 for none. */
+    public void setModifier(ColumnReference column, int modifier) {
+        modifiers.put(column, modifier);
+    }
+
+    public @Nullable Integer findModifier(ColumnReference column) {
+        return modifiers.get(column);
     }
 
     /** Records that the rest of the statement may not name {@code column}. */

@@ -215,26 +215,30 @@ final class WriteStatementParser {
     }
 
     private Statement parseAlter() {
-        if (!tokens.acceptAnyOf("table", "view") && !tokens.accept("materialized", "view")) {
+        ObjectKind kind = tokens.acceptConstant(
+                new ObjectKind[] {ObjectKind.TABLE, ObjectKind.VIEW, ObjectKind.MATERIALIZED_VIEW});
+        if (kind == null) {
             throw createUnsupportedVariantError("ALTER");
         }
         boolean ifExists = tokens.accept("if", "exists");
         tokens.accept("only");
         QualifiedName name = tokens.readQualifiedName();
         if (tokens.accept("rename", "to")) {
-            return new AlterTable(name, ifExists, new RenameTo(tokens.readIdentifier()));
+            return new AlterTable(kind, name, ifExists, new RenameTo(tokens.readIdentifier()));
         }
         if (!tokens.peek(1).is("constraint") && tokens.accept("rename")) {
             tokens.accept("column");
             Identifier oldName = tokens.readIdentifier();
             tokens.expect("to");
-            return new AlterTable(name, ifExists, new WriteStatement.RenameColumn(oldName, tokens.readIdentifier()));
+            return new AlterTable(
+                    kind, name, ifExists, new WriteStatement.RenameColumn(oldName, tokens.readIdentifier()));
         }
         if (tokens.peek(1).is("(") && tokens.accept("set")) {
-            return new AlterTable(name, ifExists, new SetProperties(tokens.readParenthesizedList(this::parseOption)));
+            return new AlterTable(
+                    kind, name, ifExists, new SetProperties(tokens.readParenthesizedList(this::parseOption)));
         }
         if (tokens.startsWith("add")) {
-            return new AlterTable(name, ifExists, new WriteStatement.AddColumns(tokens.readList(() -> {
+            return new AlterTable(kind, name, ifExists, new WriteStatement.AddColumns(tokens.readList(() -> {
                 tokens.expect("add");
                 tokens.accept("column");
                 tokens.rejectUnsupported("if", "not", "exists");
@@ -245,7 +249,7 @@ final class WriteStatementParser {
             List<Option> emptyValues = tokens.readParenthesizedList(tokens::readLabel).stream()
                     .map(key -> new Option(key.position(), key.text(), ""))
                     .toList();
-            return new AlterTable(name, ifExists, new SetProperties(emptyValues));
+            return new AlterTable(kind, name, ifExists, new SetProperties(emptyValues));
         }
         throw createUnsupportedVariantError("This form of ALTER TABLE");
     }

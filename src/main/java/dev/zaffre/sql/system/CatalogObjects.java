@@ -10,6 +10,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.plan.ColumnRules;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.PlainView;
 import dev.zaffre.plan.RelationName;
@@ -110,6 +111,12 @@ final class CatalogObjects {
 
     List<? extends Record> listClusterRows(String relationName) {
         return resolver.catalog().listClusterRows(relationName);
+    }
+
+    ColumnRules getColumnRules(CatalogRelation relation, Column column) {
+        return relation.isWritable()
+                ? resolver.catalog().getColumnRules(relation.name().getKey(), column.name())
+                : ColumnRules.NONE;
     }
 
     Map<String, Integer> getSchemaOids() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.ColumnRules;
 import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.access.Securable;
 import dev.zaffre.sql.binder.SystemCatalog.ConstantTable;
@@ -26,7 +27,12 @@ record SystemRows(CatalogObjects objects) {
     private static final int ACCESS_METHOD_OID = 2;
 
     /** A column and its position, counted from 1. */
-    private record Attribute(CatalogRelation relation, Column column, int number) {}
+    private record Attribute(CatalogRelation relation, Column column, int number, ColumnRules rules) {
+        /** A string is a {@code text} unless it has a maximum length. */
+        PostgresType getScalarType() {
+            return rules.maxLength() > 0 ? PostgresType.VARCHAR : PostgresType.from(column.type());
+        }
+    }
 
     ConstantTable createTable(SystemRelation relation) {
         if (relation.schemaName().equals("system") || relation.name().equals("pg_stat_activity")) {
@@ -98,16 +104,14 @@ record SystemRows(CatalogObjects objects) {
                         streamRelations("rv").map(this::describeTable));
             case "pg_attribute" ->
                 relation.createTable(
-                        "attrelid attname attnum atttypid atttypmod attlen attndims attacl",
+                        "attrelid attname attnum atttypid atttypmod attlen attndims attnotnull attacl",
                         objects.listRelations().stream()
-                                .flatMap(SystemRows::streamAttributes)
+                                .flatMap(this::streamAttributes)
                                 .map(this::describeAttribute));
             case "columns" ->
                 relation.createTable(
-                        "table_catalog table_schema table_name column_name ordinal_position data_type udt_catalog udt_name numeric_precision numeric_precision_radix numeric_scale datetime_precision",
-                        streamRelations("rv")
-                                .flatMap(SystemRows::streamAttributes)
-                                .map(this::describeColumn));
+                        "table_catalog table_schema table_name column_name ordinal_position data_type udt_catalog udt_name numeric_precision numeric_precision_radix numeric_scale datetime_precision is_nullable character_maximum_length",
+                        streamRelations("rv").flatMap(this::streamAttributes).map(this::describeColumn));
             case "pg_type" ->
                 relation.createTable(
                         "oid typname typlen typcategory typelem typarray typinput typoutput typreceive typsend",
@@ -180,9 +184,11 @@ record SystemRows(CatalogObjects objects) {
                 view.name().schemaName(), view.name().simpleName(), view.owner(), view.queryText());
     }
 
-    private static Stream<Attribute> streamAttributes(CatalogRelation relation) {
-        return IntStream.range(0, relation.columns().size())
-                .mapToObj(index -> new Attribute(relation, relation.columns().get(index), index + 1));
+    private Stream<Attribute> streamAttributes(CatalogRelation relation) {
+        return IntStream.range(0, relation.columns().size()).mapToObj(index -> {
+            Column column = relation.columns().get(index);
+            return new Attribute(relation, column, index + 1, objects.getColumnRules(relation, column));
+        });
     }
 
     private List<?> describeSetting(SessionParameter parameter) {
@@ -215,15 +221,19 @@ record SystemRows(CatalogObjects objects) {
     }
 
     private List<?> describeAttribute(Attribute attribute) {
+        int maxLength = attribute.rules().maxLength();
         Type type = attribute.column().type();
         return Arrays.<@Nullable Object>asList(
                 attribute.relation().oid(),
                 attribute.column().name(),
                 attribute.number(),
-                PostgresType.getOid(type),
-                PostgresType.computeModifier(type),
+                type.isArray()
+                        ? attribute.getScalarType().getArrayOid()
+                        : attribute.getScalarType().getOid(),
+                maxLength > 0 ? maxLength + Integer.BYTES : PostgresType.computeModifier(type),
                 PostgresType.getSize(type),
                 type.isArray() ? 1 : 0,
+                attribute.rules().isNotNull(),
                 new AccessRows(objects)
                         .formatGrants(
                                 attribute.relation().object(),
@@ -232,7 +242,8 @@ record SystemRows(CatalogObjects objects) {
 
     private List<?> describeColumn(Attribute attribute) {
         Type type = attribute.column().type();
-        PostgresType postgresType = PostgresType.from(type);
+        PostgresType postgresType = attribute.getScalarType();
+        int maxLength = attribute.rules().maxLength();
         Integer precision = switch (type.kind()) {
             case TINYINT, SMALLINT, INTEGER, BIGINT -> Byte.SIZE * postgresType.getSize();
             case REAL -> Float.PRECISION;
@@ -262,7 +273,9 @@ record SystemRows(CatalogObjects objects) {
                 precision,
                 type.isArray() ? null : radix,
                 type.isExactNumeric() ? type.scale() : null,
-                timePrecision);
+                timePrecision,
+                attribute.rules().isNotNull() ? "NO" : "YES",
+                maxLength > 0 && !type.isArray() ? maxLength : null);
     }
 
     private static Stream<List<?>> describeTypeAndArray(PostgresType type) {

@@ -77,6 +77,14 @@ record DefinitionPlanner(TableResolver resolver) {
                 new PlainView(statement.session().user(), create.queryText(), columns, binding));
     }
 
+    /** Throws if ALTER VIEW or ALTER MATERIALIZED VIEW names a relation of another kind. */
+    void requireKind(WriteStatement.AlterTable alter) {
+        TableSchema table = resolver.findTable(alter.name());
+        if (table != null && alter.kind() != ObjectKind.TABLE) {
+            requireKind(table, alter.name(), alter.kind(), "change it with ALTER");
+        }
+    }
+
     WritePlan planRenaming(WriteStatement.AlterTable alter, Identifier newName) {
         TableSchema table = resolver.findTable(alter.name());
         if (table == null && alter.ifExists()) {
@@ -99,14 +107,7 @@ record DefinitionPlanner(TableResolver resolver) {
         for (QualifiedName name : drop.names()) {
             TableSchema table = resolver.findTable(name);
             if (table != null) {
-                ObjectKind kind = getKind(table);
-                if (kind != drop.kind()) {
-                    String keywords = kind.name().replace('_', ' ');
-                    throw createInvalidError(
-                            name.position(),
-                            "%s is a %s; remove it with DROP %s"
-                                    .formatted(name, keywords.toLowerCase(Locale.ROOT), keywords));
-                }
+                requireKind(table, name, drop.kind(), "remove it with DROP");
                 keys.add(requireStored(table, name).name());
             } else if (drop.ifExists()) {
                 absentKeys.add(new RelationName(
@@ -162,6 +163,16 @@ record DefinitionPlanner(TableResolver resolver) {
             }
         }
         return new WritePlan.SchemaRemoval(List.copyOf(names), drop.isCascade());
+    }
+
+    private void requireKind(TableSchema table, QualifiedName name, ObjectKind expectedKind, String advice) {
+        ObjectKind kind = getKind(table);
+        if (kind != expectedKind) {
+            String keywords = kind.name().replace('_', ' ');
+            throw createInvalidError(
+                    name.position(),
+                    "%s is a %s; %s %s".formatted(name, keywords.toLowerCase(Locale.ROOT), advice, keywords));
+        }
     }
 
     private ObjectKind getKind(TableSchema table) {

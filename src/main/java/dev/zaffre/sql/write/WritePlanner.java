@@ -1,11 +1,12 @@
 package dev.zaffre.sql.write;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
-import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Catalog;
+import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.PlainView;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
@@ -20,25 +21,22 @@ import dev.zaffre.sql.ast.QualifiedName;
 import dev.zaffre.sql.ast.Query;
 import dev.zaffre.sql.ast.SessionStatement;
 import dev.zaffre.sql.ast.Statement;
-import dev.zaffre.sql.ast.TypeReference;
 import dev.zaffre.sql.ast.WriteStatement;
 import dev.zaffre.sql.ast.WriteStatement.ColumnDefinition;
 import dev.zaffre.sql.binder.Binder;
 import dev.zaffre.sql.binder.BoundQuery;
 import dev.zaffre.sql.binder.TableResolver;
+import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.parser.Parser;
 import dev.zaffre.sql.write.WritePlan.NewColumn;
 import dev.zaffre.sql.write.WritePlan.NewRows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one write {@code statement}. Its methods throw a ZaffreException. */
 public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement statement) {
-    private static final int MICROSECOND_DIGIT_COUNT = 6;
-
     /** Decides without parsing the text, so that queries pay nothing for it. */
     public static boolean isWrite(SqlStatement statement) {
         return statement.syntax() != null
@@ -53,13 +51,18 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
         if (accessChange != null) {
             return accessChange;
         }
+        if (syntax instanceof WriteStatement.AlterTable alter) {
+            new DefinitionPlanner(getResolver()).requireKind(alter);
+        }
         return switch (syntax) {
             case WriteStatement.CreateTable create ->
                 planCreation(
                         create.name(),
                         create.isTemporary(),
                         create.ifNotExists(),
-                        create.columns().stream().map(WritePlanner::planColumn).toList(),
+                        create.columns().stream()
+                                .map(ColumnDeclarations::declareColumn)
+                                .toList(),
                         create.properties(),
                         null);
             case WriteStatement.CreateTableAs create -> planCreationFromQuery(create);
@@ -105,13 +108,10 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
         };
     }
 
-    /** The values of the parameters may be absent. The columns of COPY FROM STDIN are those of its input. */
+    /** The values of the parameters may be absent. */
     public StatementDescription describeStatement() {
         Statement syntax = QueryPlanner.parseStatement(statement, /* isDescribed= */ true);
         WriteAuthorizer.authorizeStatement(syntax, getResolver());
-        if (syntax instanceof WriteStatement.CopyFrom copy && copy.url() == null) {
-            return new StatementDescription(new Upload(copy, getResolver(), statement).getColumns(), List.of(), 0);
-        }
         if (syntax instanceof WriteStatement.Update
                 || syntax instanceof WriteStatement.Delete
                 || syntax instanceof WriteStatement.Merge) {
@@ -149,16 +149,35 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
     }
 
     private WritePlan planCreationFromQuery(WriteStatement.CreateTableAs create) {
-        QueryPlan query = planner.planQuery(create.query(), statement);
-        return planCreation(
-                create.name(),
-                create.isTemporary(),
-                create.ifNotExists(),
-                DefinitionPlanner.nameColumns(create.name(), query.columns(), create.columnNames()).stream()
-                        .map(column -> new NewColumn(column, /* isNotNull= */ false, 0))
-                        .toList(),
-                create.properties(),
-                create.withData() ? NewRows.of(query) : null);
+        return planner.runPlanning(
+                statement,
+                /* isDescribed= */ false,
+                inputs -> {
+                    inputs.columns().trackModifiers();
+                    LogicalQuery bound = Binder.bindQuery(create.query(), inputs, /* inlinesWithQueries= */ false)
+                            .query();
+                    QueryPlan query = planner.planLogicalQuery(bound, inputs);
+                    ColumnDeclarations declarations = new ColumnDeclarations(catalog, inputs.columns());
+                    List<NewColumn> columns = Streams.zip(
+                                    DefinitionPlanner.nameColumns(create.name(), query.columns(), create.columnNames())
+                                            .stream()
+                                            .map(Column::name),
+                                    bound.outputs().stream(),
+                                    declarations::deriveColumn)
+                            .toList();
+                    List<Expression> values = Streams.zip(
+                                    NewRows.of(query).values().stream(),
+                                    columns.stream().map(NewColumn::column),
+                                    ColumnDeclarations::convertValue)
+                            .toList();
+                    return planCreation(
+                            create.name(),
+                            create.isTemporary(),
+                            create.ifNotExists(),
+                            columns,
+                            create.properties(),
+                            create.withData() ? new NewRows(query, values) : null);
+                });
     }
 
     private WritePlan planCreation(
@@ -215,7 +234,7 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
         }
         return new WritePlan.ColumnAddition(
                 TargetColumns.resolveTable(getResolver(), alter.name()).name(),
-                definitions.stream().map(WritePlanner::planColumn).toList());
+                definitions.stream().map(ColumnDeclarations::declareColumn).toList());
     }
 
     private WritePlan planColumnRenaming(WriteStatement.AlterTable alter, WriteStatement.RenameColumn rename) {
@@ -257,30 +276,5 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
             }
         }
         return values;
-    }
-
-    private static NewColumn planColumn(ColumnDefinition definition) {
-        TypeReference reference = definition.type();
-        Type type = Binder.resolveType(reference);
-        List<Integer> modifiers = reference.modifiers();
-        int maxLength = 0;
-        if (type.equals(Type.VARCHAR)) {
-            boolean hasDefaultLength = Set.of("char", "character").contains(reference.name());
-            maxLength = modifiers.isEmpty() ? (hasDefaultLength ? 1 : 0) : modifiers.getFirst();
-            if (!modifiers.isEmpty() && maxLength < 1) {
-                throw reference
-                        .position()
-                        .createError(ErrorCode.INVALID_SQL, "The length of a string type must be at least 1");
-            }
-        } else if (List.of(Type.TIMESTAMP, Type.TIMESTAMPTZ, Type.INTERVAL).contains(type)
-                && (reference.intervalField() != null
-                        || modifiers.stream().anyMatch(digitCount -> digitCount < MICROSECOND_DIGIT_COUNT))) {
-            throw reference
-                    .position()
-                    .createError(
-                            ErrorCode.UNSUPPORTED,
-                            "A column of type " + type + " keeps microseconds; omit its precision and its fields");
-        }
-        return new NewColumn(new Column(definition.name().text(), type), definition.isNotNull(), maxLength);
     }
 }

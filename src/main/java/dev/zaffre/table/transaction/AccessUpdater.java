@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Turns one change of roles or grants into the entries of a commit. */
 public final class AccessUpdater {
@@ -28,12 +29,16 @@ public final class AccessUpdater {
         this.update = update;
     }
 
-    /** Adds {@code change} to {@code update}, which is based on {@code tables}. */
-    public static void applyChange(AccessChange change, TableSet tables, CatalogUpdate update) {
+    /** Returns the operation of {@code change}. A role that it creates gets {@code newId}. */
+    public static Operation createOperation(AccessChange change, @Nullable Long newId) {
+        return (tables, update) -> applyChange(change, newId, tables, update);
+    }
+
+    private static void applyChange(AccessChange change, @Nullable Long newId, TableSet tables, CatalogUpdate update) {
         AccessUpdater updater = new AccessUpdater(tables, update);
         change.roleNames().forEach(updater::reviseRole);
         switch (change) {
-            case AccessChange.RoleCreation creation -> updater.createRole(creation.name());
+            case AccessChange.RoleCreation creation -> updater.createRole(creation.name(), newId);
             case AccessChange.RoleRemoval removal -> updater.dropRoles(removal.roleNames());
             case AccessChange.MembershipChange membership ->
                 membership.memberNames().forEach(name -> updater.changeMemberships(name, membership));
@@ -51,14 +56,14 @@ public final class AccessUpdater {
         putMemberships(name, role.roleNames());
     }
 
-    private void createRole(String name) {
+    private void createRole(String name, @Nullable Long id) {
         RoleEntry existing = base.findEntry(EntryKind.ROLE, name);
         if (existing != null) {
             throw new ZaffreException(
                     ErrorCode.INVALID_SQL,
                     (existing.isUser() ? "A user" : "A role") + " named '" + name + "' already exists");
         }
-        update.putEntry(EntryKind.ROLE, name, new RoleEntry(/* isUser= */ false, List.of(), 0));
+        update.putEntry(EntryKind.ROLE, name, new RoleEntry(/* isUser= */ false, List.of(), 0, id));
     }
 
     /** A role's grants and memberships end with it, so a later role of that name inherits none. */
@@ -113,7 +118,7 @@ public final class AccessUpdater {
                 name,
                 entry.isUser() && roleNames.isEmpty()
                         ? null
-                        : new RoleEntry(entry.isUser(), roleNames, entry.revision() + 1));
+                        : new RoleEntry(entry.isUser(), roleNames, entry.revision() + 1, entry.id()));
     }
 
     private void changeGrants(AccessChange.ObjectGrants change, boolean isRevoke) {

@@ -195,6 +195,14 @@ public final class CatalogUpdate {
         newBlobs.putAll(later.newBlobs);
     }
 
+    /** Returns the names of the entries of {@code kind} that the update reads or writes, each of which stands for any letter case. */
+    List<String> listDependencies(EntryKind<?> kind) {
+        return dependencies.stream()
+                .filter(entry -> entry.kind().equals(kind))
+                .map(Dependency::name)
+                .toList();
+    }
+
     boolean writesEntry(EntryKind<?> kind, String name) {
         return entriesByKey.containsKey(kind.createKey(name));
     }

@@ -35,7 +35,7 @@ public final class RelationIdentities {
                 throw new ZaffreException(
                         ErrorCode.WRITE_CONFLICT,
                         "Table or view " + RelationName.formatKey(key)
-                                + " was dropped or replaced during the write, which had no effect");
+                                + " was created, dropped or replaced during the write, which had no effect");
             }
         });
     }

@@ -40,7 +40,10 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     public record Ticket(
             long rollbackCount,
             boolean commitsStatement,
-            @Nullable Path upload) {}
+            @Nullable UploadedRows upload) {}
+
+    /** The Parquet {@code file} with the rows of a COPY FROM STDIN. */
+    public record UploadedRows(Path file, UploadTarget target) {}
 
     private final CoordinatorCatalog catalog;
     private final TablePins pins;
@@ -74,7 +77,7 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     private boolean commitsNextStatement = true;
 
     @GuardedBy("this")
-    private @Nullable Path nextUpload;
+    private @Nullable UploadedRows nextUpload;
 
     @GuardedBy("this")
     private @Nullable String temporarySchema;
@@ -94,9 +97,9 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         commitsNextStatement = commits;
     }
 
-    /** Names the Parquet file with the rows of the next COPY FROM STDIN. */
-    public synchronized void setNextUpload(@Nullable Path file) {
-        nextUpload = file;
+    /** Supplies the rows of the next statement, which is a COPY FROM STDIN. */
+    public synchronized void setNextUpload(@Nullable UploadedRows rows) {
+        nextUpload = rows;
     }
 
     public synchronized Ticket createTicket() {

@@ -1,10 +1,10 @@
 package dev.zaffre.table.write;
 
 import com.google.common.collect.Iterables;
-import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.ZaffreException;
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.sql.write.AccessChange;
 import dev.zaffre.sql.write.WritePlan;
+import dev.zaffre.table.migration.ClusterUpgrade;
 import dev.zaffre.table.transaction.AccessUpdater;
 import dev.zaffre.table.transaction.CatalogState;
 import dev.zaffre.table.transaction.Definitions;
@@ -13,7 +13,7 @@ import dev.zaffre.table.transaction.Operation;
 import dev.zaffre.table.transaction.RelationIdentities;
 import dev.zaffre.table.transaction.SchemaEntry;
 import java.util.List;
-import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Creates the operations of the statements that store no file. */
 final class DefinitionOperations {
@@ -21,18 +21,18 @@ final class DefinitionOperations {
 
     /** {@code planned} is the state in which {@code plan} has resolved its names and checked its privileges. */
     static Operation createOperation(WritePlan plan, CatalogState planned, String userName) {
+        Long newId = ClusterUpgrade.readVersion(planned) >= ClusterVersions.SECOND
+                ? ThreadLocalRandom.current().nextLong()
+                : null;
         return switch (plan) {
             case WritePlan.SchemaCreation creation ->
                 (_, update) -> new Definitions(update)
-                        .createSchema(creation.schemaName(), new SchemaEntry(userName, null), creation.ifNotExists());
+                        .createSchema(
+                                creation.schemaName(), new SchemaEntry(userName, null, newId), creation.ifNotExists());
             case WritePlan.SchemaRemoval removal ->
-                (tables, update) -> {
+                (_, update) -> {
                     for (String name : removal.schemaNames()) {
-                        if (!Objects.equals(
-                                planned.findEntry(EntryKind.SCHEMA, name),
-                                tables.getState().findEntry(EntryKind.SCHEMA, name))) {
-                            throw createConflict("Schema " + name);
-                        }
+                        update.requireUnchanged(EntryKind.SCHEMA, name);
                         new Definitions(update).dropSchema(name, removal.isCascade());
                     }
                 };
@@ -57,7 +57,7 @@ final class DefinitionOperations {
                         List.of(renaming.oldKey()),
                         (tables, update) ->
                                 new Definitions(update).renameRelation(tables, renaming.oldKey(), renaming.newKey()));
-            case AccessChange access -> (tables, update) -> AccessUpdater.applyChange(access, tables, update);
+            case AccessChange access -> AccessUpdater.createOperation(access, newId);
             case WritePlan.NoChange _ -> (_, _) -> {};
             default -> throw new IllegalArgumentException(plan.getClass().getSimpleName() + " stores files");
         };
@@ -69,10 +69,5 @@ final class DefinitionOperations {
             identities.requireSame(tables.getState(), update);
             operation.applyTo(tables, update);
         };
-    }
-
-    private static ZaffreException createConflict(String subject) {
-        return new ZaffreException(
-                ErrorCode.WRITE_CONFLICT, subject + " was dropped or replaced during the write, which had no effect");
     }
 }

@@ -2,6 +2,8 @@ package dev.zaffre.table.write;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestRevision;
@@ -50,7 +52,15 @@ record FileChange(
                     latest.getManifest().properties().owner(),
                     addedByteCount + StorageQuota.countBytes(files.entries()));
         }
-        committer.addRevision(update, table.name(), revision);
+        try {
+            committer.addRevision(update, table.name(), revision);
+        } catch (ZaffreException e) {
+            // The new rows do not fit a type that a concurrent load has chosen.
+            if (e.getCode() == ErrorCode.DATA_CORRUPT && !table.hasSameColumns(latest.getManifest())) {
+                throw table.createConflict("got other column types");
+            }
+            throw e;
+        }
     }
 
     /** A batch of inserts is then one revision of the table. */

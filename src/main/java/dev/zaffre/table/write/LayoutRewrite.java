@@ -180,7 +180,9 @@ final class LayoutRewrite {
                                                     : outputs);
                                 }
                                 if (pendingLayout != null) {
-                                    revision.setProperties(layout);
+                                    // A column may have been added since the layout was parsed.
+                                    revision.setProperties(layout.withConstraints(
+                                            latest.getManifest().properties().constraints()));
                                 }
                             }
                             return revision;

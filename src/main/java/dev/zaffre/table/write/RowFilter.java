@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.execution.expression.text.TextFunction;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -56,12 +57,19 @@ record RowFilter(List<Column> storedColumns, List<Column> readColumns, List<Expr
                         createCondition(ScalarFunction.IS_NULL, value),
                         column + " is NOT NULL, but a new row has NULL in it"));
             }
-            if (constraint.maxLength() > 0 && value.type().equals(Type.VARCHAR)) {
-                Expression length = new Call(ScalarFunction.LENGTH, List.of(value), Type.BIGINT);
+            boolean isArray = value.type().equals(Type.VARCHAR.toArrayType());
+            if (constraint.maxLength() > 0 && (isArray || value.type().equals(Type.VARCHAR))) {
+                Expression length = isArray
+                        ? new Call(
+                                ScalarFunction.TEXT_FUNCTION,
+                                List.of(value, Literal.of(Type.VARCHAR, TextFunction.MAX_ELEMENT_LENGTH.name())),
+                                Type.BIGINT)
+                        : new Call(ScalarFunction.LENGTH, List.of(value), Type.BIGINT);
                 checks.add(refuseIf(
                         createCondition(
                                 ScalarFunction.GREATER_THAN, length, Literal.of(Type.BIGINT, constraint.maxLength())),
-                        column + " is VARCHAR(" + constraint.maxLength() + "), but a new row has a longer value"));
+                        "%s is VARCHAR(%d)%s, but a new row has a longer value"
+                                .formatted(column, constraint.maxLength(), isArray ? "[]" : "")));
             }
         }
         return new RowFilter(storedColumns, readColumns, List.copyOf(checks));

@@ -8,6 +8,7 @@ import dev.zaffre.sql.write.UrlExport;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.load.TableLoader;
 import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.transaction.BoundOperation;
 import dev.zaffre.table.transaction.CatalogChange;
 import dev.zaffre.table.transaction.CoordinatorCatalog;
 import dev.zaffre.table.transaction.Definitions;
@@ -68,9 +69,10 @@ public final class StatementWriter {
             WriteTransaction.Ticket ticket) {
         WriteJob job = context.getJob();
         if (first.plan() instanceof WritePlan.LayoutChange layout) {
+            TableIdentity table = TableIdentity.read(first.tables().getTables(), layout.tableName());
             // The files that each batch replaces must not outlive it.
             first.tables().close();
-            changeLayout(layout, context, ticket.commitsStatement() && transaction.getOperationCount() == 0);
+            changeLayout(table, layout, context, ticket.commitsStatement() && transaction.getOperationCount() == 0);
             return 0;
         }
         transaction.beginChange(ticket);
@@ -107,7 +109,8 @@ public final class StatementWriter {
         }
     }
 
-    private void changeLayout(WritePlan.LayoutChange layout, StatementContext context, boolean isOnlyStatement) {
+    private void changeLayout(
+            TableIdentity table, WritePlan.LayoutChange layout, StatementContext context, boolean isOnlyStatement) {
         WriteJob job = context.getJob();
         if (!isOnlyStatement) {
             throw new ZaffreException(
@@ -120,7 +123,7 @@ public final class StatementWriter {
             change.addUpdateExtension(createViewUpdater.apply(job));
             return change;
         };
-        new TableAlteration(job, services, new TableCommits(committer, beginChange)).runStatement(layout);
+        new TableAlteration(job, services, new TableCommits(committer, beginChange)).runStatement(table, layout);
     }
 
     /** The attempts of one statement. */
@@ -152,7 +155,9 @@ public final class StatementWriter {
                 }
             }
             PreparedWrite write = prepareWrite(plan, attempt.tables());
-            Operation operation = addTemporarySchema(plan.findNewRelation(), write.operation());
+            Operation operation = new BoundOperation(
+                    addTemporarySchema(plan.findNewRelation(), write.operation()),
+                    attempt.tables().getTables().getState());
             if (ticket.commitsStatement()) {
                 // A repeated statement has the lock of its table already.
                 transaction.commitOperations(ticket, operation, isRepeated ? null : write.listLockNames(), change -> {
@@ -176,7 +181,11 @@ public final class StatementWriter {
             return switch (plan) {
                 case WritePlan.TableCreation creation -> rows.createTable(creation);
                 case WritePlan.Insertion insertion -> rows.insertRows(insertion.tableName(), insertion.rows());
-                case Upload upload -> rows.copyRows(upload, ticket.upload(), createLoader.apply(context.getJob()));
+                case Upload upload ->
+                    rows.copyRows(
+                            upload,
+                            ticket.upload() == null ? null : ticket.upload().file(),
+                            createLoader.apply(context.getJob()));
                 case UrlExport export -> {
                     long rowCount = exporter.exportRows(export, context.getJob());
                     yield new PreparedWrite((_, _) -> {}, "", () -> rowCount);

@@ -16,9 +16,9 @@ import java.util.function.Predicate;
 
 /** Runs ALTER TABLE SET. Its methods block. */
 record TableAlteration(WriteJob job, WriteServices services, TableCommits commits) {
-    void runStatement(WritePlan.LayoutChange statement) {
+    void runStatement(TableIdentity table, WritePlan.LayoutChange statement) {
         try {
-            setProperties(statement.tableName(), statement.propertyValues());
+            setProperties(table, statement.propertyValues());
         } catch (IOException e) {
             throw new ZaffreException(
                     ErrorCode.DATA_UNAVAILABLE,
@@ -31,13 +31,10 @@ record TableAlteration(WriteJob job, WriteServices services, TableCommits commit
      * Returns once every file that is not in the tail of a later append has the layout. If the table has that layout already,
      * only its tail and the files that an earlier statement has left are rewritten.
      */
-    private void setProperties(String tableName, Map<String, String> values) throws IOException {
+    private void setProperties(TableIdentity planned, Map<String, String> values) throws IOException {
         TableSet tables = services.pins().getCurrent();
-        TableVersion table = tables.findTable(tableName)
-                .orElseThrow(() -> new ZaffreException(
-                        ErrorCode.WRITE_CONFLICT,
-                        "Table " + tableName + " was dropped before the write began; it had no effect"));
-        Manifest manifest = tables.getReadableTable(tableName).getManifest();
+        TableVersion table = planned.resolveIn(tables);
+        Manifest manifest = table.getManifest();
         TableProperties current = manifest.properties();
         int workerCount = services.workerCalls()
                 .listEligibleWorkers(tables.getState().drainedWorkerIds())

@@ -45,10 +45,13 @@ record TableIdentity(String name, long id, List<Column> columns) {
         Manifest latest = resolveIn(tables).getManifest();
 
         if (!latest.schema().version().equals(read.schema().version())
-                && (!columns.equals(listColumns(latest))
-                        || !listFileIds(latest, filter).equals(listFileIds(read, filter)))) {
+                && (!hasSameColumns(latest) || !listFileIds(latest, filter).equals(listFileIds(read, filter)))) {
             throw createConflict("was changed by another transaction");
         }
+    }
+
+    boolean hasSameColumns(Manifest latest) {
+        return columns.equals(listColumns(latest));
     }
 
     ZaffreException createConflict(String event) {

@@ -151,6 +151,25 @@ final class AlterTableTest {
     }
 
     @Test
+    void aColumnThatIsAddedDuringTheFirstBatchKeepsItsLength() throws IOException {
+        cluster.addTable("extended", root.resolve("sales"), Map.of());
+        int copyCount = cluster.listCopies("extended", WriteCluster.WORKER_IDS).size();
+
+        try (Query alteration = cluster.client.submit(QueryRequest.of("ALTER TABLE extended SET (" + LAYOUT + ")"))) {
+            Polling.waitUntil(
+                    "the rewrite has stored a file",
+                    () -> cluster.listCopies("extended", WriteCluster.WORKER_IDS)
+                                    .size()
+                            > copyCount);
+            cluster.fetchRows("ALTER TABLE extended ADD code varchar(2)");
+            QueryRows.appendRemainingPages(alteration, new ArrayList<>());
+        }
+
+        QueryRows.assertFailure(
+                ErrorCode.INVALID_VALUE, () -> cluster.fetchRows("INSERT INTO extended (code) VALUES ('abc')"));
+    }
+
+    @Test
     void appendsToAPartitionAreMergedWithItsFiles() throws IOException {
         cluster.fetchRows("CREATE TABLE merged WITH (" + LAYOUT + ") AS SELECT * FROM plain WHERE id < 30000");
         for (int start = 30_000; start < 42_000; start += 6_000) {

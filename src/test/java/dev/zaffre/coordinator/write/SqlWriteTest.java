@@ -124,6 +124,9 @@ final class SqlWriteTest {
             CREATE TABLE archive.other (id int)                                  | INVALID_SQL
             CREATE TEMP TABLE other (id int)                                     | UNSUPPORTED
             CREATE TABLE other (at timestamp(0))                                 | UNSUPPORTED
+            CREATE TABLE other (at time(0))                                      | UNSUPPORTED
+            CREATE TABLE other (at timestamp(0)[])                               | UNSUPPORTED
+            CREATE TABLE other AS SELECT 1234567890123456789012345678901234567   | ARITHMETIC_ERROR
             DROP TABLE guarded, absent                                           | INVALID_SQL
             """)
     void aFailedStatementChangesNothingAndLeavesNoFiles(String sql, ErrorCode expectedCode) throws IOException {

@@ -74,7 +74,7 @@ final class WriteDifferentialTest {
 
     /** A line may start with the name of its session, as in {@code b: SELECT 1}. */
     @ParameterizedTest
-    @ValueSource(strings = {"writes.sql", "dbt.sql"})
+    @ValueSource(strings = {"writes.sql", "dbt.sql", "column-types.sql"})
     void aScriptHasTheOutcomesOfPostgres(String fileName) throws IOException, SQLException {
         for (String line : PostgresServer.readCases(fileName).toList()) {
             boolean hasName = line.matches("[a-z]: .*");

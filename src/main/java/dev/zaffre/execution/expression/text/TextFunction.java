@@ -30,6 +30,8 @@ public enum TextFunction {
     /** (array, first index, last index). */
     ARRAY_SLICE,
     ARRAY_LENGTH,
+    /** (array): the characters of its longest element, or 0. */
+    MAX_ELEMENT_LENGTH,
     /** (array, element): its first index; otherwise NULL if the array has a NULL, and else 0. */
     ARRAY_SEARCH,
     ARRAY_CONCATENATE,
@@ -88,6 +90,11 @@ public enum TextFunction {
                 yield formatArray(elements.subList(Math.clamp(Long.parseLong(arguments.get(1)), 1, end + 1) - 1, end));
             }
             case ARRAY_LENGTH -> listElements(first).size();
+            case MAX_ELEMENT_LENGTH ->
+                listElements(first).stream()
+                        .mapToInt(element -> element == null ? 0 : element.codePointCount(0, element.length()))
+                        .max()
+                        .orElse(0);
             case ARRAY_SEARCH -> searchElement(listElements(first), last);
             case ARRAY_CONCATENATE ->
                 formatArray(Streams.concat(listElements(first).stream(), listElements(last).stream())

@@ -1,0 +1,78 @@
+package dev.zaffre.table.transaction;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.table.metadata.TableSet;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An {@code operation} whose statement resolved its names and checked its privileges in {@code planned}. It fails with
+ * WRITE_CONFLICT unless each relation, schema and role that it reads or writes is still the same object, or still absent. So a
+ * replay reaches no object that the statement has not seen, and IF NOT EXISTS keeps its decision.
+ */
+public record BoundOperation(Operation operation, CatalogState planned) implements Operation {
+    @Override
+    public void applyTo(TableSet tables, CatalogUpdate update) throws IOException {
+        try {
+            operation.applyTo(tables, update);
+        } catch (ZaffreException e) {
+            // A refusal that is due to another object is a conflict.
+            requireSameObjects(tables.getState(), update);
+            throw e;
+        }
+        requireSameObjects(tables.getState(), update);
+    }
+
+    @Override
+    public @Nullable Operation mergeWith(Operation next) {
+        Operation merged = next instanceof BoundOperation bound ? operation.mergeWith(bound.operation) : null;
+        return merged == null ? null : new BoundOperation(merged, planned);
+    }
+
+    private void requireSameObjects(CatalogState latest, CatalogUpdate update) {
+        RelationIdentities.read(
+                        planned,
+                        ImmutableSet.copyOf(Iterables.concat(
+                                listNames(EntryKind.TABLE, latest, update), listNames(EntryKind.VIEW, latest, update))))
+                .requireSame(latest, update);
+        requireSameEntries(EntryKind.SCHEMA, "Schema", latest, update, schema -> schema);
+        // The entry of a user has only its memberships.
+        requireSameEntries(
+                EntryKind.ROLE, "Role", latest, update, role -> role.isUser() ? null : Optional.ofNullable(role.id()));
+    }
+
+    private <T extends Record> void requireSameEntries(
+            EntryKind<T> kind,
+            String subject,
+            CatalogState latest,
+            CatalogUpdate update,
+            Function<T, @Nullable Object> getIdentity) {
+        for (String name : listNames(kind, latest, update)) {
+            if (!Optional.ofNullable(planned.findEntry(kind, name))
+                    .map(getIdentity)
+                    .equals(Optional.ofNullable(latest.findEntry(kind, name)).map(getIdentity))) {
+                throw new ZaffreException(
+                        ErrorCode.WRITE_CONFLICT,
+                        subject + " " + name
+                                + " was created, dropped or replaced during the write, which had no effect");
+            }
+        }
+    }
+
+    /** Returns each spelling that a dependency of {@code update} has in either state. */
+    private Set<String> listNames(EntryKind<?> kind, CatalogState latest, CatalogUpdate update) {
+        Set<String> names = new HashSet<>();
+        for (String name : update.listDependencies(kind)) {
+            List.of(planned, latest).forEach(state -> names.addAll(state.findNames(kind, name)));
+        }
+        return names;
+    }
+}
