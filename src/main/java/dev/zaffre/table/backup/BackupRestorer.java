@@ -11,6 +11,7 @@ import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableVersion;
 import dev.zaffre.table.migration.ClusterUpgrade;
+import dev.zaffre.table.migration.ViewMigration;
 import dev.zaffre.table.placement.CopySets;
 import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.placement.ReplicaLocations.Worker;
@@ -167,6 +168,9 @@ final class BackupRestorer {
         TableSet movedTables = loadTables(move.applyTo(content));
         CatalogUpdate update = new CatalogUpdate(base);
         CatalogContent.putEntries(movedTables.getState(), update);
+        if (ViewMigration.canStoreBinding(update)) {
+            ViewMigration.bindColumns(movedTables, update);
+        }
         content.getEntries(EntryKind.TABLE).keySet().forEach(name -> update.requireUnchanged(EntryKind.VIEW, name));
         content.getEntries(EntryKind.VIEW).keySet().forEach(name -> update.requireUnchanged(EntryKind.TABLE, name));
         for (TableVersion table : movedTables.listTables()) {
