@@ -274,9 +274,17 @@ public final class Scalars {
         boolean isInfallible = switch (call.function()) {
             case CAST -> Types.isWidening(call.arguments().getFirst().type(), type);
             case ADD, SUBTRACT, MULTIPLY -> type.kind() == Type.Kind.DECIMAL && type.precision() < Type.MAX_PRECISION;
-            case LIKE, TO_LOCAL_TIME, FROM_LOCAL_TIME -> call.arguments().get(1) instanceof Literal;
+            case LIKE -> hasValidPattern(call);
+            case TO_LOCAL_TIME, FROM_LOCAL_TIME -> call.arguments().get(1) instanceof Literal;
             default -> INFALLIBLE_FUNCTIONS.contains(call.function());
         };
         return !isInfallible || call.arguments().stream().anyMatch(Scalars::canFail);
+    }
+
+    /** A pattern that ends with its escape character may be invalid, which only a row that reaches it reveals. */
+    private static boolean hasValidPattern(Call like) {
+        String escape = String.valueOf(((Literal) like.arguments().getLast()).text());
+        return like.arguments().get(1) instanceof Literal pattern
+                && (escape.isEmpty() || !String.valueOf(pattern.text()).endsWith(escape));
     }
 }

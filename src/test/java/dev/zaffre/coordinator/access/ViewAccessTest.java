@@ -35,6 +35,7 @@ final class ViewAccessTest {
     private static final List<String> FAILING_QUERIES = List.of(
             "SELECT id FROM %s WHERE code::int > 0",
             "SELECT id FROM %s WHERE 10 / (id - 2) < 0",
+            "SELECT id FROM %s WHERE (CASE WHEN id = 2 THEN code END LIKE 'a\\') IS NULL",
             "SELECT id FROM %s WHERE id = 1 OR code::int > 0",
             "SELECT id FROM (SELECT id, code::int AS number FROM %s) n WHERE number > 0",
             "SELECT id FROM (SELECT id, code::int AS number FROM %s UNION ALL SELECT 5, 0) n WHERE number > 0",
