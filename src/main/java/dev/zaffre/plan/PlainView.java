@@ -1,6 +1,7 @@
 package dev.zaffre.plan;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Type;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,18 @@ public record PlainView(
 
     public PlainView renameRelation(String oldKey, String newKey) {
         return withBinding(binding.renameRelation(oldKey, newKey));
+    }
+
+    public PlainView withColumnTypes(List<Type> types) {
+        return new PlainView(
+                owner,
+                queryText,
+                Streams.zip(
+                                columns.stream(),
+                                types.stream(),
+                                (column, type) -> new ViewColumn(column.name(), column.sourceName(), type))
+                        .toList(),
+                binding);
     }
 
     public PlainView withBinding(ViewBinding newBinding) {

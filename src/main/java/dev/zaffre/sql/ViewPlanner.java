@@ -8,8 +8,10 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Catalog;
+import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.RelationName;
@@ -43,7 +45,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Defines materialized views over the tables of the catalog of {@code planner}, and plans their maintenance. */
+/** Defines materialized views over the tables of the catalog of {@code planner}, and plans the maintenance of views. */
 public record ViewPlanner(QueryPlanner planner) {
     /** Neighbors in this list are about a day apart, so an instant has different dates in them. */
     private static final List<String> PROBE_ZONES =
@@ -96,6 +98,19 @@ public record ViewPlanner(QueryPlanner planner) {
             }
         });
         return analyzeStoredQuery(definition, planner.getCatalog(), binding).withBinding(definition.binding());
+    }
+
+    /** Returns the current types of the columns of the view {@code key}, or throws if its query is no longer valid. */
+    public List<Type> resolveColumnTypes(String key) {
+        Query query = (Query) QueryPlanner.parseStatement(new SqlStatement("TABLE source"), /* isDescribed= */ false);
+        BindInputs inputs = planner.createInputsWithoutViews(Session.createDefault())
+                .withSources(planner.getCatalog(), new ViewBinding(Map.of(Identifier.quoteText("source"), key)));
+        return QueryPlanner.refuseDeepNesting(() -> Binder.bindQuery(query, inputs, /* inlinesWithQueries= */ true))
+                .query()
+                .outputs()
+                .stream()
+                .map(Expression::type)
+                .toList();
     }
 
     /**

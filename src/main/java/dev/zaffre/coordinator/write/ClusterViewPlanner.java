@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.write;
 
+import dev.zaffre.columnar.Type;
 import dev.zaffre.coordinator.stage.DistributedEngine;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
@@ -15,6 +16,11 @@ public record ClusterViewPlanner(DistributedEngine engine) implements Maintenanc
     @Override
     public ViewDefinition rebindView(TableSnapshot tables, ViewDefinition definition, List<TableSchema> earlierTables) {
         return runPlanner(tables, planner -> planner.rebindView(definition, earlierTables));
+    }
+
+    @Override
+    public List<Type> resolveColumnTypes(TableSnapshot tables, String key) {
+        return runPlanner(tables, planner -> planner.resolveColumnTypes(key));
     }
 
     @Override

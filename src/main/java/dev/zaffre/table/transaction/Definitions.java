@@ -228,7 +228,7 @@ public record Definitions(CatalogUpdate update) {
     }
 
     /** Returns {@code keys}, and the views that read them directly or indirectly. */
-    private Set<String> collectDependents(List<String> keys) {
+    public Set<String> collectDependents(List<String> keys) {
         CatalogState state = getState();
         SetMultimap<String, String> viewsBySource = HashMultimap.create();
         state.getEntries(EntryKind.VIEW)

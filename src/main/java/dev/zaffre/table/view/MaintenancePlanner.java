@@ -1,5 +1,6 @@
 package dev.zaffre.table.view;
 
+import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.ViewDefinition;
@@ -10,6 +11,9 @@ import java.util.List;
 public interface MaintenancePlanner {
     /** Returns the definition for the column types of {@code tables}, or throws if its query is no longer valid. {@code earlierTables} precede that change. */
     ViewDefinition rebindView(TableSnapshot tables, ViewDefinition definition, List<TableSchema> earlierTables);
+
+    /** Returns the types that the columns of the plain view {@code key} have in {@code tables}, or throws. */
+    List<Type> resolveColumnTypes(TableSnapshot tables, String key);
 
     /** Aggregates the rows of {@code factScope}. */
     QueryPlan planStates(TableSnapshot tables, ViewDefinition definition, TableSchema factScope);

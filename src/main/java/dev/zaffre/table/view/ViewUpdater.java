@@ -2,14 +2,19 @@ package dev.zaffre.table.view;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.columnar.Column;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.Futures;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.PlainView;
+import dev.zaffre.plan.ViewBinding;
 import dev.zaffre.table.metadata.ManifestCodec.BlobReader;
 import dev.zaffre.table.metadata.TablePins;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.transaction.CatalogState;
 import dev.zaffre.table.transaction.CatalogUpdate;
+import dev.zaffre.table.transaction.Definitions;
 import dev.zaffre.table.transaction.EntryKind;
 import dev.zaffre.table.transaction.UpdateExtension;
 import dev.zaffre.table.view.ViewReviser.Attempt;
@@ -25,13 +30,18 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Adds the next versions of the affected materialized views to each update of one change, so that they commit together with their
+ * Adds the next versions of the affected views to each update of one change, so that they commit together with their
  * tables. No result depends on it: without it, {@link ViewCoverage} finds more rows uncovered. Not thread-safe.
  */
 public final class ViewUpdater implements UpdateExtension {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ViewUpdater.class);
+
     private final TablePins pins;
     private final BlobReader blobs;
     private final Supplier<MaintenancePlanner> planner;
@@ -61,21 +71,67 @@ public final class ViewUpdater implements UpdateExtension {
             CatalogState current = before.getTables().getState();
             CatalogState next = update.applyTo(current);
             Set<String> viewNames = new TreeSet<>(requestedNames);
-            if (!next.equals(current)) {
-                viewNames.addAll(next.listAffectedViewNames(next.listChangedNames(EntryKind.TABLE, current)));
-            }
-            if (viewNames.isEmpty() || update.conflictsWith(current)) {
+            Set<String> changedNames =
+                    next.equals(current) ? Set.of() : Set.copyOf(next.listChangedNames(EntryKind.TABLE, current));
+            viewNames.addAll(next.listAffectedViewNames(changedNames));
+            if ((viewNames.isEmpty() && !hasPlainReader(next, changedNames)) || update.conflictsWith(current)) {
                 return;
             }
-            TableSet proposed = before.getTables()
-                    .advanceTo(
-                            next,
-                            id -> update.getNewBlobs().containsKey(id)
-                                    ? requireNonNull(update.getNewBlobs().get(id))
-                                    : blobs.readBlob(id),
-                            !before.getTables().getUnloadedNames().isEmpty());
-            try (TableSnapshot after = new TableSnapshot(pins, proposed)) {
+            List<String> retypedNames;
+            try (TableSnapshot after = proposeTables(before, update)) {
                 reviseViews(update, viewNames, before, after, releaseLocks);
+                retypedNames = changedNames.stream()
+                        .filter(name -> hasRetypedColumn(before.getTables(), after.getTables(), name))
+                        .toList();
+            }
+            if (!retypedNames.isEmpty()) {
+                try (TableSnapshot after = proposeTables(before, update)) {
+                    retypePlainViews(update, retypedNames, after);
+                }
+            }
+        }
+    }
+
+    private TableSnapshot proposeTables(TableSnapshot before, CatalogUpdate update) throws IOException {
+        TableSet tables = before.getTables();
+        return new TableSnapshot(
+                pins,
+                tables.advanceTo(
+                        update.applyTo(tables.getState()),
+                        id -> update.getNewBlobs().containsKey(id)
+                                ? requireNonNull(update.getNewBlobs().get(id))
+                                : blobs.readBlob(id),
+                        !tables.getUnloadedNames().isEmpty()));
+    }
+
+    private static boolean hasPlainReader(CatalogState state, Set<String> tableNames) {
+        return state.getEntries(EntryKind.VIEW).values().stream()
+                .anyMatch(view -> tableNames.stream().anyMatch(view::readsRelation));
+    }
+
+    private static boolean hasRetypedColumn(TableSet before, TableSet after, String tableName) {
+        Function<TableSet, Set<Column>> findColumns = tables -> tables.findTable(tableName)
+                .map(table ->
+                        Set.copyOf(ViewBinding.listColumns(table.getManifest().schema())))
+                .orElse(Set.of());
+        return after.findTable(tableName).isPresent()
+                && !findColumns.apply(after).containsAll(findColumns.apply(before));
+    }
+
+    /** A plain view computes with the current types of its tables, so the catalogs must show the resulting ones. */
+    private void retypePlainViews(CatalogUpdate update, List<String> tableNames, TableSnapshot after) {
+        Definitions definitions = new Definitions(update);
+        definitions.requireSameViews();
+        for (String key : definitions.collectDependents(tableNames)) {
+            PlainView view = after.getTables().getState().findEntry(EntryKind.VIEW, key);
+            try {
+                PlainView retyped =
+                        view == null ? null : view.withColumnTypes(planner.get().resolveColumnTypes(after, key));
+                if (retyped != null && !retyped.equals(view)) {
+                    update.putEntry(EntryKind.VIEW, key, retyped);
+                }
+            } catch (ZaffreException e) {
+                LOGGER.warn("The view {} is not valid for the new columns of {}: {}", key, tableNames, e.getMessage());
             }
         }
     }

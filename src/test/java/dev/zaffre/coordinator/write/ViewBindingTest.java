@@ -104,6 +104,20 @@ final class ViewBindingTest {
         assertThat(fetchRows(session, "TABLE totals")).containsExactlyInAnyOrder("Oslo 5", "Rome 5000000000");
     }
 
+    @Test
+    void theCatalogsShowTheTypesOfViewsAfterAColumnIsWidened() throws SQLException {
+        views.cluster.addTable("prices", views.writeFile("SELECT 5 AS price"), Map.of());
+        execute(session, """
+                CREATE MATERIALIZED VIEW highest AS SELECT max(price) AS price FROM prices;
+                CREATE VIEW all_prices AS TABLE prices;
+                CREATE VIEW report AS SELECT a.price AS plain, h.price AS materialized FROM all_prices a, highest h""");
+
+        views.appendRows("prices", "SELECT 5000000000 AS price", null);
+
+        assertThat(fetchRows(session, "DESCRIBE report")).containsExactly("plain BIGINT", "materialized BIGINT");
+        execute(session, "CREATE OR REPLACE VIEW all_prices AS TABLE prices");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             TIMESTAMPTZ '2026-01-01'                    | 2025-12-31 15:00:00+00
