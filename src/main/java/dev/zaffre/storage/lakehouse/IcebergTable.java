@@ -3,10 +3,7 @@ package dev.zaffre.storage.lakehouse;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
-import com.google.common.base.Throwables;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Type;
@@ -20,13 +17,11 @@ import dev.zaffre.plan.external.FileFormat;
 import dev.zaffre.plan.external.TableField;
 import dev.zaffre.storage.lakehouse.SourceSnapshot.SnapshotFile;
 import dev.zaffre.storage.object.Locations;
-import dev.zaffre.storage.object.ObjectSettings;
 import dev.zaffre.storage.object.ObjectStore;
 import dev.zaffre.storage.object.ObjectStores;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,23 +32,13 @@ import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileScanTask;
-import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.catalog.SessionCatalog;
-import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.exceptions.ForbiddenException;
-import org.apache.iceberg.exceptions.NoSuchNamespaceException;
-import org.apache.iceberg.exceptions.NoSuchTableException;
-import org.apache.iceberg.exceptions.NotAuthorizedException;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
-import org.apache.iceberg.rest.HTTPClient;
-import org.apache.iceberg.rest.RESTSessionCatalog;
-import org.apache.iceberg.rest.RESTUtil;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.ByteBuffers;
 import org.apache.iceberg.util.PartitionUtil;
@@ -62,8 +47,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes the current snapshot of an Iceberg table. Its methods block. */
 final class IcebergTable {
-    private static final String CATALOG_TIMEOUT_MILLIS = "30000";
-
     private final String name;
     private final TableMetadata metadata;
     private final IcebergFiles files;
@@ -98,64 +81,10 @@ final class IcebergTable {
     }
 
     static SourceSnapshot readFromCatalog(ObjectStores store, String tableName) {
-        String url = store.getConfiguration().get(ObjectSettings.CATALOG_URL);
-        if (!url.matches("https?://[^@]+")) {
-            throw new ZaffreException(
-                    ErrorCode.INVALID_CONFIGURATION,
-                    "--iceberg-table needs the setting iceberg.catalog_url on the coordinator: an HTTP URL without credentials");
-        }
-        if (!tableName.matches("[^.]+(\\.[^.]+)+")) {
-            throw new ZaffreException(
-                    ErrorCode.INVALID_REQUEST, "Invalid --iceberg-table '" + tableName + "': expected NAMESPACE.TABLE");
-        }
-        Map<String, String> properties = new HashMap<>(Map.of(
-                "uri", url,
-                "rest.client.connection-timeout-ms", CATALOG_TIMEOUT_MILLIS,
-                "rest.client.socket-timeout-ms", CATALOG_TIMEOUT_MILLIS,
-                "rest.client.max-retries", "3",
-                "rest-metrics-reporting-enabled", "false"));
-        properties.putAll(
-                ObjectSettings.readProperties(store.getConfiguration(), ObjectSettings.CATALOG_PROPERTIES_FILE));
         IcebergFiles files = new IcebergFiles(store, "", "");
-        String name = "the Iceberg table " + tableName;
-        TableMetadata metadata;
-        try (RESTSessionCatalog catalog = new RESTSessionCatalog(
-                values -> HTTPClient.builder(values)
-                        .uri(values.get("uri"))
-                        .withHeaders(RESTUtil.configHeaders(values))
-                        .build(),
-                (_, _) -> files)) {
-            catalog.initialize("zaffre", properties);
-            metadata = ((HasTableOperations) catalog.loadTable(
-                            SessionCatalog.SessionContext.createEmpty(), TableIdentifier.parse(tableName)))
-                    .operations()
-                    .current();
-        } catch (NoSuchTableException | NoSuchNamespaceException e) {
-            throw new ZaffreException(
-                    ErrorCode.INVALID_REQUEST, "The catalog at " + url + " has no table " + tableName);
-        } catch (NotAuthorizedException | ForbiddenException e) {
-            // The response may quote the credentials.
-            throw new ZaffreException(
-                    ErrorCode.INVALID_REQUEST,
-                    "The catalog at " + url + " refuses access to " + tableName
-                            + "; check iceberg.catalog_properties_file");
-        } catch (IOException | RuntimeException e) {
-            throw new ZaffreException(
-                    ErrorCode.DATA_UNAVAILABLE,
-                    "Cannot read " + name + " from " + url + ": " + hideSecrets(e, properties));
-        }
-        return new IcebergTable(name, metadata, files).describeSnapshot();
-    }
-
-    private static String hideSecrets(Exception failure, Map<String, String> properties) {
-        String message = String.valueOf(Throwables.getRootCause(failure).getMessage());
-        for (String value : Maps.filterKeys(properties, key -> key.matches("token|credential|header\\..*|.*password"))
-                .values()) {
-            for (String secret : Splitter.onPattern("[: ]").omitEmptyStrings().split(value)) {
-                message = message.replace(secret, "***");
-            }
-        }
-        return message;
+        TableMetadata metadata =
+                new IcebergCatalog(store.getConfiguration(), IcebergCatalog.TIMEOUT).readMetadata(tableName, files);
+        return new IcebergTable("the Iceberg table " + tableName, metadata, files).describeSnapshot();
     }
 
     private SourceSnapshot describeSnapshot() {
