@@ -93,3 +93,38 @@ SELECT '{"a}'::text[]
 SELECT '{"a\}'::text[]
 SELECT '{"a"b}'::text[]
 SELECT '{a}}'::text[]
+
+-- A cast of an array casts its elements.
+SELECT a::int[], a::float8[], a::numeric(3,1)[], a::text[], a::varchar(2)[] FROM (SELECT ARRAY[k * 1.25, NULL, -v * 0.05] AS a FROM numbers) t
+SELECT a::int[], a::text[], (a::int[])::bool[] FROM (SELECT ARRAY[k > 1, NULL, v = 10] AS a FROM numbers) t
+SELECT a::varchar(3)[], '{abcdef,NULL,"a b c"}'::varchar(3)[], array_remove(a, '')::char[] FROM (SELECT string_to_array('abcd,,x"y\z' || k, ',') AS a FROM numbers) t
+SELECT a::timestamp(1)[], a::date[], a::time[], a::time(0)[] FROM (SELECT ARRAY[TIMESTAMP '2026-01-01 23:59:59.87' + k * INTERVAL '1 day'] AS a FROM numbers) t
+SELECT a::interval day[], a::interval(0)[] FROM (SELECT ARRAY[INTERVAL '1 day 2:03:04.6' * k] AS a FROM numbers) t
+SELECT r[1]::float8 = ANY(r), r::float8[], r || 0.1::float8, r @> ARRAY[r[1]], array_position(r, r[1]) FROM (SELECT ARRAY[(k * 0.1)::real] AS r FROM numbers) t
+SELECT (ARRAY[k] || 1)::smallint[], ('{}'::numeric[] || NULL::numeric[])::int[], (CASE WHEN k > 1 THEN ARRAY[k * 0.5] END)::int[] FROM numbers
+
+-- Elements keep their order, and the arrays of one aggregation correspond.
+SELECT ARRAY(SELECT generate_series(12, 1, -1)), ARRAY(VALUES (3), (10), (2)), ARRAY(SELECT 'z' UNION ALL SELECT 'b' UNION ALL SELECT unnest('{y,a}'::text[]))
+SELECT k, ARRAY(SELECT unnest(a)), ARRAY(SELECT unnest(a) LIMIT 2), ARRAY(SELECT unnest(a) OFFSET 1), (SELECT unnest(a) LIMIT 1) FROM (SELECT k, ARRAY[30, v, k, 100] AS a FROM numbers) t
+SELECT k, ARRAY(SELECT jsonb_array_elements_text(jsonb_build_array('z', k, 'b'))), ARRAY(VALUES (9), (k), (5), (v)) FROM numbers
+SELECT k, array_agg(e), string_agg(e::text, '-'), jsonb_agg(e) FILTER (WHERE e <> 30) FROM numbers, unnest(ARRAY[100, k, 30, v]) e GROUP BY k
+SELECT k, array_agg(e) FROM (SELECT k, unnest(ARRAY[100, k, 30]) AS e FROM numbers) t GROUP BY k
+SELECT ARRAY(SELECT unnest(ARRAY[100, k, 30]) FROM numbers WHERE k = 2), ARRAY(SELECT unnest(ARRAY[9, k]) FROM (SELECT k FROM numbers ORDER BY k DESC) t)
+SELECT p, q FROM (SELECT array_agg(k) AS a, array_agg(-v) AS b FROM numbers) t, unnest(a, b) u(p, q)
+SELECT p, q FROM (SELECT array_agg(x ORDER BY y) AS a, array_agg((9 - x) * y ORDER BY y) AS b FROM pairs GROUP BY ROLLUP (y)) t, unnest(a, b) u(p, q)
+SELECT cardinality(array_agg(DISTINCT d)) FROM (SELECT (k - 2.5)::float8 * 0 AS d FROM numbers) t
+
+-- The array of ANY and ALL belongs to the enclosing query.
+SELECT k, 15 < ANY (lag(ARRAY[k, v]) OVER (ORDER BY k)), k >= ALL (array_append(ARRAY[1::bigint], count(*) OVER ())) FROM numbers
+SELECT y, 2 < ALL (array_agg(x + y) FILTER (WHERE x > 0)), sum(x) > ANY (array_append(ARRAY[50::bigint], count(*))) FROM pairs GROUP BY y
+SELECT k, k < ANY (ARRAY(SELECT x FROM pairs WHERE y = k) || 1) FROM numbers
+
+-- Functions of JSONB read text as JSONB.
+SELECT key, value FROM jsonb_each_text('{"b": 1, "a": 2, "b": 3}')
+SELECT jsonb_extract_path_text('{"a": {"y":1e2,"x":2}}', 'a'), jsonb_array_elements('[1e2, {"b":1,"a":2}]'), jsonb_object_keys('{"b":1,"a":2,"b":3}')
+SELECT j::int, j::bigint, (jsonb_build_array(k, v))['1'], (jsonb_build_array(k, v))[-1], (jsonb_build_object('1', k))[1] FROM (SELECT k, v, to_jsonb(k + 0.5) AS j FROM numbers) t
+SELECT k, percentile_cont(ARRAY[0.5, 0.9]) WITHIN GROUP (ORDER BY v), percentile_disc(ARRAY[0.5]) WITHIN GROUP (ORDER BY k) FILTER (WHERE k > 2) FROM numbers GROUP BY k
+SELECT percentile_disc(ARRAY[0.5, 1]) WITHIN GROUP (ORDER BY k) FROM numbers WHERE k > 9
+SELECT k, e::text FROM numbers, generate_series(TIMESTAMP '2024-01-28' + k * INTERVAL '1 day', '2024-06-01', INTERVAL '1 month') e
+SELECT k, e::text FROM numbers, generate_series(TIMESTAMP '2024-05-30' + k * INTERVAL '1 day', '2024-01-01', INTERVAL '-1 month -1 day -1 hour') e
+SELECT k, e::text FROM numbers, generate_series(TIMESTAMP '2024-05-30' + k * INTERVAL '9 hours', '2024-05-31', INTERVAL '7 hours') e

@@ -269,3 +269,8 @@ SELECT regexp_replace(s, '[[:upper:]]', '#', 'gi'), regexp_replace(s, '[^[:lower
 SELECT k FROM numbers ORDER BY k OFFSET (1) ROWS FETCH FIRST (2) ROWS ONLY
 SELECT k FROM (SELECT k FROM numbers ORDER BY k LIMIT (2) OFFSET (1)) t
 SELECT CAST('2026-01-01 10:00:00.6' AS TIMESTAMP(0) WITHOUT TIME ZONE)::text, extract(second FROM '2026-01-01 10:00:00.66+00'::timestamp(1) with time zone)
+
+-- A frame of times does not wrap around midnight.
+SELECT t::text, count(*) OVER (ORDER BY t RANGE INTERVAL '1 hour' PRECEDING), count(*) OVER (ORDER BY t DESC RANGE BETWEEN '1 day 1 hour' PRECEDING AND '30 minutes' FOLLOWING) FROM (VALUES (TIME '00:10'), ('00:40'), ('09:00'), ('09:30'), ('23:30'), ('24:00'), (NULL)) v(t)
+SELECT to_char(t, 'HH24:MI:SS HH12'), localtime IS NOT NULL FROM (VALUES (TIME '24:00'), ('00:01:02'), ('13:59')) v(t)
+SELECT c, c ~ '[[:punct:]]' FROM (VALUES ('€'), ('¿'), ('—'), ('é'), ('+'), ('a'), (' ')) v(c)

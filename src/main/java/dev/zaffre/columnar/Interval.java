@@ -2,7 +2,10 @@ package dev.zaffre.columnar;
 
 import com.google.common.math.DoubleMath;
 import java.math.RoundingMode;
+import java.time.Instant;
 import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.StringJoiner;
@@ -55,6 +58,18 @@ public record Interval(int months, int days, long microseconds) implements Compa
                 (long) months + other.months,
                 (long) days + other.days,
                 Math.addExact(microseconds, other.microseconds));
+    }
+
+    /** Adds {@code count} times the months, then the days and then the time, as SQL does in {@code zone}. */
+    public Instant addMultipleTo(Instant time, long count, ZoneId zone) {
+        ZonedDateTime sum = time.atZone(zone);
+        if (count * months != 0) {
+            sum = sum.plusMonths(count * months).withLaterOffsetAtOverlap();
+        }
+        if (count * days != 0) {
+            sum = sum.plusDays(count * days).withLaterOffsetAtOverlap();
+        }
+        return sum.toInstant().plus(count * microseconds, ChronoUnit.MICROS);
     }
 
     public Interval negate() {

@@ -179,7 +179,11 @@ public enum ScalarFunction {
     /** The error that the argument raises for the row, as a VARCHAR; NULL if it raises none. */
     CATCH_ERROR,
     /** (result of CATCH_ERROR): raises that error. The result is a BOOLEAN, and so always NULL. */
-    RETHROW_ERROR;
+    RETHROW_ERROR,
+    /** (array, {@link ElementFunction} as a JSON literal [, zone literal]): the array of its results. */
+    MAP_ELEMENTS,
+    /** (timestamp, timestamp, INTERVAL, zone literal): the elements of {@code generate_series} as an array of microseconds. */
+    TIME_SERIES;
 
     /** Returns whether this is one of the six comparisons that are NULL if an operand is. */
     public boolean isComparison() {

@@ -57,10 +57,7 @@ final class NamedClasses {
             case "cntrl" -> getPredicate("ascii").and(Character::isISOControl);
             case "digit" -> getPredicate("ascii").and(Character::isDigit);
             case "xdigit" -> getPredicate("ascii").and(codePoint -> Character.digit(codePoint, 16) >= 0);
-            case "punct" ->
-                getPredicate("ascii")
-                        .and(getPredicate("graph"))
-                        .and(getPredicate("alnum").negate());
+            case "punct" -> getPredicate("graph").and(getPredicate("alnum").negate());
             default -> throw new InvalidRegexException("unknown character class", name);
         };
     }

@@ -44,6 +44,16 @@ final class AggregateBinder {
         boolean isDistinct() {
             return syntax.isDistinct() || name.endsWith("_distinct");
         }
+
+        boolean concatenatesRows() {
+            return !isDistinct()
+                    && (CollectingAggregates.NAMES.contains(name) || OrderedAggregates.CONCATENATIONS.contains(name));
+        }
+
+        /** Returns a column that has {@code value} for the rows that pass the filter, and NULL for the others. */
+        ColumnReference addArgument(Expression value, Projection arguments) {
+            return arguments.assign(filter == null ? value : createCase(filter, value));
+        }
     }
 
     private final BindContext context;
@@ -85,17 +95,25 @@ final class AggregateBinder {
         List<ColumnReference> groupKeys = hasSeveralSets
                 ? concatenate(keys, List.of(groupingSetIndex))
                 : keys.stream().distinct().toList();
+        List<BoundCall> concatenations =
+                calls.stream().filter(BoundCall::concatenatesRows).toList();
+        Relation unordered = inputs.extend(binder.getInput(0));
+        NaturalOrder natural =
+                concatenations.stream().anyMatch(call -> call.syntax().orderBy().isEmpty())
+                        ? NaturalOrder.find(columns, unordered)
+                        : new NaturalOrder(unordered, List.of());
+        Relation input = natural.relation();
+        Projection arguments = new Projection(columns, input);
         OrderedAggregates orderedAggregates = new OrderedAggregates(
                 context,
                 groupKeys,
-                inputOrder,
+                concatenate(inputOrder, natural.keys()),
+                listTieBreakers(concatenations, arguments),
                 accumulators,
                 calls.stream()
                         .map(call -> CollectingAggregates.NAMES.contains(call.name()) ? "string_agg" : call.name())
                         .toList(),
                 calls.stream().anyMatch(BoundCall::isDistinct));
-        Relation input = inputs.extend(binder.getInput(0));
-        Projection arguments = new Projection(columns, input);
         List<Expression> results = calls.stream()
                 .map(call ->
                         locateErrors(call.syntax().position(), () -> bindFunction(call, arguments, orderedAggregates)))
@@ -112,6 +130,16 @@ final class AggregateBinder {
             values.put(calls.get(index).syntax(), fields.getLast());
         }
         return new BoundRelation(outputs.extend(groups), fields);
+    }
+
+    /** Returns the arguments of all {@code concatenations}, by which each orders its ties, so that their elements correspond. */
+    private static List<ColumnReference> listTieBreakers(List<BoundCall> concatenations, Projection arguments) {
+        return concatenations.stream()
+                .flatMap(call -> call.operands().stream()
+                        .limit(call.syntax().arguments().size())
+                        .filter(operand -> operand instanceof ColumnReference || operand instanceof Call)
+                        .map(operand -> call.addArgument(operand, arguments)))
+                .toList();
     }
 
     /** A key that casts a column to its own type also stands for that column. */
@@ -164,8 +192,7 @@ final class AggregateBinder {
             return bindGrouping(syntax.arguments());
         }
         ColumnReference filter = call.filter();
-        Function<Expression, ColumnReference> addArgument =
-                value -> arguments.assign(filter == null ? value : createCase(filter, value));
+        Function<Expression, ColumnReference> addArgument = value -> call.addArgument(value, arguments);
         if (CollectingAggregates.NAMES.contains(name)) {
             return new CollectingAggregates(context.functions, orderedAggregates, addArgument)
                     .bind(syntax, call.operands());
@@ -174,7 +201,12 @@ final class AggregateBinder {
                 && call.operands().getFirst() instanceof Literal fractions
                 && fractions.type().isArray()
                 && fractions.text() != null) {
-            return context.functions.bindFunction(
+            Expression valueCount = accumulators.add(
+                    AggregateCall.Function.COUNT,
+                    addArgument.apply(call.operands().getLast()),
+                    false,
+                    Type.BIGINT);
+            Expression percentiles = context.functions.bindFunction(
                     "array",
                     ArrayElements.parseText(fractions.text(), syntax.position()).stream()
                             .map(fraction -> orderedAggregates.bind(
@@ -184,6 +216,7 @@ final class AggregateBinder {
                                     syntax.isDistinct(),
                                     addArgument))
                             .toList());
+            return createCase(createPredicate(ScalarFunction.GREATER_THAN, valueCount, toLiteral(0)), percentiles);
         }
         if (OrderedAggregates.NAMES.contains(name)) {
             return orderedAggregates.bind(

@@ -94,13 +94,17 @@ record ArrayElements(BindContext context, ExpressionBinder binder) {
                     position, "contains", List.of(comparison.array(), comparison.operand())));
             return comparison.isAll() ? Scalars.not(isMember) : isMember;
         }
-        SqlExpression elements = new SqlExpression.FunctionCall(position, "unnest", List.of(comparison.array()));
-        Query query = new Query(
-                new QueryBody.Select(position, List.of(new QueryBody.SelectItem(elements, null)), List.of(), null));
-        return Scalars.createCase(
-                Scalars.createPredicate(ScalarFunction.IS_NOT_NULL, binder.bind(comparison.array())),
-                binder.bind(new SqlExpression.QuantifiedSubquery(
-                        position, comparison.operator(), comparison.isAll(), comparison.operand(), query)));
+        Expression value = binder.bind(comparison.operand());
+        Expression array = binder.bind(comparison.array());
+        return locateErrors(
+                position,
+                () -> Scalars.createCase(
+                        Scalars.createPredicate(ScalarFunction.IS_NOT_NULL, array),
+                        binder.compareWithRows(
+                                List.of(value),
+                                comparison.operator(),
+                                comparison.isAll(),
+                                SetCalls.unnestArray(context, array))));
     }
 
     /** Returns the elements of an array that {@link #isList} accepts. */

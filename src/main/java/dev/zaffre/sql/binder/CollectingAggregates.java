@@ -6,12 +6,14 @@ import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.ast.SortItem;
 import dev.zaffre.sql.ast.SqlExpression.FunctionCall;
 import dev.zaffre.sql.function.ArrayFunctions;
 import dev.zaffre.sql.function.FunctionBinder;
 import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.logical.Types;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -29,6 +31,10 @@ record CollectingAggregates(
         List<Expression> arguments = operands.subList(0, call.arguments().size());
         Arguments.requireCount(name, arguments, isObject ? 2 : 1, isObject ? 2 : 1);
         Expression value = Scalars.resolveText(arguments.getFirst());
+        if (call.isDistinct() && Types.isApproximate(value.type())) {
+            // Adding 0 turns -0 into the 0 that it equals, whose text differs.
+            value = Scalars.call(ScalarFunction.ADD, value.type(), value, Literal.of(value.type(), 0.0));
+        }
         List<SortItem> directions = call.orderBy();
         List<Expression> keys = operands.subList(arguments.size(), operands.size());
         if (call.isDistinct() && directions.isEmpty() && !value.type().isJson()) {

@@ -87,7 +87,7 @@ final class ComputedValues {
         if (id == null) {
             PlanningBudget.chargeNode(0);
             id = intern(
-                    node instanceof ColumnName column && !scope.isUserKeyword(column)
+                    node instanceof ColumnName column && scope.findKeywordFunction(column) == null
                             ? scope.resolve(column).field()
                             : describeRecord(Syntax.expandSynonym(node), false));
             idsByNode.put(node, id);

@@ -150,7 +150,9 @@ final class ExpressionBinder {
 
     /** Unlike {@link #bind}, it accepts a column without a SQL type, which is refused only if something reads the item. */
     Expression bindSelectItem(SqlExpression node) {
-        return node instanceof ColumnName column && values.find(node) == null && !values.scope.isUserKeyword(node)
+        return node instanceof ColumnName column
+                        && values.find(node) == null
+                        && values.scope.findKeywordFunction(node) == null
                 ? values.scope.readColumn(column)
                 : bind(node);
     }
@@ -184,8 +186,9 @@ final class ExpressionBinder {
     private Expression bindNode(SqlExpression node) {
         return switch (Syntax.expandSynonym(node)) {
             case ColumnName column
-            when values.scope.isUserKeyword(column) ->
-                bind(new FunctionCall(node.position(), "current_user", List.of()));
+            when values.scope.findKeywordFunction(column) != null ->
+                bind(new FunctionCall(
+                        node.position(), Objects.requireNonNull(values.scope.findKeywordFunction(column)), List.of()));
             case ColumnName column -> context.requireSupported(values.scope.readColumn(column));
             case NumberLiteral number -> locateErrors(node.position(), () -> FunctionBinder.bindNumber(number.text()));
             case StringLiteral string -> new Untyped(string.value(), null);
@@ -451,11 +454,13 @@ final class ExpressionBinder {
         QueryResult result = bindSubquery(comparison.query());
         return locateErrors(
                 comparison.position(),
-                () -> subqueries.bindQuantified(
-                        row,
-                        comparison.operator(),
-                        comparison.isAll(),
-                        subqueries.guardQuery(adaptUntypedFields(result, row), branchCondition, SubqueryGuard::guard)));
+                () -> compareWithRows(row, comparison.operator(), comparison.isAll(), adaptUntypedFields(result, row)));
+    }
+
+    /** Binds ANY or ALL of the rows of {@code query}. */
+    Expression compareWithRows(List<Expression> row, String operator, boolean isAll, BoundRelation query) {
+        return subqueries.bindQuantified(
+                row, operator, isAll, subqueries.guardQuery(query, branchCondition, SubqueryGuard::guard));
     }
 
     private BoundRelation adaptUntypedFields(QueryResult query, List<Expression> row) {

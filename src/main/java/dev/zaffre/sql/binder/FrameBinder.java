@@ -9,6 +9,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Expression.Untyped;
+import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.WindowFrame;
 import dev.zaffre.sql.ast.Window;
 import dev.zaffre.sql.function.FunctionBinder;
@@ -61,6 +62,13 @@ record FrameBinder(
         }
         FunctionBinder functions = context.functions;
         Expression key = order.getFirst().column();
+        if (key.type().equals(Type.TIME)) {
+            // Arithmetic on times wraps around midnight. As in PostgreSQL, the days and months of the offset do not
+            // count.
+            key = IntervalKeys.toKey(cast(key, Type.INTERVAL));
+            offset = Scalars.call(
+                    ScalarFunction.INTERVAL_MICROSECONDS, Type.BIGINT, functions.coerce(offset, Type.INTERVAL));
+        }
         Type keyType = key.type();
         Expression distance = requireNonNegative(
                 Types.isNumeric(keyType)

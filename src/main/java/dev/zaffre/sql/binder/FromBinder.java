@@ -130,7 +130,9 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
         }
         TableResolver.requireReadable(table);
         context.relations.addName(name, table);
-        QueryResult rows = context.access.requireRead(Securable.ofTable(table), bindRelation(table));
+        QueryResult rows = context.access.requireRead(
+                Securable.ofTable(table),
+                context.randomSeeds.bindReference(name.position(), () -> bindRelation(table)));
         List<Column> boundColumns = context.relations.findBoundColumns(name);
         return boundColumns == null ? rows : selectBoundColumns(rows, boundColumns, table.name());
     }

@@ -49,7 +49,7 @@ final class OrderedAggregates {
             "median", "percentile_cont", "percentile_disc", "quantile_cont", "quantile_disc", "approx_percentile");
     private static final Set<String> EXTREMES = Set.of("min_by", "max_by");
 
-    private static final Set<String> CONCATENATIONS = Set.of("string_agg", "listagg");
+    static final Set<String> CONCATENATIONS = Set.of("string_agg", "listagg");
     static final Set<String> NAMES =
             Set.copyOf(Sets.union(Sets.union(PERCENTILES, EXTREMES), Sets.union(CONCATENATIONS, Set.of("mode"))));
 
@@ -60,8 +60,11 @@ final class OrderedAggregates {
     private final FunctionBinder functions;
     private final List<ColumnReference> groupKeys;
 
-    /** The order of a derived table, in which a concatenation without its own reads the rows. */
+    /** The order of the input, in which a concatenation without its own reads the rows. */
     private final List<OrderKey> inputOrder;
+
+    /** The columns by which every concatenation without DISTINCT orders the rows that its keys leave tied. */
+    private final List<ColumnReference> tieBreakers;
 
     private final Accumulators accumulators;
     private final Set<ColumnReference> inputs = new LinkedHashSet<>();
@@ -95,6 +98,7 @@ final class OrderedAggregates {
             BindContext context,
             List<ColumnReference> groupKeys,
             List<OrderKey> inputOrder,
+            List<ColumnReference> tieBreakers,
             Accumulators accumulators,
             List<String> names,
             boolean hasDistinct) {
@@ -108,6 +112,7 @@ final class OrderedAggregates {
         this.groupKeys = groupKeys;
         partitionKeys = groupKeys.stream().map(this::addKey).toList();
         this.inputOrder = inputOrder;
+        this.tieBreakers = tieBreakers;
         this.accumulators = accumulators;
         valueWindows = new WindowBuilder(columns, _ -> false);
         groupWindows = new WindowBuilder(columns, _ -> false);
@@ -264,9 +269,7 @@ final class OrderedAggregates {
         String separator = Arguments.requireText(arguments.getLast(), "The separator of " + name);
         ColumnReference value = addInput.apply(arguments.getFirst());
         List<OrderKey> order = directions.isEmpty() && !isDistinct
-                ? inputOrder.stream()
-                        .map(key -> new OrderKey(addInput.apply(key.column()), key.descending(), key.nullsFirst()))
-                        .toList()
+                ? inputOrder
                 : groupWindows.addOrder(
                         operands.stream()
                                 .skip(arguments.size())
@@ -287,8 +290,14 @@ final class OrderedAggregates {
                             toLiteral(1)),
                     part);
         }
+        Map<ColumnReference, OrderKey> keysByColumn = new LinkedHashMap<>();
+        concatenate(order, OrderKey.listAscending(isDistinct ? List.of(value) : tieBreakers))
+                .forEach(key -> keysByColumn.putIfAbsent(key.column(), key));
+        keysByColumn.keySet().stream()
+                .filter(column -> !intervalLengths.containsKey(column))
+                .forEach(inputs::add);
         Expression parts = groupWindows.addCall(
-                new WindowBuilder.Keys(partitionKeys, concatenate(order, OrderKey.listAscending(List.of(value)))),
+                new WindowBuilder.Keys(partitionKeys, List.copyOf(keysByColumn.values())),
                 new WindowCall(
                         WindowCall.Function.CONCATENATE,
                         groupWindows.addArgument(part),

@@ -150,6 +150,11 @@ record QueryBinder(BindContext context) {
         if (order.isEmpty() && inner != null && !inner.dropsRows()) {
             // A LIMIT on an ordered derived table is a top-N.
             order = inner.order();
+        } else if (order.isEmpty() && !Decorrelator.findFreeIds(rows.relation()).isEmpty()) {
+            // A correlated query does not stream, so its first rows must be chosen.
+            NaturalOrder natural = NaturalOrder.find(context.columns, rows.relation());
+            rows = rows.withRelation(natural.relation());
+            order = natural.keys();
         }
         return result.withRows(rows.withRelation(new Sort(rows.removeOrder().relation(), order, offset, limit)));
     }

@@ -3,7 +3,10 @@ package dev.zaffre.sql.binder;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.sql.ast.Position;
+import dev.zaffre.sql.logical.Relations;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
@@ -17,14 +20,28 @@ final class RandomSeeds {
     /** The latest column of each seed. A repeated expression, such as an alias in HAVING, reads it again. */
     final Map<Long, ColumnReference> columnsBySeed = new HashMap<>();
 
-    private final Map<Position, Long> seedsByPosition = new HashMap<>();
+    /** The positions of the references to the views that are being bound, from the outermost one. */
+    private final List<Position> referencePositions = new ArrayList<>();
+
+    private final Map<List<Position>, Long> seedsByPath = new HashMap<>();
     private int drawCount;
 
     /** Returns the seed of the call at {@code position}, which is the same for each copy of a WITH query. */
     long drawSeed(Position position) {
         drawCount++;
-        return seedsByPosition.computeIfAbsent(
-                position, _ -> ThreadLocalRandom.current().nextLong());
+        return seedsByPath.computeIfAbsent(
+                Relations.concatenate(referencePositions, List.of(position)),
+                _ -> ThreadLocalRandom.current().nextLong());
+    }
+
+    /** Runs {@code binding} for the relation at {@code position}. Each reference to a view draws its own values. */
+    <T> T bindReference(Position position, Supplier<T> binding) {
+        referencePositions.add(position);
+        try {
+            return binding.get();
+        } finally {
+            referencePositions.removeLast();
+        }
     }
 
     @Nullable

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The columns and WITH queries that one part of a statement can name, including those of the enclosing queries. */
 final class Scope {
+    private static final Map<String, String> FUNCTIONS_BY_KEYWORD =
+            Map.of("user", "current_user", "localtime", "localtime");
+
     /** A column, and the scope that provides it. */
     record Resolution(Scope scope, Field field) {}
 
@@ -132,10 +135,15 @@ final class Scope {
         return new Resolution(table.scope(), field);
     }
 
-    /** Returns whether {@code node} is the keyword USER, which is also an ordinary name of a column. */
-    boolean isUserKeyword(SqlExpression node) {
+    /** Returns the function that {@code node} calls if it is a keyword such as {@code user}, and no column has that name. */
+    @Nullable
+    String findKeywordFunction(SqlExpression node) {
         Identifier name = Syntax.findSimpleName(node);
-        return name != null && name.text().equals("user") && findColumn(name).isEmpty();
+        return name != null
+                        && FUNCTIONS_BY_KEYWORD.containsKey(name.text())
+                        && findColumn(name).isEmpty()
+                ? FUNCTIONS_BY_KEYWORD.get(name.text())
+                : null;
     }
 
     Optional<Resolution> findColumn(Identifier name) {

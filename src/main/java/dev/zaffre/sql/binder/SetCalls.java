@@ -58,6 +58,13 @@ final class SetCalls {
         return new BoundRelation(expansion.rows(), concatenate(input.fields(), List.of(expansion.index())));
     }
 
+    /** Returns a subquery whose only field has the elements of {@code array}, which is a value of the enclosing query. */
+    static BoundRelation unnestArray(BindContext context, Expression array) {
+        RowSet elements = context.functions.bindSetFunction("unnest", List.of(array));
+        Expansion expansion = expandSets(context, context.createSingleRow().relation(), List.of(elements));
+        return new BoundRelation(expansion.rows(), expansion.values().getFirst());
+    }
+
     /** Returns the input, with the columns of {@code function} as its only fields. With {@code isAlone}, they are in order. */
     QueryResult bindTableFunction(TableFunction function, boolean isAlone) {
         FunctionCall call = function.call();
@@ -123,6 +130,10 @@ final class SetCalls {
     }
 
     private Expansion expandSets(List<RowSet> sets) {
+        return expandSets(context, binder.getInput(0), sets);
+    }
+
+    private static Expansion expandSets(BindContext context, Relation rows, List<RowSet> sets) {
         boolean isSingle = sets.size() == 1;
         List<RowSet> aligned =
                 isSingle ? sets : sets.stream().map(RowSet::countRows).toList();
@@ -130,7 +141,6 @@ final class SetCalls {
                 ? sets.getFirst().source()
                 : context.functions.bindFunction(
                         "greatest", aligned.stream().map(RowSet::source).toList());
-        Relation rows = binder.getInput(0);
         Projection inputs = new Projection(context.columns, rows);
         ColumnReference sourceColumn = inputs.assign(source);
         ColumnReference index = context.columns.create(Type.BIGINT);

@@ -26,6 +26,7 @@ import dev.zaffre.sql.logical.Relation.Filter;
 import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Scalars;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -141,16 +142,18 @@ record SetOperations(BindContext context) {
             PlanningBudget.chargeNode(values.size());
             List<Literal> constantRow = findConstantRow(relation, values);
             if (constantRow != null) {
+                // Only consecutive rows share a branch, so that the branches keep the natural order.
+                if (constantRows.isEmpty()) {
+                    branches.add(new Relation.Values(outputs, Collections.unmodifiableList(constantRows)));
+                    branchColumns.add(outputs);
+                }
                 constantRows.add(constantRow);
                 continue;
             }
+            constantRows = new ArrayList<>();
             Projection projection = new Projection(context.columns, relation);
             branchColumns.add(values.stream().map(projection::assign).toList());
             branches.add(projection.extend(relation));
-        }
-        if (!constantRows.isEmpty()) {
-            branches.add(new Relation.Values(outputs, constantRows));
-            branchColumns.add(outputs);
         }
         return branches.size() == 1
                 ? new BoundRelation(branches.getFirst(), branchColumns.getFirst())

@@ -12,7 +12,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Json;
 import dev.zaffre.execution.expression.text.TextFunction;
+import dev.zaffre.plan.ElementFunction;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
@@ -21,6 +23,7 @@ import dev.zaffre.sql.logical.Types;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The constructors, operators and functions of arrays, whose values are {@link ArrayText}. */
@@ -116,6 +119,18 @@ public final class ArrayFunctions {
                 : call(ScalarFunction.CONCAT, elementType.toArrayType(), parts);
     }
 
+    /** Returns the array of {@code type} with the result of {@code mapper} for each element, which may convert it in a zone. */
+    static Expression mapElements(
+            Expression array, Type type, Zone zone, BiFunction<Expression, Zone, Expression> mapper) {
+        Expression element = cast(ElementFunction.ELEMENT_TEXT, array.type().getElementType());
+        Expression result = mapper.apply(element, new Zone(ElementFunction.ZONE));
+        ElementFunction function = new ElementFunction(formatElement(cast(result, type.getElementType())));
+        Literal functionText = toLiteral(Json.formatText(function));
+        return function.readsZone()
+                ? call(ScalarFunction.MAP_ELEMENTS, type, array, functionText, zone.name())
+                : call(ScalarFunction.MAP_ELEMENTS, type, array, functionText);
+    }
+
     static Expression getArray(Arguments arguments, int index) {
         Expression value = arguments.coercions().adapt(arguments.get(index), Type.VARCHAR.toArrayType());
         if (!value.type().isArray()) {
@@ -168,7 +183,7 @@ public final class ArrayFunctions {
 
     private static Expression bindSubscript(Arguments arguments) {
         return arguments.get(0).type().isJson()
-                ? JsonFunctions.bindExtraction(new Arguments("->", arguments.values(), arguments.coercions()))
+                ? JsonFunctions.bindSubscript(arguments)
                 : getElement(getArray(arguments, 0), cast(arguments.getNumber(1), Type.BIGINT));
     }
 

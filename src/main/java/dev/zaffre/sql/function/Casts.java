@@ -16,6 +16,7 @@ import dev.zaffre.execution.expression.function.IntervalParser;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -82,11 +83,13 @@ record Casts(Coercions coercions, boolean toleratesErrors) {
         if (!isCastable(value.type(), type)) {
             throw createInvalidError("Cannot cast " + value.type() + " to " + type);
         }
+        if (type.isArray()) {
+            return bindArray(value, type, target.getElementName());
+        }
         String lastField = target.intervalField();
         Expression result = lastField != null && !lastField.equals("second") && type.equals(Type.INTERVAL)
                 ? convertToFields(value, lastField)
                 : convert(value, type);
-        boolean hasDefaultLength = target.name().equals("char") || target.name().equals("character");
         if (!target.parameters().isEmpty() && type.equals(Type.TIME)) {
             return cast(
                     cast(
@@ -96,7 +99,7 @@ record Casts(Coercions coercions, boolean toleratesErrors) {
                             Type.VARCHAR),
                     type);
         }
-        if ((target.parameters().isEmpty() && !hasDefaultLength) || type.isArray()) {
+        if (!hasModifier(target) || (target.parameters().isEmpty() && lastField != null)) {
             return result;
         }
         Literal limit = toLiteral(
@@ -108,7 +111,38 @@ record Casts(Coercions coercions, boolean toleratesErrors) {
         };
     }
 
+    /** Casts each element, and then applies the length, the precision or the fields of {@code elementName} to it. */
+    private Expression bindArray(Expression value, Type type, TypeName elementName) {
+        Casts strictCasts = new Casts(coercions, /* toleratesErrors= */ false);
+        Expression operand = toleratesErrors && Coercions.isUntyped(value) ? convert(value, type) : value;
+        Expression result = coercions.convert(operand, type);
+        if (hasModifier(elementName) && type.getElementType().kind() != Type.Kind.DECIMAL) {
+            result = ArrayFunctions.mapElements(
+                    result, type, coercions.getZone(), (element, _) -> strictCasts.bind(element, elementName));
+        }
+        if (!toleratesErrors) {
+            return result;
+        }
+        // The first test raises the errors of the operand itself.
+        Expression error = call(ScalarFunction.CATCH_ERROR, Type.VARCHAR, result);
+        return createCase(
+                Scalars.and(List.of(
+                        createPredicate(ScalarFunction.IS_NOT_NULL, operand),
+                        createPredicate(ScalarFunction.IS_NULL, error))),
+                result);
+    }
+
+    private static boolean hasModifier(TypeName target) {
+        return !target.parameters().isEmpty()
+                || target.intervalField() != null
+                || target.name().equals("char")
+                || target.name().equals("character");
+    }
+
     private Expression convert(Expression value, Type type) {
+        if (value.type().equals(Type.JSONB) && type.isInteger()) {
+            return convert(convert(value, Type.NUMERIC), type);
+        }
         // An exact number and a literal keep their scale and all their digits.
         if (type.equals(Type.NUMERIC) && value.type().isExactNumeric()) {
             return Arithmetic.castToDecimal(value);

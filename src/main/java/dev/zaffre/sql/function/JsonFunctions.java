@@ -114,9 +114,24 @@ final class JsonFunctions {
     /** Returns the first argument. Unlike in PostgreSQL, text is read as JSON, because Parquet files store it so. */
     static Expression getJson(Arguments arguments) {
         Expression value = arguments.get(0);
-        return value.type().isJson()
-                ? value
-                : arguments.coercions().convert(arguments.coerce(0, Type.VARCHAR), Type.JSON);
+        if (arguments.functionName().startsWith("jsonb_")) {
+            return cast(value.type().isJson() ? value : parseText(arguments, Type.JSONB), Type.JSONB);
+        }
+        return value.type().isJson() ? value : parseText(arguments, Type.JSON);
+    }
+
+    private static Expression parseText(Arguments arguments, Type type) {
+        return arguments.coercions().convert(arguments.coerce(0, Type.VARCHAR), type);
+    }
+
+    /** Unlike {@code ->}, a subscript takes a text as the index of an array, and a number as the key of an object. */
+    static Expression bindSubscript(Arguments arguments) {
+        Expression json = arguments.get(0);
+        Expression key = arguments.get(1).type().isInteger()
+                ? cast(arguments.get(1), Type.VARCHAR)
+                : arguments.coerce(1, Type.VARCHAR);
+        return callText(
+                TextFunction.JSON_PATH, json.type(), json, ArrayFunctions.createArray(List.of(key), Type.VARCHAR));
     }
 
     /** Returns the array of the values in {@code json}, which must be an "array" or an "object". */

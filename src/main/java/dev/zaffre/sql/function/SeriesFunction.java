@@ -23,8 +23,6 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.time.ZonedDateTime;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -74,8 +72,8 @@ final class SeriesFunction {
                             Arithmetic.add(values.getFirst(), Arithmetic.multiply(values.getLast(), index)), type));
         }
         Interval step = (Interval) getValue(values.getLast());
-        ZoneId zone = type.equals(Type.TIMESTAMPTZ) ? arguments.coercions().getZoneId() : TimeZones.UTC;
-        if (step.months() == 0 && (step.days() == 0 || zone.getRules().isFixedOffset())) {
+        ZoneId zone = chooseZone(type, arguments);
+        if (hasFixedLength(step, zone)) {
             return new Series(
                     countRows(numbers, MAX_ROW_COUNT),
                     descends,
@@ -88,6 +86,15 @@ final class SeriesFunction {
                 JavaValues.toInstant(numbers.get(1).longValue()),
                 step,
                 zone);
+    }
+
+    /** Returns the zone in which a series of {@code type} adds its step. */
+    static ZoneId chooseZone(Type type, Arguments arguments) {
+        return type.equals(Type.TIMESTAMPTZ) ? arguments.coercions().getZoneId() : TimeZones.UTC;
+    }
+
+    static boolean hasFixedLength(Interval step, ZoneId zone) {
+        return step.months() == 0 && (step.days() == 0 || zone.getRules().isFixedOffset());
     }
 
     private static List<Expression> coerceTimes(Arguments arguments) {
@@ -137,8 +144,8 @@ final class SeriesFunction {
         long rowCount = 0;
         for (Instant element = start;
                 descends ? !element.isBefore(end) : !element.isAfter(end);
-                element = addSteps(element, step, 1, zone)) {
-            if (!element.equals(addSteps(runs.getLast().start, step, rowCount - runs.getLast().firstIndex, zone))) {
+                element = step.addMultipleTo(element, 1, zone)) {
+            if (!element.equals(step.addMultipleTo(runs.getLast().start, rowCount - runs.getLast().firstIndex, zone))) {
                 runs.add(new Run(rowCount, element));
             }
             if (runs.size() > MAX_RUN_COUNT || rowCount == MAX_CALENDAR_ROW_COUNT) {
@@ -171,18 +178,6 @@ final class SeriesFunction {
     private static Expression addSteps(Expression time, Interval step, Expression count, ZoneId zone) {
         return IntervalFields.of(IntervalFields.multiply(Literal.of(Type.INTERVAL, step), count))
                 .addTo(time, Zone.of(zone));
-    }
-
-    /** Computes what the other overload's expression does, without an evaluator for each element. */
-    private static Instant addSteps(Instant time, Interval step, long count, ZoneId zone) {
-        ZonedDateTime sum = time.atZone(zone);
-        if (count * step.months() != 0) {
-            sum = sum.plusMonths(count * step.months()).withLaterOffsetAtOverlap();
-        }
-        if (count * step.days() != 0) {
-            sum = sum.plusDays(count * step.days()).withLaterOffsetAtOverlap();
-        }
-        return sum.toInstant().plus(count * step.microseconds(), ChronoUnit.MICROS);
     }
 
     private static ZaffreException createLengthError(long maxRowCount) {

@@ -3,19 +3,18 @@ package dev.zaffre.sql.function;
 import static dev.zaffre.sql.function.FormatFunctions.callText;
 import static dev.zaffre.sql.logical.Scalars.call;
 import static dev.zaffre.sql.logical.Scalars.cast;
-import static dev.zaffre.sql.logical.Scalars.createCase;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 
 import dev.zaffre.columnar.Interval;
+import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Type;
-import dev.zaffre.common.ErrorCode;
 import dev.zaffre.execution.expression.text.TextFunction;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
-import dev.zaffre.sql.logical.Scalars;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -25,7 +24,6 @@ import java.util.stream.LongStream;
 final class SetFunctions {
     private static final Pattern NAME = Pattern.compile(
             "unnest|generate_series|generate_subscripts|string_to_table|jsonb?_(array_elements(_text)?|each(_text)?|object_keys)");
-    private static final int MIN_DAYS_PER_MONTH = 28;
 
     private SetFunctions() {}
 
@@ -91,7 +89,7 @@ final class SetFunctions {
         Expression end = values.get(1);
         Expression step = values.get(2);
         if (step.type().equals(Type.INTERVAL)) {
-            return bindTimeSeries(start, end, step, arguments.getSessionZone());
+            return bindTimeSeries(start, end, step, SeriesFunction.chooseZone(start.type(), arguments));
         }
         Expression distance = Arithmetic.subtract(Arithmetic.castToDecimal(end), start);
         Expression lastIndex =
@@ -103,38 +101,43 @@ final class SetFunctions {
                         Arithmetic.add(start, Arithmetic.multiply(step, Arithmetic.decrement(index))), start.type())));
     }
 
-    private static RowSet bindTimeSeries(Expression start, Expression end, Expression step, Zone zone) {
+    private static RowSet bindTimeSeries(Expression start, Expression end, Expression step, ZoneId zone) {
         if (!(step instanceof Literal literal && literal.getValue() instanceof Interval interval)
                 || interval.getLength() == 0
                 || LongStream.of(interval.months(), interval.days(), interval.microseconds())
-                        .anyMatch(field -> Long.signum(field) == -Long.signum(interval.getLength()))
-                || (interval.months() != 0 && (interval.days() != 0 || interval.microseconds() != 0))) {
+                        .anyMatch(field -> Long.signum(field) == -Long.signum(interval.getLength()))) {
             throw createUnsupportedError(
-                    "With variable bounds, the step of generate_series must be a constant of either months or days and a time");
+                    "With variable bounds, the step of generate_series must be a constant whose fields have one sign");
         }
-        long minLength = interval.microseconds()
-                + ((long) interval.months() * MIN_DAYS_PER_MONTH + interval.days())
-                        * (Interval.MICROS_PER_DAY - Interval.MICROS_PER_HOUR);
-        Expression count = Arithmetic.add(
-                Arithmetic.divide(TimeArithmetic.countMicroseconds(start, end), toLiteral(minLength)), toLiteral(2));
-        // After a short month, PostgreSQL continues from its last day, which no multiple of the step gives.
-        Expression drifts = interval.months() == 0
-                ? Scalars.FALSE
-                : createPredicate(
-                        ScalarFunction.GREATER_THAN,
-                        TimeFields.extractField("day", zone.toLocalTime(start)),
-                        toLiteral(MIN_DAYS_PER_MONTH));
-        Expression error = Scalars.raise(
-                Type.BIGINT,
-                ErrorCode.UNSUPPORTED,
-                "With variable bounds, a series of months must start by the 28th day");
-        return new RowSet(createCase(drifts, error, cast(count, Type.BIGINT)), List.of(), (index, _) -> {
-            Expression element = IntervalFields.of(IntervalFields.multiply(step, Arithmetic.decrement(index)))
-                    .addTo(start, zone);
+        if (!SeriesFunction.hasFixedLength(interval, zone)) {
+            // A short month or a skipped hour shifts all later elements, so no multiple of the step gives them.
+            Expression epoch = Literal.of(start.type(), JavaValues.fromLong(start.type(), 0));
+            return new RowSet(
+                    call(
+                            ScalarFunction.TIME_SERIES,
+                            Type.BIGINT.toArrayType(),
+                            start,
+                            end,
+                            step,
+                            Zone.of(zone).name()),
+                    List.of(),
+                    (_, micros) -> new RowSet.Row(call(ScalarFunction.ADD_MICROSECONDS, start.type(), epoch, micros)));
+        }
+        Literal length = toLiteral(interval.getLength());
+        Expression count =
+                Arithmetic.add(Arithmetic.divide(TimeArithmetic.countMicroseconds(start, end), length), toLiteral(1));
+        return new RowSet(cast(count, Type.BIGINT), List.of(), (index, _) -> {
+            Expression element = call(
+                    ScalarFunction.ADD_MICROSECONDS,
+                    start.type(),
+                    start,
+                    Arithmetic.multiply(length, Arithmetic.decrement(index)));
             return new RowSet.Row(
                     List.of(element),
                     createPredicate(
-                            minLength > 0 ? ScalarFunction.LESS_THAN_OR_EQUAL : ScalarFunction.GREATER_THAN_OR_EQUAL,
+                            interval.getLength() > 0
+                                    ? ScalarFunction.LESS_THAN_OR_EQUAL
+                                    : ScalarFunction.GREATER_THAN_OR_EQUAL,
                             element,
                             end));
         });

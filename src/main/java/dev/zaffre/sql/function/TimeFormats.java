@@ -10,11 +10,13 @@ import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 
 import com.google.common.base.Splitter;
+import dev.zaffre.columnar.Interval;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanningBudget;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.IntervalKeys;
 import java.time.DayOfWeek;
 import java.time.Month;
 import java.util.ArrayList;
@@ -75,6 +77,13 @@ final class TimeFormats {
         }
         // As in PostgreSQL, a date starts at 01:00 if a clock change skips its midnight.
         Expression value = time.type().equals(Type.DATE) ? zone.convert(time, Type.TIMESTAMPTZ) : time;
+        Expression hour = null;
+        if (time.type().equals(Type.TIME)) {
+            // The time 24:00 is hour 0 of the next day as a timestamp.
+            Expression micros = IntervalKeys.toKey(cast(time, Type.INTERVAL));
+            value = call(ScalarFunction.ADD_MICROSECONDS, Type.TIMESTAMP, TimeFunctions.EPOCH, micros);
+            hour = Arithmetic.divide(micros, toLiteral(Interval.MICROS_PER_HOUR));
+        }
         Expression timestamp = zone.toLocalTime(value);
         Expression offset = TimeFields.computeOffset(value, zone);
         List<Expression> parts = new ArrayList<>();
@@ -85,12 +94,19 @@ final class TimeFormats {
             parts.add(
                     pattern == null
                             ? toLiteral(part.group().replace("\"", ""))
-                            : new Field(timestamp, offset, pattern, part.group("fillMode") == null).bindField());
+                            : new Field(
+                                            timestamp,
+                                            hour == null ? TimeFields.extractField("hour", timestamp) : hour,
+                                            offset,
+                                            pattern,
+                                            part.group("fillMode") == null)
+                                    .bindField());
         }
         return parts.size() == 1 ? parts.getFirst() : call(ScalarFunction.CONCAT, VARCHAR, parts);
     }
 
-    private record Field(Expression timestamp, Expression offsetSeconds, String pattern, boolean isPadded) {
+    private record Field(
+            Expression timestamp, Expression hour, Expression offsetSeconds, String pattern, boolean isPadded) {
         Expression bindField() {
             return switch (pattern.toUpperCase(Locale.ROOT)) {
                 case "YYYY" -> formatNumber(Arithmetic.removeSign(extractField("year")), 4);
@@ -105,7 +121,7 @@ final class TimeFormats {
                 case "DD" -> formatNumber(extractField("day"), 2);
                 case "D" -> formatNumber(addConstant(extractField("dow"), 1), 1);
                 case "ID" -> formatNumber(extractField("isodow"), 1);
-                case "HH24" -> formatNumber(extractField("hour"), 2);
+                case "HH24" -> formatNumber(hour, 2);
                 case "HH12", "HH" ->
                     formatNumber(addConstant(bindModulo(addConstant(extractField("hour"), 11), 12), 1), 2);
                 case "MI" -> formatNumber(extractField("minute"), 2);

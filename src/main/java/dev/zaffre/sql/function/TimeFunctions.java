@@ -79,10 +79,7 @@ final class TimeFunctions {
                         cast(arguments.get(0), VARCHAR),
                         arguments.coerce(1, VARCHAR));
             }
-            Expression time = arguments.get(0).type().equals(Type.TIME)
-                    ? new TimeArithmetic(arguments.coercions())
-                            .bind(ScalarFunction.ADD, EPOCH, cast(arguments.get(0), Type.INTERVAL))
-                    : arguments.getTime(0);
+            Expression time = arguments.get(0).type().equals(Type.TIME) ? arguments.get(0) : arguments.getTime(0);
             return arguments.bindWithText(
                     1, "format", VARCHAR, format -> TimeFormats.bindFormat(time, arguments.getSessionZone(), format));
         });

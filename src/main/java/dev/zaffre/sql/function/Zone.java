@@ -15,6 +15,7 @@ import dev.zaffre.execution.expression.function.IntervalParser;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.Types;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 
@@ -58,6 +59,10 @@ record Zone(Expression name) {
 
     /** Casts {@code value} to {@code type} in this zone. */
     Expression convert(Expression value, Type type) {
+        if (value.type().isArray() && type.isArray() && !keepsText(value.type(), type)) {
+            return ArrayFunctions.mapElements(
+                    value, type, this, (element, zone) -> zone.convert(element, type.getElementType()));
+        }
         if (type.equals(Type.TIMESTAMPTZ.toArrayType()) && !value.type().equals(type)) {
             return call(ScalarFunction.CAST_IN_ZONE, type, value, name);
         }
@@ -71,6 +76,14 @@ record Zone(Expression name) {
         return returnsInstant
                 ? call(ScalarFunction.FROM_LOCAL_TIME, type, cast(value, Type.TIMESTAMP), name)
                 : cast(call(ScalarFunction.TO_LOCAL_TIME, Type.TIMESTAMP, value, name), type);
+    }
+
+    /** Returns whether every array of {@code source} has the same text as one of {@code target}. */
+    private static boolean keepsText(Type source, Type target) {
+        return source.equals(target)
+                || (source.getElementType().isInteger()
+                        && target.getElementType().isInteger()
+                        && Types.isWidening(source.getElementType(), target.getElementType()));
     }
 
     /** Returns the DATE or TIMESTAMP whose fields {@code time} has in this zone. */

@@ -27,6 +27,39 @@ class SeriesDifferentialTest extends ParameterDifferentialFixture {
     private static final String INSTANT_TEXT_QUERY =
             "SELECT concat(t::text, t, ' ' || t, t::timestamp) FROM (SELECT ?::timestamptz AS t) s";
 
+    /** New York skips 02:30 on 10 March 2024, and repeats 01:30 on 3 November. */
+    @ParameterizedTest
+    @CsvSource({"2024-03-08 01:30, 1 day", "2024-11-01 00:30, 1 day 1 hour", "2024-01-10 01:30, 1 month"})
+    void aSeriesWithVariableBoundsAddsItsStepToThePreviousElement(String start, String step) throws SQLException {
+        String sql =
+                ("SELECT extract(epoch FROM x) FROM sample, generate_series(TIMESTAMPTZ '%s' + id * INTERVAL '1 hour',"
+                                + " TIMESTAMPTZ '%1$s' + 4 * INTERVAL '%s', INTERVAL '%2$s') x WHERE id < 3 ORDER BY 1")
+                        .formatted(start, step);
+        assertRowsInNewYork(sql, NOON, readRows(newYorkOracle, sql, NOON));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"date[]", "timestamp[]", "time[]", "text[]", "timestamp[]::timestamptz[]::date[]"})
+    void anArrayOfInstantsIsCastInTheZoneOfTheSession(String type) throws SQLException {
+        String sql =
+                "SELECT a::%s::text FROM (SELECT id, ARRAY[to_timestamp(1767225600 + id * 3600), NULL] AS a FROM sample) t ORDER BY id"
+                        .formatted(type);
+        assertRowsInNewYork(sql, NOON, readRows(newYorkOracle, sql, NOON));
+    }
+
+    @Test
+    void eachReferenceToAViewDrawsItsOwnRandomValues() throws SQLException {
+        for (String name : List.of("first_draw", "second_draw")) {
+            executeSql(connection, "CREATE VIEW " + name + " AS SELECT random() AS draw, id FROM sample");
+        }
+        for (String name : List.of("first_draw", "second_draw")) {
+            String pairs = "WITH pair AS (SELECT a.draw AS x, b.draw AS y FROM first_draw a JOIN " + name
+                    + " b USING (id)) SELECT count(*) FROM pair p JOIN pair q ON ";
+            assertRows(pairs + "p.x = q.y", NOON, List.of("0"));
+            assertRows(pairs + "p.x = q.x AND p.y = q.y", NOON, List.of("24"));
+        }
+    }
+
     /** At 03:00 UTC, the day has 23 hours in New York, and four in UTC. */
     @ParameterizedTest
     @ValueSource(strings = {"timestamptz", "timestamp", "date"})

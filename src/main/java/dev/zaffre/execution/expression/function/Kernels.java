@@ -38,6 +38,8 @@ public final class Kernels {
             case REGEXP_LIKE -> new HeapCopyingKernel(new RegexKernel(getLiteralText(call, 1), memory));
             case REGEXP_EXTRACT -> new HeapCopyingKernel(new RegexExtractKernel(call, memory));
             case MAP_VALUE -> new HeapCopyingKernel(new MapValueKernel(getLiteralText(call, 1)));
+            case MAP_ELEMENTS -> ElementMapKernel.create(call, memory);
+            case TIME_SERIES -> new TimeSeriesKernel(TimeZones.parseName(getLiteralText(call, 3)));
             case TEXT_FUNCTION -> TextFunctionKernel.create(call);
             case BITWISE_AND, BITWISE_OR -> new BitwiseKernel(call.function() == ScalarFunction.BITWISE_AND);
             case MD5 -> new Md5Kernel();

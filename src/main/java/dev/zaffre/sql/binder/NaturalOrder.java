@@ -1,0 +1,98 @@
+package dev.zaffre.sql.binder;
+
+import static dev.zaffre.sql.logical.Relations.concatenate;
+import static dev.zaffre.sql.logical.Scalars.toLiteral;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.Relation.Join;
+import dev.zaffre.sql.logical.Relation.OrderKey;
+import dev.zaffre.sql.logical.Relation.Union;
+import dev.zaffre.sql.logical.Relation.Values;
+import dev.zaffre.sql.logical.Relations;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The order that rows have in PostgreSQL without ORDER BY, as far as it does not depend on a table's files: that of the elements of a
+ * set-returning function, of VALUES, and of the operands of UNION ALL. Only a consumer whose result shows the order pays for a sort.
+ *
+ * @param relation the rows, with added columns for {@code keys}
+ */
+record NaturalOrder(Relation relation, List<OrderKey> keys) {
+    static NaturalOrder find(ColumnRegistry columns, Relation relation) {
+        return switch (relation) {
+            case Values values when values.rows().size() > 1 -> numberRows(columns, values);
+            case Union union -> numberInputs(columns, union);
+            case Relation.Unnest unnest -> {
+                NaturalOrder input = findInInput(columns, unnest);
+                // The source keeps the elements of one row together.
+                List<ColumnReference> added =
+                        List.of(unnest.source(), unnest.columns().getFirst());
+                yield new NaturalOrder(input.relation, concatenate(input.keys, OrderKey.listAscending(added)));
+            }
+            case Relation.Sort sort -> {
+                NaturalOrder input = findInInput(columns, sort);
+                yield new NaturalOrder(input.relation, concatenate(sort.order(), input.keys));
+            }
+            case Join join -> {
+                NaturalOrder left = find(columns, join.left());
+                NaturalOrder right = join.kind().emitsRightColumns()
+                        ? find(columns, join.right())
+                        : new NaturalOrder(join.right(), List.of());
+                yield new NaturalOrder(
+                        join.withInputs(left.relation, right.relation), concatenate(left.keys, right.keys));
+            }
+            case Relation.Filter _, Relation.Extend _, Relation.RandomColumn _, Relation.Barrier _, Relation.Window _ ->
+                findInInput(columns, relation);
+            default -> new NaturalOrder(relation, List.of());
+        };
+    }
+
+    private static NaturalOrder findInInput(ColumnRegistry columns, Relation relation) {
+        NaturalOrder input = find(columns, Relations.listInputs(relation).getFirst());
+        return new NaturalOrder(Relations.mapInputs(relation, _ -> input.relation), input.keys);
+    }
+
+    private static NaturalOrder numberRows(ColumnRegistry columns, Values values) {
+        List<ColumnReference> rowIndex = List.of(columns.create(Type.BIGINT));
+        List<List<Literal>> rows = IntStream.range(0, values.rows().size())
+                .mapToObj(index -> concatenate(values.rows().get(index), List.of(toLiteral(index))))
+                .toList();
+        return new NaturalOrder(
+                new Values(concatenate(values.columns(), rowIndex), rows), OrderKey.listAscending(rowIndex));
+    }
+
+    /** The keys are the index of the input, and then those of each input, which are NULL in the rows of the others. */
+    private static NaturalOrder numberInputs(ColumnRegistry columns, Union union) {
+        List<NaturalOrder> orders =
+                union.inputs().stream().map(input -> find(columns, input)).toList();
+        List<OrderKey> keys = new ArrayList<>(OrderKey.listAscending(List.of(columns.create(Type.BIGINT))));
+        orders.forEach(order -> order.keys.forEach(key ->
+                keys.add(new OrderKey(columns.create(key.column().type()), key.descending(), key.nullsFirst()))));
+        List<Relation> inputs = new ArrayList<>();
+        List<List<ColumnReference>> inputColumns = new ArrayList<>();
+        for (int index = 0; index < orders.size(); index++) {
+            Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
+            assignments.put(columns.create(Type.BIGINT), toLiteral(index));
+            for (int otherIndex = 0; otherIndex < orders.size(); otherIndex++) {
+                for (OrderKey key : orders.get(otherIndex).keys) {
+                    Type type = key.column().type();
+                    assignments.put(columns.create(type), otherIndex == index ? key.column() : new Literal(type, null));
+                }
+            }
+            inputs.add(new Relation.Extend(orders.get(index).relation, assignments));
+            inputColumns.add(concatenate(union.inputColumns().get(index), assignments.keySet()));
+        }
+        List<ColumnReference> outputs =
+                concatenate(union.columns(), keys.stream().map(OrderKey::column).toList());
+        return new NaturalOrder(new Union(inputs, outputs, inputColumns), keys);
+    }
+}
