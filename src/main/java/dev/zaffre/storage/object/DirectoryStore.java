@@ -11,50 +11,77 @@ import dev.zaffre.storage.file.IoErrors;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 
 /** The files of this machine. The version of one is the status of its inode. */
 final class DirectoryStore implements ObjectStore {
-    @Override
-    public List<StoredObject> listObjects(String directory, String startAfter) {
-        Path root = Path.of(directory);
-        if (!Files.isDirectory(root)) {
-            return List.of();
-        }
-        try (Stream<Path> paths = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
-            return paths.map(path -> root.relativize(path).toString())
-                    .filter(path -> path.compareTo(startAfter) > 0)
-                    .sorted()
-                    .flatMap(path -> findObject(Locations.resolvePath(directory, path)).stream())
-                    .toList();
-        } catch (IOException e) {
-            throw createError("list", directory, e);
-        } catch (UncheckedIOException e) {
-            throw createError("list", directory, requireNonNull(e.getCause()));
-        }
-    }
+    private static final String PARTIAL_SUFFIX = ".partial";
 
     @Override
+    public List<StoredObject> listObjects(String directory, String startAfter) {
+        List<String> paths = new ArrayList<>();
+        visitFiles(directory, paths::add);
+        return paths.stream()
+                .filter(path -> path.compareTo(startAfter) > 0)
+                .sorted()
+                .flatMap(path -> findObject(Locations.resolvePath(directory, path)).stream())
+                .toList();
+    }
+
+    /** Another process's upload does not count before its commit. */
+    @Override
     public boolean hasObjects(String directory) {
-        if (!Files.isDirectory(Path.of(directory))) {
-            return false;
-        }
-        try (Stream<Path> paths = Files.walk(Path.of(directory), FileVisitOption.FOLLOW_LINKS)) {
-            return paths.anyMatch(Files::isRegularFile);
+        AtomicBoolean isFound = new AtomicBoolean();
+        visitFiles(directory, path -> {
+            String name = String.valueOf(Path.of(path).getFileName());
+            isFound.set(!(name.startsWith(".") && name.endsWith(PARTIAL_SUFFIX)));
+            return !isFound.get();
+        });
+        return isFound.get();
+    }
+
+    /** Passes the path of each file below {@code directory} until {@code visitor} returns false. Only a file that is gone is skipped. */
+    private static void visitFiles(String directory, Predicate<String> visitor) {
+        Path root = Path.of(directory);
+        try {
+            Files.walkFileTree(
+                    root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
+                        @Override
+                        public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+                            return file.equals(root)
+                                            || !attributes.isRegularFile()
+                                            || visitor.test(
+                                                    root.relativize(file).toString())
+                                    ? FileVisitResult.CONTINUE
+                                    : FileVisitResult.TERMINATE;
+                        }
+
+                        @Override
+                        public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
+                            return failure instanceof NoSuchFileException
+                                    ? FileVisitResult.CONTINUE
+                                    : super.visitFileFailed(file, failure);
+                        }
+                    });
         } catch (IOException e) {
             throw createError("list", directory, e);
         }
@@ -64,7 +91,7 @@ final class DirectoryStore implements ObjectStore {
     public Optional<StoredObject> findObject(String location) {
         Path path = Path.of(location);
         try {
-            if (!Files.isRegularFile(path)) {
+            if (!Files.readAttributes(path, BasicFileAttributes.class).isRegularFile()) {
                 return Optional.empty();
             }
             Map<String, Object> status =
@@ -143,7 +170,7 @@ final class DirectoryStore implements ObjectStore {
         FileUpload(Path target) throws IOException {
             this.target = target;
             Files.createDirectories(target.resolveSibling(""));
-            partial = target.resolveSibling("." + UUID.randomUUID() + ".partial");
+            partial = target.resolveSibling("." + UUID.randomUUID() + PARTIAL_SUFFIX);
             channel = FileChannel.open(partial, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
         }
 
