@@ -3,7 +3,6 @@ package dev.zaffre.table.load;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import dev.zaffre.common.ErrorCode;
@@ -19,6 +18,7 @@ import dev.zaffre.table.metadata.TablePins;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableVersion;
 import dev.zaffre.table.placement.CopySets;
+import dev.zaffre.table.placement.ReplicaCountChange;
 import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.transaction.AccessEntries;
 import dev.zaffre.table.transaction.CatalogChange;
@@ -34,7 +34,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -252,9 +251,14 @@ public final class DirectoryImport {
         return request.lookupTableNames().stream().anyMatch(name::equalsIgnoreCase);
     }
 
+    /** Returns whether the table, or its absence, is the result of this cluster's imports alone. */
+    private static boolean isReplaceable(String name, CatalogState state) {
+        return !state.isChangedByCommand(name) && !ImportEntry.RESTORED.equals(state.findEntry(EntryKind.IMPORT, name));
+    }
+
     private void updateTable(String name, @Nullable Path source) {
         try {
-            if (pins.getCurrent().getState().isChangedByCommand(name)) {
+            if (!isReplaceable(name, pins.getCurrent().getState())) {
                 if (source != null) {
                     reportIgnoredSource(name, source);
                 }
@@ -305,7 +309,7 @@ public final class DirectoryImport {
                     source.toString(),
                     false,
                     request.replicaCount(),
-                    clusteringKeys.getOrDefault(name, List.of()),
+                    chooseClusteringKey(name, source, fingerprint),
                     Map.of(),
                     SourceOptions.PARQUET);
             try (CatalogChange change = beginImport(name, new ImportEntry(fingerprint, true))) {
@@ -326,6 +330,20 @@ public final class DirectoryImport {
         }
     }
 
+    /** Returns null to keep the stored key, which ALTER TABLE may have set, unless the option is given for a new import or was removed. */
+    private @Nullable List<String> chooseClusteringKey(String name, Path source, String fingerprint) {
+        if (wasImported(name, fingerprint)) {
+            return null;
+        }
+        if (clusteringKeys.containsKey(name)) {
+            return clusteringKeys.get(name);
+        }
+        List<String> storedKey = findManifest(name)
+                .map(manifest -> manifest.properties().clusteringKey())
+                .orElse(List.of());
+        return wasImported(name, computeFingerprint(storedKey, source)) ? List.of() : null;
+    }
+
     /** Records that the source of a table cannot be read, or removes that record if {@code failure} is null. */
     private void commitFailure(String name, @Nullable Manifest failure, @Nullable ImportEntry entry)
             throws IOException {
@@ -341,7 +359,7 @@ public final class DirectoryImport {
     private CatalogChange beginImport(String name, @Nullable ImportEntry entry) {
         CatalogChange change = beginChange.get();
         change.addUpdateExtension((update, _) -> {
-            if (update.getBase().isChangedByCommand(name)) {
+            if (!isReplaceable(name, update.getBase())) {
                 throw new ZaffreException(ErrorCode.BUSY, "A command changed table " + name + " during its import");
             }
             update.putEntry(EntryKind.IMPORT, name, entry);
@@ -350,7 +368,11 @@ public final class DirectoryImport {
     }
 
     private String computeFingerprint(String name, Path source) {
-        StringBuilder description = new StringBuilder(String.join(",", clusteringKeys.getOrDefault(name, List.of())));
+        return computeFingerprint(clusteringKeys.getOrDefault(name, List.of()), source);
+    }
+
+    private static String computeFingerprint(List<String> clusteringKey, Path source) {
+        StringBuilder description = new StringBuilder(String.join(",", clusteringKey));
         for (Path path : SourceDirectory.listFiles(source)) {
             File file = path.toFile();
             description.append(List.of(file.getAbsolutePath(), file.length(), file.lastModified()));
@@ -368,9 +390,12 @@ public final class DirectoryImport {
         return manifest.schema().failure() == null
                 && manifest.replicaCount() == request.replicaCount()
                 && !request.addsWorkers()
-                && manifest.entries().stream()
-                        .noneMatch(entry ->
-                                replicaLocations.getHolders(entry.fileId()).isEmpty());
+                && hasLiveCopies(manifest);
+    }
+
+    private boolean hasLiveCopies(Manifest manifest) {
+        return manifest.entries().stream()
+                .noneMatch(entry -> replicaLocations.getHolders(entry.fileId()).isEmpty());
     }
 
     private boolean hasReadableVersion(String name) {
@@ -401,36 +426,28 @@ public final class DirectoryImport {
             warnings.add("Table %s keeps its replica count of %d, although --replicas is %d."
                     .formatted(name, storedCount, request.replicaCount()));
         }
+        Optional<Manifest> inconsistent = findManifest(name)
+                .filter(ReplicaCountChange::hasBucketsOfOtherCount)
+                .filter(this::hasLiveCopies);
+        if (inconsistent.isPresent()) {
+            setReplicaCount(name, inconsistent.get().replicaCount());
+        }
     }
 
     private void setReplicaCount(String name, int replicaCount) throws IOException {
-        CopySets ring = CopySets.withoutRacks(new TreeSet<>(request.workerIds()));
+        Set<String> workerIds = Set.copyOf(request.workerIds());
         try (CatalogChange change = beginChange.get()) {
             CatalogUpdate update;
             do {
                 TableSet base = change.readLatestTables();
-                Manifest manifest = base.getReadableTable(name).getManifest();
-                List<Manifest.Entry> entries = new ArrayList<>();
-                for (Manifest.Entry entry : manifest.entries()) {
-                    List<String> keptIds = entry.workerIds().stream()
-                            .filter(ring::containsWorker)
-                            .toList();
-                    String firstId = Iterables.getFirst(
-                            keptIds,
-                            request.workerIds()
-                                    .get(entries.size() % request.workerIds().size()));
-                    List<String> neighborIds = ring.selectWorkers(firstId, entries.size(), replicaCount);
-                    entries.add(entry.withWorkerIds(Stream.concat(keptIds.stream(), neighborIds.stream())
-                            .distinct()
-                            .limit(replicaCount)
-                            .toList()));
-                }
+                Set<String> drainedIds = base.getState().drainedWorkerIds();
+                CopySets ring = ReplicaLocations.createRing(workerCalls.listEligibleWorkers(drainedIds).stream()
+                        .filter(worker -> workerIds.contains(worker.id()))
+                        .toList());
+                Manifest manifest = ReplicaCountChange.assignReplicas(
+                        base.getReadableTable(name).getManifest(), replicaCount, ring);
                 update = new CatalogUpdate(base.getState());
-                update.moveTable(
-                        name,
-                        manifest.withReplicaCount(replicaCount)
-                                .withEntries(workerCalls.evacuateFiles(
-                                        entries, base.getState().drainedWorkerIds())));
+                update.moveTable(name, manifest.withEntries(workerCalls.evacuateFiles(manifest.entries(), drainedIds)));
             } while (!change.commitUpdate(update));
         }
     }

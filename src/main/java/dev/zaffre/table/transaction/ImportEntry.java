@@ -12,4 +12,7 @@ public record ImportEntry(String sourceFingerprint, boolean isCurrent) {
 
     /** The entry of a name that was never imported. */
     public static final ImportEntry NONE = new ImportEntry("", false);
+
+    /** The entry of an import that a backup has restored. A lookup table still hides it, but no source of this cluster replaces it. */
+    public static final ImportEntry RESTORED = new ImportEntry("restored", true);
 }
