@@ -27,3 +27,5 @@ One run on three cores of a busy machine, with 30M sales, `benchmarks/layout.sql
 | Restore with two replicas on four cold workers | 9.8 s |
 
 The restored cluster gave the same answers to five checked statements, also after a restart, and no view had uncovered rows.
+
+Later changes are in [verified-backups.md](verified-backups.md).

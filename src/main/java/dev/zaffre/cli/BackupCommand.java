@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "backup",
-        description = "Copy the current catalog and the files that earlier backups at the location lack.",
+        description = "Copy the current catalog and the files that the location lacks, and verify those that it has.",
         showDefaultValues = true)
 final class BackupCommand implements Callable<Integer> {
     static final String LOCATION_DESCRIPTION = "s3://BUCKET/PREFIX, or a directory that all nodes share.";

@@ -3,6 +3,7 @@ package dev.zaffre.cli;
 import dev.zaffre.common.TextTable;
 import dev.zaffre.common.Units;
 import dev.zaffre.table.backup.BackupMessages;
+import dev.zaffre.table.backup.BackupMessages.BackupList;
 import dev.zaffre.table.backup.BackupMessages.ListRequest;
 import dev.zaffre.table.backup.BackupMessages.RestoreRequest;
 import dev.zaffre.table.backup.BackupMessages.RestoreResult;
@@ -61,19 +62,17 @@ final class RestoreCommand implements Callable<Integer> {
     }
 
     private void printBackups(String parsedLocation) throws IOException {
-        List<List<String>> rows =
-                coordinator
-                        .call(BackupMessages.LIST_BACKUPS, new ListRequest(parsedLocation), LIST_TIMEOUT)
-                        .backups()
-                        .stream()
-                        .map(backup -> List.of(
-                                backup.name(),
-                                HexFormat.of().toHexDigits(backup.clusterId()),
-                                Integer.toString(backup.tableCount()),
-                                Integer.toString(backup.fileCount()),
-                                Units.formatSize(backup.byteCount())))
-                        .toList();
+        BackupList list = coordinator.call(BackupMessages.LIST_BACKUPS, new ListRequest(parsedLocation), LIST_TIMEOUT);
+        List<List<String>> rows = list.backups().stream()
+                .map(backup -> List.of(
+                        backup.name(),
+                        HexFormat.of().toHexDigits(backup.clusterId()),
+                        Integer.toString(backup.tableCount()),
+                        Integer.toString(backup.fileCount()),
+                        Units.formatSize(backup.byteCount())))
+                .toList();
         System.out.print(new TextTable(List.of("backup", "cluster", "tables", "files", "size"), column -> column >= 2)
                 .formatRows(rows));
+        list.warnings().forEach(ClusterCommand::printWarning);
     }
 }

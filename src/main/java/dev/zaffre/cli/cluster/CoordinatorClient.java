@@ -45,8 +45,8 @@ public record CoordinatorClient(
     /** It needs no handler, because the error for an unknown request is a response too. */
     public static final RequestType<Empty, Empty> PING = new RequestType<>("cli.ping", Empty.class, Empty.class);
 
-    /** A change copies files, and a lost coordinator ends the call earlier, by its connection. */
-    private static final Duration CHANGE_TIMEOUT = Duration.ofDays(1);
+    /** A backup or a restore may copy files for days, and a lost coordinator ends the call earlier, by its connection. */
+    private static final Duration CHANGE_TIMEOUT = Duration.ofDays(365);
 
     private static final Duration INITIALIZATION_TIMEOUT = Duration.ofMinutes(2);
 

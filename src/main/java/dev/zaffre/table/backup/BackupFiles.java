@@ -3,8 +3,9 @@ package dev.zaffre.table.backup;
 import com.google.common.io.ByteStreams;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.zaffre.common.Configuration;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.FileChannels;
-import dev.zaffre.common.StoredObject;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
@@ -18,15 +19,22 @@ import dev.zaffre.storage.file.StorageDirectory;
 import dev.zaffre.storage.object.ObjectStores;
 import dev.zaffre.storage.object.ObjectUpload;
 import dev.zaffre.table.backup.BackupMessages.FileBatch;
+import dev.zaffre.table.backup.BackupMessages.FileIds;
 import dev.zaffre.table.placement.Reconciler;
 import dev.zaffre.transport.Empty;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A worker's part in backups and restorations: it copies and verifies files. Its methods block. */
 public final class BackupFiles {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BackupFiles.class);
     private static final int RANGE_SIZE = 16 * DataFile.BLOCK_SIZE;
     private static final int CONCURRENT_FILE_COUNT = 4;
 
@@ -43,6 +51,16 @@ public final class BackupFiles {
                     configuration,
                     (repository, fileId) -> uploadFile(files.getFile(fileId), repository, limiter));
         });
+        handlers.register(BackupMessages.VERIFY_FILES, (_, batch) -> {
+            RateLimiter limiter = RateLimiter.create((double) batch.bytesPerSecond());
+            Queue<Long> damagedIds = new ConcurrentLinkedQueue<>();
+            var _ = copyFiles(batch, nodeId, configuration, (repository, fileId) -> {
+                if (!isIntact(fileId, repository, limiter)) {
+                    damagedIds.add(fileId);
+                }
+            });
+            return new FileIds(List.copyOf(damagedIds));
+        });
         handlers.register(BackupMessages.DOWNLOAD_FILES, (_, batch) -> {
             try {
                 return copyFiles(
@@ -55,6 +73,10 @@ public final class BackupFiles {
 
     private interface FileCopier {
         void copyFile(BackupRepository repository, long fileId) throws IOException;
+    }
+
+    private interface RangeConsumer {
+        void acceptRange(ByteBuffer range) throws IOException;
     }
 
     private static Empty copyFiles(FileBatch batch, String nodeId, Configuration configuration, FileCopier copier)
@@ -98,24 +120,43 @@ public final class BackupFiles {
             return;
         }
         FileIndex index = readIndex(fileId, repository);
-        DataFile file = index.file();
-        String path = BackupRepository.getDataPath(fileId);
-        StoredObject object = repository.getObject(path);
-        byte[] bytes = new byte[(int) Math.min(RANGE_SIZE, file.size())];
-        try (InputStream input = repository.store().openRange(object, 0, file.size())) {
-            files.writeCopy(index, channel -> {
-                for (long offset = 0; offset < file.size(); offset += bytes.length) {
-                    int length = (int) Math.min(bytes.length, file.size() - offset);
-                    ByteStreams.readFully(input, bytes, 0, length);
-                    try {
-                        file.verifyBlocks(offset, MemorySegment.ofArray(bytes).asSlice(0, length));
-                    } catch (IOException e) {
-                        throw repository.createDamageError(path, e.getMessage());
-                    }
-                    FileChannels.writeFully(channel, ByteBuffer.wrap(bytes, 0, length));
+        files.writeCopy(
+                index,
+                channel -> readData(index.file(), repository, range -> {
+                    FileChannels.writeFully(channel, range);
                     StorageDirectory.syncAtInterval(channel);
+                }));
+    }
+
+    private static boolean isIntact(long fileId, BackupRepository repository, RateLimiter limiter) throws IOException {
+        try {
+            readData(readIndex(fileId, repository).file(), repository, range -> limiter.acquire(range.remaining()));
+            return true;
+        } catch (ZaffreException e) {
+            if (e.getCode() != ErrorCode.DATA_CORRUPT) {
+                throw e;
+            }
+            LOGGER.warn("Replacing an object: {}", e.getMessage());
+            return false;
+        }
+    }
+
+    /** Passes the verified content of the location's {@code file} to {@code consumer}. */
+    private static void readData(DataFile file, BackupRepository repository, RangeConsumer consumer)
+            throws IOException {
+        String path = BackupRepository.getDataPath(file.id());
+        byte[] bytes = new byte[(int) Math.min(RANGE_SIZE, file.size())];
+        try (InputStream input = repository.store().openRange(repository.getObject(path), 0, file.size())) {
+            for (long offset = 0; offset < file.size(); offset += bytes.length) {
+                int length = (int) Math.min(bytes.length, file.size() - offset);
+                try {
+                    ByteStreams.readFully(input, bytes, 0, length);
+                    file.verifyBlocks(offset, MemorySegment.ofArray(bytes).asSlice(0, length));
+                } catch (IOException e) {
+                    throw repository.createDamageError(path, e.getMessage());
                 }
-            });
+                consumer.acceptRange(ByteBuffer.wrap(bytes, 0, length));
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package dev.zaffre.table.backup;
 import dev.zaffre.common.Units;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.RequestType;
+import dev.zaffre.transport.codec.Ignorable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,10 @@ public final class BackupMessages {
     /** To a worker: write your copies of the files to the location. */
     static final RequestType<FileBatch, Empty> UPLOAD_FILES =
             new RequestType<>("backup.upload_files", FileBatch.class, Empty.class);
+
+    /** To a worker: read the location's files as a restore does, and return the damaged ones. Since cluster version 11. */
+    static final RequestType<FileBatch, FileIds> VERIFY_FILES =
+            new RequestType<>("backup.verify_files", FileBatch.class, FileIds.class);
 
     /** To a worker: store the location's files durably, and report them. */
     static final RequestType<FileBatch, Empty> DOWNLOAD_FILES =
@@ -44,7 +49,7 @@ public final class BackupMessages {
         }
     }
 
-    /** The copied files are those that no earlier backup had. */
+    /** The copied files are those that the location lacked, or had damaged. */
     public record BackupResult(
             Summary backup,
             int copiedFileCount,
@@ -64,15 +69,23 @@ public final class BackupMessages {
 
     public record ListRequest(String location) {}
 
-    /** Oldest first. */
-    public record BackupList(List<Summary> backups) {}
+    /** Oldest first. Each of {@code warnings} names a backup that cannot be read. */
+    public record BackupList(
+            List<Summary> backups, @Ignorable List<String> warnings) {}
 
-    public record Progress(long copiedByteCount, long byteCount) {
+    public record Progress(
+            long copiedByteCount, long byteCount, @Ignorable boolean isVerification) {
         public String formatText() {
-            return "Copied %s of %s".formatted(Units.formatSize(copiedByteCount), Units.formatSize(byteCount));
+            return "%s %s of %s"
+                    .formatted(
+                            isVerification ? "Verified" : "Copied",
+                            Units.formatSize(copiedByteCount),
+                            Units.formatSize(byteCount));
         }
     }
 
     /** {@code lockName} exists at the location, which shows that the worker sees the same directory as its coordinator. */
     record FileBatch(String location, @Nullable String lockName, List<Long> fileIds, long bytesPerSecond) {}
+
+    record FileIds(List<Long> fileIds) {}
 }

@@ -11,12 +11,14 @@ import dev.zaffre.storage.object.Locations;
 import dev.zaffre.storage.object.ObjectStore;
 import dev.zaffre.table.metadata.AssignedFile;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +75,25 @@ record BackupRepository(ObjectStore store, String location) {
         }
     }
 
+    /** Passes each readable root to {@code consumer}, oldest first. Returns a message for each other one. */
+    List<String> visitRoots(Consumer<BackupRoot> consumer) {
+        List<String> failures = new ArrayList<>();
+        for (String name : listBackupNames()) {
+            try {
+                consumer.accept(readRoot(name));
+            } catch (ZaffreException e) {
+                if (listBackupNames().contains(name)) {
+                    failures.add("Cannot read backup " + name + ". " + e.getMessage());
+                }
+            }
+        }
+        return failures;
+    }
+
+    boolean hasRoot(String name) {
+        return hasObject(ROOT_DIRECTORY + name);
+    }
+
     void writeRoot(BackupRoot root) throws IOException {
         writeObject(ROOT_DIRECTORY + root.summary().name(), MetadataCodec.encode(root));
     }
@@ -81,9 +102,21 @@ record BackupRepository(ObjectStore store, String location) {
         store.deleteObject(resolvePath(ROOT_DIRECTORY + name));
     }
 
-    /** Returns the size of each blob, by its id. */
-    Map<String, Long> listBlobSizes() {
-        return listSizes(BLOB_DIRECTORY);
+    Set<String> listBlobIds() {
+        return listSizes(BLOB_DIRECTORY).keySet();
+    }
+
+    /** Returns whether the listed blob {@code blobId} can be restored. */
+    boolean isBlobIntact(String blobId) {
+        try {
+            var _ = readBlob(blobId);
+            return true;
+        } catch (ZaffreException e) {
+            if (e.getCode() != ErrorCode.DATA_CORRUPT) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     byte[] readBlob(String blobId) {
@@ -115,29 +148,28 @@ record BackupRepository(ObjectStore store, String location) {
         return FILE_DIRECTORY + getIndexName(fileId);
     }
 
-    /** Returns the paths of the blobs and files that no backup refers to, and of interrupted uploads. */
-    List<String> listUnreferencedPaths() {
+    /** Returns the paths of all blobs and files, and of interrupted uploads. */
+    Set<String> listSharedPaths() {
         Set<String> paths = new HashSet<>();
         for (String directory : List.of(BLOB_DIRECTORY, FILE_DIRECTORY)) {
             listSizes(directory).keySet().forEach(name -> paths.add(directory + name));
         }
-        for (String name : listBackupNames()) {
-            BackupRoot root = readRoot(name);
-            root.blobIds().forEach(blobId -> paths.remove(BLOB_DIRECTORY + blobId));
-            for (long fileId : root.fileIds()) {
-                paths.remove(getDataPath(fileId));
-                paths.remove(getIndexPath(fileId));
-            }
-        }
-        return List.copyOf(paths);
+        return paths;
+    }
+
+    static String getBlobPath(String blobId) {
+        return BLOB_DIRECTORY + blobId;
     }
 
     String resolvePath(String path) {
         return Locations.resolvePath(location, path);
     }
 
+    /** Returns any version of the object, because another backup may write the same content again. Its reader verifies it. */
     StoredObject getObject(String path) {
-        return store.findObject(resolvePath(path)).orElseThrow(() -> createDamageError(path, "it is missing"));
+        StoredObject object =
+                store.findObject(resolvePath(path)).orElseThrow(() -> createDamageError(path, "it is missing"));
+        return new StoredObject(object.location(), object.size(), "");
     }
 
     byte[] readObject(String path) {
@@ -162,7 +194,7 @@ record BackupRepository(ObjectStore store, String location) {
                 ErrorCode.DATA_CORRUPT, "The backup's " + resolvePath(path) + " is damaged: " + reason);
     }
 
-    private boolean hasObject(String path) {
+    boolean hasObject(String path) {
         return store.findObject(resolvePath(path)).isPresent();
     }
 

@@ -21,11 +21,13 @@ import dev.zaffre.table.transaction.CatalogUpdate;
 import dev.zaffre.table.transaction.EntryKind;
 import dev.zaffre.table.write.WorkerCalls;
 import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Empty;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Restores one backup in one change of the catalog. Its methods block. */
@@ -36,19 +38,25 @@ final class BackupRestorer {
     private final WorkerCalls workerCalls;
     private final BackupRepository repository;
     private final CatalogChange change;
+    private final long clusterId;
     private final Map<String, byte[]> blobsById = new ConcurrentHashMap<>();
     private final List<String> warnings = new ArrayList<>();
 
     BackupRestorer(
-            ReplicaLocations locations, WorkerCalls workerCalls, BackupRepository repository, CatalogChange change) {
+            ReplicaLocations locations,
+            WorkerCalls workerCalls,
+            BackupRepository repository,
+            CatalogChange change,
+            long clusterId) {
         this.locations = locations;
         this.workerCalls = workerCalls;
         this.repository = repository;
         this.change = change;
+        this.clusterId = clusterId;
     }
 
     RestoreResult restoreBackup(RestoreRequest request, Connection client) throws IOException {
-        BackupRoot root = repository.readRoot(selectBackup(request));
+        BackupRoot root = selectBackup(request);
         requireEmptyCluster(root, change.readLatestTables().getState());
         ParallelTasks.runAll(
                 root.blobIds(),
@@ -63,7 +71,7 @@ final class BackupRestorer {
                     BackupRepository.getDataPath(missingFiles.getFirst().fileId()),
                     "it or its index is missing or truncated, as are " + (missingFiles.size() - 1) + " more files");
         }
-        FileTransfers transfers = new FileTransfers(
+        FileTransfers<Empty> transfers = new FileTransfers<>(
                 locations,
                 client,
                 BackupMessages.DOWNLOAD_FILES,
@@ -74,12 +82,13 @@ final class BackupRestorer {
             CatalogState base = change.readLatestTables().getState();
             requireEmptyCluster(root, base);
             transfers.copyFiles(placement);
-            update = createUpdate(base, content, placement.createManifests());
+            update = createUpdate(base, content, placement.createManifests(base.workerIds()));
         } while (!change.commitUpdate(update));
         return new RestoreResult(root.summary(), workers.size(), warnings);
     }
 
-    private String selectBackup(RestoreRequest request) {
+    /** By default it skips the backups without a table or a view that this cluster has written while it waited for its restore. */
+    private BackupRoot selectBackup(RestoreRequest request) {
         List<String> names = repository.listBackupNames();
         if (names.isEmpty() || (request.name() != null && !names.contains(request.name()))) {
             throw new ZaffreException(
@@ -89,7 +98,17 @@ final class BackupRestorer {
                             : "%s has no backup %s. Its latest is %s"
                                     .formatted(repository.location(), request.name(), names.getLast()));
         }
-        return Objects.requireNonNullElse(request.name(), names.getLast());
+        if (request.name() != null) {
+            return repository.readRoot(request.name());
+        }
+        return names.reversed().stream()
+                .map(repository::readRoot)
+                .filter(root -> root.summary().clusterId() != clusterId
+                        || root.summary().tableCount() > 0
+                        || root.valuesByKey().keySet().stream()
+                                .anyMatch(key -> key.startsWith(EntryKind.VIEW.createKey(""))))
+                .findFirst()
+                .orElseGet(() -> repository.readRoot(names.getLast()));
     }
 
     private static void requireEmptyCluster(BackupRoot root, CatalogState state) {
@@ -143,16 +162,24 @@ final class BackupRestorer {
                             .formatted(Math.max(1, requestedReplicaCount), workers.size()));
         }
         CopySets ring = ReplicaLocations.createRing(workers);
+        // Absent workers count, so that a restart cannot lower the replica count of a table.
+        Set<String> absentIds =
+                new TreeSet<>(change.readLatestTables().getState().workerIds());
+        WorkerCalls.getIds(workers).forEach(absentIds::remove);
+        int workerCount = workers.size() + absentIds.size();
+        if (requestedReplicaCount == 0 && !absentIds.isEmpty() && tables.getMaxReplicaCount() > workers.size()) {
+            warnings.add("Some replicas are missing until the workers %s return and copy them".formatted(absentIds));
+        }
         RestorePlacement placement = new RestorePlacement(locations, this::listEligibleWorkers);
         for (TableVersion table : tables.listTables()) {
             int replicaCount = requestedReplicaCount > 0
                     ? requestedReplicaCount
                     : table.getManifest().replicaCount();
-            if (replicaCount > workers.size()) {
+            if (replicaCount > workerCount) {
                 warnings.add("%s had %d replicas, and now has one on each of the %d workers"
-                        .formatted(table.getManifest().schema().name(), replicaCount, workers.size()));
+                        .formatted(table.getManifest().schema().name(), replicaCount, workerCount));
             }
-            placement.placeTable(table.getIndex(), Math.min(replicaCount, workers.size()), ring);
+            placement.placeTable(table.getIndex(), Math.min(replicaCount, workerCount), ring);
         }
         return placement;
     }

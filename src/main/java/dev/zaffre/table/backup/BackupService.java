@@ -1,7 +1,11 @@
 package dev.zaffre.table.backup;
 
-import dev.zaffre.common.Configuration;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.consensus.VoterGroup;
 import dev.zaffre.storage.file.BlockingHandlers;
 import dev.zaffre.storage.object.ObjectStores;
 import dev.zaffre.table.backup.BackupMessages.BackupList;
@@ -15,56 +19,82 @@ import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.transaction.CatalogChange;
 import dev.zaffre.table.transaction.CoordinatorCatalog;
+import dev.zaffre.table.write.LoadReport;
 import dev.zaffre.table.write.WorkerCalls;
 import dev.zaffre.transport.Connection;
 import java.io.IOException;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves {@code cluster backup} and {@code cluster restore} on a coordinator. Its methods block. Thread-safe. */
 public record BackupService(
-        Configuration configuration, CoordinatorCatalog catalog, TablePins pins, ReplicaLocations locations) {
+        NodeOptions options, CoordinatorCatalog catalog, TablePins pins, ReplicaLocations locations) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BackupService.class);
+
     public void registerHandlers(BlockingHandlers handlers) {
         handlers.register(BackupMessages.CREATE_BACKUP, this::createBackup);
         handlers.register(BackupMessages.RESTORE_BACKUP, this::restoreBackup);
         handlers.register(BackupMessages.LIST_BACKUPS, (_, request) -> {
-            try (ObjectStores store = new ObjectStores(configuration)) {
-                return new BackupList(listSummaries(openRepository(store, request.location())));
+            try (ObjectStores store = new ObjectStores(options.configuration())) {
+                List<Summary> backups = new ArrayList<>();
+                List<String> warnings =
+                        openRepository(store, request.location()).visitRoots(root -> backups.add(root.summary()));
+                return new BackupList(backups, warnings);
             }
         });
     }
 
     private BackupResult createBackup(Connection client, BackupRequest request) throws IOException {
-        try (ObjectStores store = new ObjectStores(configuration)) {
+        try (ObjectStores store = new ObjectStores(options.configuration())) {
             BackupRepository repository = new BackupRepository(store, request.location());
-            BackupResult result;
             catalog.awaitLease();
-            try (TableSnapshot snapshot = new TableSnapshot(pins, null)) {
-                result = new BackupWriter(catalog, locations, repository, snapshot.getTables(), InstantSource.system())
-                        .writeBackup(request, client);
-            }
-            List<String> deletedNames = new ArrayList<>();
-            List<String> warnings = new ArrayList<>();
-            try {
-                if (request.keptCount() > 0) {
-                    deleteOldBackups(repository, result.backup(), request.keptCount(), deletedNames);
+            BackupOrigin origin =
+                    BackupOrigin.readOrigin(catalog.getHistoryPosition(), options.nodeId(), options.directory());
+            BackupResult result;
+            try (TableSnapshot snapshot = pins.pinWithBlobs()) {
+                BackupWriter writer =
+                        new BackupWriter(catalog, locations, repository, snapshot.getTables(), Instant.now());
+                repository.initializeRepository();
+                try (RepositoryLock lock = awaitLock(repository, client)) {
+                    result = writer.writeBackup(request, origin, lock, client);
                 }
-            } catch (ZaffreException e) {
-                warnings.add("The old backups are not all deleted. " + e.getMessage());
+            }
+            BackupRetention retention = new BackupRetention(repository, result.backup());
+            if (request.keptCount() > 0) {
+                VoterGroup group = requireNonNull(catalog.getNode().findGroup());
+                retention.deleteOldBackups(request.keptCount(), earlier -> origin.continuesOrigin(earlier, group));
             }
             return new BackupResult(
-                    result.backup(), result.copiedFileCount(), result.copiedByteCount(), deletedNames, warnings);
+                    result.backup(),
+                    result.copiedFileCount(),
+                    result.copiedByteCount(),
+                    retention.getDeletedNames(),
+                    Stream.concat(result.warnings().stream(), retention.getWarnings().stream())
+                            .toList());
         }
     }
 
     private RestoreResult restoreBackup(Connection client, RestoreRequest request) throws IOException {
-        try (ObjectStores store = new ObjectStores(configuration);
-                CatalogChange change = catalog.beginChange()) {
-            change.setClient(client);
-            return new BackupRestorer(
-                            locations, new WorkerCalls(locations), openRepository(store, request.location()), change)
-                    .restoreBackup(request, client);
+        try (ObjectStores store = new ObjectStores(options.configuration())) {
+            BackupRepository repository = openRepository(store, request.location());
+            try (RepositoryLock _ = awaitLockIfWritable(repository, client);
+                    CatalogChange change = catalog.beginChange()) {
+                change.setClient(client);
+                return new BackupRestorer(
+                                locations,
+                                new WorkerCalls(locations),
+                                repository,
+                                change,
+                                requireNonNullElse(catalog.getNode().findClusterId(), 0L))
+                        .restoreBackup(request, client);
+            }
         }
     }
 
@@ -74,29 +104,25 @@ public record BackupService(
         return repository;
     }
 
-    private static List<Summary> listSummaries(BackupRepository repository) {
-        return repository.listBackupNames().stream()
-                .map(name -> repository.readRoot(name).summary())
-                .toList();
+    /** Returns once no deletion runs, and keeps later ones from starting. */
+    private static RepositoryLock awaitLock(BackupRepository repository, Connection client) {
+        AtomicBoolean isReported = new AtomicBoolean();
+        return RepositoryLock.acquireLock(repository, RepositoryLock.Kind.BACKUP, InstantSource.system(), reason -> {
+            FileTransfers.requireClient(client);
+            if (!isReported.getAndSet(true)) {
+                new LoadReport(List.of("Waiting for a deletion of old backups. " + reason)).sendTo(client);
+            }
+        });
     }
 
-    /** The backups of other clusters stay, so that a scheduled backup of an empty replacement cannot displace them. */
-    private static void deleteOldBackups(
-            BackupRepository repository, Summary latest, int keptCount, List<String> deletedNames) throws IOException {
-        try (RepositoryLock lock =
-                RepositoryLock.acquireLock(repository, RepositoryLock.Kind.DELETION, InstantSource.system())) {
-            List<Summary> earlier = listSummaries(repository).stream()
-                    .filter(backup -> backup.clusterId() == latest.clusterId()
-                            && backup.name().compareTo(latest.name()) < 0)
-                    .toList();
-            for (Summary backup : earlier.subList(0, Math.max(0, earlier.size() + 1 - keptCount))) {
-                repository.deleteRoot(backup.name());
-                deletedNames.add(backup.name());
-            }
-            ParallelTasks.runAll(repository.listUnreferencedPaths(), ParallelTasks.SMALL_OBJECT_THREAD_COUNT, path -> {
-                lock.requireHeld();
-                repository.store().deleteObject(repository.resolvePath(path));
-            });
+    /** A restore also works with read-only access. It then fails, and changes nothing, if its backup is deleted meanwhile. */
+    private static @Nullable RepositoryLock awaitLockIfWritable(BackupRepository repository, Connection client) {
+        try {
+            return awaitLock(repository, client);
+        } catch (ZaffreException e) {
+            FileTransfers.requireClient(client);
+            LOGGER.info("Restoring without a lock: {}", e.getMessage());
+            return null;
         }
     }
 }

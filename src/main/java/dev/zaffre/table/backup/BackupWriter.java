@@ -3,7 +3,9 @@ package dev.zaffre.table.backup;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.table.backup.BackupMessages.BackupRequest;
@@ -18,21 +20,22 @@ import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.transaction.CoordinatorCatalog;
 import dev.zaffre.table.transaction.EntryKind;
 import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.Empty;
 import java.io.IOException;
-import java.time.InstantSource;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
-/** Writes one backup of pinned tables. Its methods block. */
-final class BackupWriter implements FileTransfers.Plan {
+/** Writes one backup of pinned tables. It reads every object that it shares with earlier ones, and replaces the damaged ones. Its methods block. */
+final class BackupWriter implements FileTransfers.Plan<Empty> {
     private static final DateTimeFormatter NAME_FORMAT =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
 
@@ -40,7 +43,7 @@ final class BackupWriter implements FileTransfers.Plan {
     private final ReplicaLocations locations;
     private final BackupRepository repository;
     private final TableSet tables;
-    private final InstantSource clock;
+    private final Instant startTime;
     private final Map<Long, AssignedFile> remainingFilesById = new ConcurrentHashMap<>();
 
     BackupWriter(
@@ -48,15 +51,16 @@ final class BackupWriter implements FileTransfers.Plan {
             ReplicaLocations locations,
             BackupRepository repository,
             TableSet tables,
-            InstantSource clock) {
+            Instant startTime) {
         this.catalog = catalog;
         this.locations = locations;
         this.repository = repository;
         this.tables = tables;
-        this.clock = clock;
+        this.startTime = startTime;
     }
 
-    BackupResult writeBackup(BackupRequest request, Connection client) throws IOException {
+    BackupResult writeBackup(BackupRequest request, BackupOrigin origin, RepositoryLock lock, Connection client)
+            throws IOException {
         Map<String, String> valuesByKey = CatalogContent.encodeEntries(tables.getState());
         Set<String> blobIds = new TreeSet<>(tables.getState().listEntryBlobIds(valuesByKey.keySet()));
         Map<Long, AssignedFile> filesById = new HashMap<>();
@@ -70,53 +74,55 @@ final class BackupWriter implements FileTransfers.Plan {
             }
         }
         List<AssignedFile> files = List.copyOf(filesById.values());
+        Function<List<Long>, FileBatch> createBatch =
+                fileIds -> new FileBatch(request.location(), lock.getName(), fileIds, request.bytesPerSecond());
+        int damagedBlobCount = writeBlobs(blobIds);
+        repository.findMissingFiles(files).forEach(file -> remainingFilesById.put(file.fileId(), file));
+        FileVerification verification = new FileVerification(
+                locations,
+                Maps.filterKeys(filesById, id -> !remainingFilesById.containsKey(id))
+                        .values());
+        new FileTransfers<>(locations, client, BackupMessages.VERIFY_FILES, createBatch).copyFiles(verification);
+        remainingFilesById.putAll(Maps.filterKeys(filesById, verification.getDamagedIds()::contains));
+        List<AssignedFile> copiedFiles = List.copyOf(remainingFilesById.values());
+        new FileTransfers<>(locations, client, BackupMessages.UPLOAD_FILES, createBatch).copyFiles(this);
+
         Summary summary = new Summary(
-                NAME_FORMAT.format(clock.instant()),
+                chooseName(),
                 requireNonNullElse(catalog.getNode().findClusterId(), 0L),
                 tableCount,
                 files.size(),
                 FileTransfers.countBytes(files));
-        repository.initializeRepository();
-        try (RepositoryLock lock = RepositoryLock.acquireLock(repository, RepositoryLock.Kind.BACKUP, clock)) {
-            writeBlobs(blobIds);
-            List<AssignedFile> missingFiles = repository.findMissingFiles(files);
-            missingFiles.forEach(file -> remainingFilesById.put(file.fileId(), file));
-            new FileTransfers(
-                            locations,
-                            client,
-                            BackupMessages.UPLOAD_FILES,
-                            fileIds -> new FileBatch(
-                                    request.location(), lock.getName(), fileIds, request.bytesPerSecond()))
-                    .copyFiles(this);
-            lock.requireHeld();
-            repository.writeRoot(new BackupRoot(
-                    summary,
-                    ClusterUpgrade.readVersion(tables.getState()),
-                    valuesByKey,
-                    List.copyOf(blobIds),
-                    List.copyOf(filesById.keySet())));
-            return new BackupResult(
-                    summary, missingFiles.size(), FileTransfers.countBytes(missingFiles), List.of(), List.of());
+        int clusterVersion = ClusterUpgrade.readVersion(tables.getState());
+        BackupRoot root = new BackupRoot(
+                summary,
+                clusterVersion,
+                valuesByKey,
+                List.copyOf(blobIds),
+                List.copyOf(filesById.keySet()),
+                clusterVersion >= ClusterVersions.SECOND ? origin : null);
+        lock.requireHeld();
+        try {
+            repository.writeRoot(root);
+        } catch (ZaffreException e) {
+            lock.keepUntilExpiry();
+            throw e;
         }
+        int damagedCount = damagedBlobCount + verification.getDamagedIds().size();
+        return new BackupResult(
+                summary,
+                copiedFiles.size(),
+                FileTransfers.countBytes(copiedFiles),
+                List.of(),
+                damagedCount == 0
+                        ? List.of()
+                        : List.of("Replaced %d damaged objects of %s".formatted(damagedCount, repository.location())));
     }
 
-    /** Gives each file to that of its holders which has failed least, and then has the fewest bytes. */
     @Override
     public Map<String, List<AssignedFile>> assignFiles(Multiset<String> failedWorkerIds) {
-        Map<String, Long> byteCounts = new HashMap<>();
-        Map<String, List<AssignedFile>> filesByWorkerId = new HashMap<>();
-        Set<String> unresponsiveIds = locations.listUnresponsiveWorkerIds();
-        Comparator<String> order = Comparator.<String, Boolean>comparing(unresponsiveIds::contains)
-                .thenComparingInt(failedWorkerIds::count)
-                .thenComparingLong(id -> byteCounts.getOrDefault(id, 0L));
-        for (AssignedFile file : remainingFilesById.values()) {
-            locations.getHolders(file.fileId()).stream().min(order).ifPresent(workerId -> {
-                byteCounts.merge(workerId, file.size(), Long::sum);
-                filesByWorkerId
-                        .computeIfAbsent(workerId, _ -> new ArrayList<>())
-                        .add(file);
-            });
-        }
+        Map<String, List<AssignedFile>> filesByWorkerId = FileTransfers.spreadFiles(
+                remainingFilesById.values(), file -> locations.getHolders(file.fileId()), failedWorkerIds, locations);
         if (filesByWorkerId.isEmpty() && !remainingFilesById.isEmpty()) {
             AssignedFile file = remainingFilesById.values().iterator().next();
             throw new ZaffreException(
@@ -132,7 +138,7 @@ final class BackupWriter implements FileTransfers.Plan {
     }
 
     @Override
-    public void recordCopies(String workerId, List<AssignedFile> files) {
+    public void recordCopies(String workerId, List<AssignedFile> files, Empty response) {
         files.forEach(file -> remainingFilesById.remove(file.fileId()));
     }
 
@@ -150,13 +156,28 @@ final class BackupWriter implements FileTransfers.Plan {
         return table;
     }
 
-    private void writeBlobs(Set<String> blobIds) throws IOException {
-        Map<String, Long> storedSizes = repository.listBlobSizes();
+    /** The scheduled backups of two clusters may start in the same millisecond. */
+    private String chooseName() {
+        Instant time = startTime;
+        while (repository.hasRoot(NAME_FORMAT.format(time))) {
+            time = time.plusMillis(1);
+        }
+        return NAME_FORMAT.format(time);
+    }
+
+    /** Returns the number of damaged blobs that it has replaced. */
+    private int writeBlobs(Set<String> blobIds) throws IOException {
+        Set<String> storedIds = repository.listBlobIds();
+        AtomicInteger damagedCount = new AtomicInteger();
         ParallelTasks.runAll(blobIds, ParallelTasks.SMALL_OBJECT_THREAD_COUNT, blobId -> {
-            byte[] bytes = catalog.fetchBlob(blobId);
-            if (storedSizes.getOrDefault(blobId, -1L) != bytes.length) {
-                repository.writeBlob(blobId, bytes);
+            if (storedIds.contains(blobId)) {
+                if (repository.isBlobIntact(blobId)) {
+                    return;
+                }
+                damagedCount.incrementAndGet();
             }
+            repository.writeBlob(blobId, catalog.fetchBlob(blobId));
         });
+        return damagedCount.get();
     }
 }

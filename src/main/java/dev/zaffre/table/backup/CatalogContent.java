@@ -1,12 +1,15 @@
 package dev.zaffre.table.backup;
 
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.plan.RelationName;
 import dev.zaffre.table.metadata.AssignedFile;
 import dev.zaffre.table.metadata.ManifestIndex;
 import dev.zaffre.table.metadata.PartIndex;
+import dev.zaffre.table.migration.ClusterUpgrade;
 import dev.zaffre.table.transaction.CatalogState;
 import dev.zaffre.table.transaction.CatalogUpdate;
 import dev.zaffre.table.transaction.EntryKind;
+import dev.zaffre.table.transaction.ImportEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +30,12 @@ final class CatalogContent {
         EntryKind.ALL.stream()
                 .filter(kind -> !NODE_KINDS.contains(kind))
                 .forEach(kind -> encodeEntries(state, kind, valuesByKey));
+        if (ClusterUpgrade.readVersion(state) >= ClusterVersions.SECOND) {
+            state.getEntries(EntryKind.TABLE).keySet().stream()
+                    .filter(name -> !state.isChangedByCommand(name))
+                    .forEach(name -> valuesByKey.put(
+                            EntryKind.IMPORT.createKey(name), EntryKind.IMPORT.encodeValue(ImportEntry.RESTORED)));
+        }
         return valuesByKey;
     }
 

@@ -14,20 +14,24 @@ import dev.zaffre.table.metadata.AssignedFile;
 import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.placement.ReplicaLocations.Worker;
 import dev.zaffre.transport.Connection;
-import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.RequestType;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Has the workers copy files in batches, and plans the rest again after a failure. It serves one command. */
-final class FileTransfers {
+/** Has the workers copy or verify files in batches, and plans the rest again after a failure. It serves one command. */
+final class FileTransfers<R> {
     /** Bounds the work that a failure repeats, and that continues after the client has gone. */
     private static final int MAX_BATCH_FILE_COUNT = 32;
 
@@ -39,7 +43,7 @@ final class FileTransfers {
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
 
     /** The copies that a command needs. */
-    interface Plan {
+    interface Plan<R> {
         /**
          * Returns the remaining files of each worker, by its id, or nothing at the end. It throws DATA_UNAVAILABLE if more workers
          * must return first.
@@ -47,12 +51,12 @@ final class FileTransfers {
         Map<String, List<AssignedFile>> assignFiles(Multiset<String> failedWorkerIds);
 
         /** One thread for each worker calls it. */
-        void recordCopies(String workerId, List<AssignedFile> files);
+        void recordCopies(String workerId, List<AssignedFile> files, R response);
     }
 
     private final ReplicaLocations locations;
     private final Connection client;
-    private final RequestType<FileBatch, Empty> requestType;
+    private final RequestType<FileBatch, R> requestType;
     private final Function<List<Long>, FileBatch> createBatch;
     private final Multiset<String> failedWorkerIds = ConcurrentHashMultiset.create();
     private final AtomicLong copiedByteCount = new AtomicLong();
@@ -62,7 +66,7 @@ final class FileTransfers {
     FileTransfers(
             ReplicaLocations locations,
             Connection client,
-            RequestType<FileBatch, Empty> requestType,
+            RequestType<FileBatch, R> requestType,
             Function<List<Long>, FileBatch> createBatch) {
         this.locations = locations;
         this.client = client;
@@ -71,9 +75,9 @@ final class FileTransfers {
     }
 
     /** Blocks until {@code plan} has no file left. */
-    void copyFiles(Plan plan) throws IOException {
+    void copyFiles(Plan<R> plan) throws IOException {
         for (int stalledCount = 0; stalledCount < MAX_STALLED_ROUND_COUNT; stalledCount++) {
-            requireClient();
+            requireClient(client);
             long previousByteCount = copiedByteCount.get();
             Map<String, List<AssignedFile>> filesByWorkerId;
             try {
@@ -102,27 +106,54 @@ final class FileTransfers {
         throw requireNonNull(lastFailure.get());
     }
 
+    /** Gives each file to that of its candidates which has failed least, and then has the fewest bytes. It omits a file without one. */
+    static Map<String, List<AssignedFile>> spreadFiles(
+            Collection<AssignedFile> files,
+            Function<AssignedFile, List<String>> listCandidateIds,
+            Multiset<String> failedWorkerIds,
+            ReplicaLocations locations) {
+        Map<String, Long> byteCounts = new HashMap<>();
+        Map<String, List<AssignedFile>> filesByWorkerId = new HashMap<>();
+        Set<String> unresponsiveIds = locations.listUnresponsiveWorkerIds();
+        Comparator<String> order = Comparator.<String, Boolean>comparing(unresponsiveIds::contains)
+                .thenComparingInt(failedWorkerIds::count)
+                .thenComparingLong(id -> byteCounts.getOrDefault(id, 0L));
+        for (AssignedFile file : files) {
+            listCandidateIds.apply(file).stream().min(order).ifPresent(workerId -> {
+                byteCounts.merge(workerId, file.size(), Long::sum);
+                filesByWorkerId
+                        .computeIfAbsent(workerId, _ -> new ArrayList<>())
+                        .add(file);
+            });
+        }
+        return filesByWorkerId;
+    }
+
     static long countBytes(List<AssignedFile> files) {
         return files.stream().mapToLong(AssignedFile::size).sum();
     }
 
-    private void copyShare(String workerId, List<AssignedFile> files, Plan plan, long byteCount) {
+    private void copyShare(String workerId, List<AssignedFile> files, Plan<R> plan, long byteCount) {
         for (List<AssignedFile> batch : Lists.partition(files, MAX_BATCH_FILE_COUNT)) {
-            requireClient();
+            requireClient(client);
+            R response;
             try {
                 Worker worker = locations.findWorker(workerId);
                 if (worker == null) {
                     throw new ZaffreException(ErrorCode.WORKER_LOST, "it is not connected");
                 }
                 FileBatch request = createBatch.apply(List.copyOf(Lists.transform(batch, AssignedFile::fileId)));
-                Futures.getResult(worker.connection().call(requestType, request, BATCH_TIMEOUT));
+                response = Futures.getResult(worker.connection().call(requestType, request, BATCH_TIMEOUT));
             } catch (ZaffreException e) {
                 failedWorkerIds.add(workerId);
                 recordFailure(new ZaffreException(e.getCode(), workerId + ": " + e.getMessage(), e));
                 return;
             }
-            plan.recordCopies(workerId, batch);
-            reportProgress(new Progress(copiedByteCount.addAndGet(countBytes(batch)), byteCount));
+            plan.recordCopies(workerId, batch, response);
+            reportProgress(new Progress(
+                    copiedByteCount.addAndGet(countBytes(batch)),
+                    byteCount,
+                    requestType.equals(BackupMessages.VERIFY_FILES)));
         }
     }
 
@@ -143,7 +174,7 @@ final class FileTransfers {
         }
     }
 
-    private void requireClient() {
+    static void requireClient(Connection client) {
         if (!client.isOpen() || Thread.currentThread().isInterrupted()) {
             throw new ZaffreException(ErrorCode.CANCELLED, "The command has ended, or its coordinator is stopping");
         }

@@ -14,6 +14,7 @@ import dev.zaffre.table.placement.CopySets;
 import dev.zaffre.table.placement.Rebalancer;
 import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.placement.ReplicaLocations.Worker;
+import dev.zaffre.transport.Empty;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,13 +24,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Assigns the files of restored tables to the workers of this cluster, as a load would, and replaces the workers that fail. */
-final class RestorePlacement implements FileTransfers.Plan {
+final class RestorePlacement implements FileTransfers.Plan<Empty> {
     /** A worker that has failed this often gets no files while there are enough others. */
     private static final int MAX_FAILURE_COUNT = 3;
 
-    private record PlacedTable(ManifestIndex table, int replicaCount, List<List<String>> bucketWorkers) {}
+    /** {@code copyCount} is below {@code replicaCount} if too few workers are connected. */
+    private record PlacedTable(
+            ManifestIndex table, int replicaCount, int copyCount, List<List<String>> bucketWorkers) {}
 
     private final ReplicaLocations locations;
     private final Supplier<List<Worker>> listEligibleWorkers;
@@ -45,15 +50,16 @@ final class RestorePlacement implements FileTransfers.Plan {
     /** A bucket's files share their workers. Any other consecutive files go to consecutive workers, so each date spreads. */
     void placeTable(ManifestIndex table, int replicaCount, CopySets ring) {
         String name = table.getManifest().schema().name();
+        int copyCount = Math.min(replicaCount, ring.getWorkerIds().size());
         List<List<String>> buckets = BucketPlacement.assignBuckets(
-                name, table.getManifest().properties().getBucketCount(), replicaCount, ring);
+                name, table.getManifest().properties().getBucketCount(), copyCount, ring);
         List<String> workerIds = ring.listWorkersFromOffset(name);
         int index = 0;
         for (AssignedFile file : CatalogContent.listFiles(table)) {
             List<String> assignedIds;
             if (file.bucket() == FileDistribution.NO_BUCKET) {
                 assignedIds = ring.selectWorkers(
-                        workerIds.get(index % workerIds.size()), index / workerIds.size(), replicaCount);
+                        workerIds.get(index % workerIds.size()), index / workerIds.size(), copyCount);
                 index++;
             } else {
                 assignedIds = buckets.get(file.bucket());
@@ -65,31 +71,45 @@ final class RestorePlacement implements FileTransfers.Plan {
                     (first, second) ->
                             second.workerIds().size() > first.workerIds().size() ? second : first);
         }
-        placedTables.add(new PlacedTable(table, replicaCount, buckets));
+        placedTables.add(new PlacedTable(table, replicaCount, copyCount, buckets));
     }
 
     List<AssignedFile> listFiles() {
         return List.copyOf(filesById.values());
     }
 
-    /** Returns the manifests with the current workers of their files. */
-    List<Manifest> createManifests() {
-        return placedTables.stream()
-                .map(placed -> placed.table()
-                        .moveFiles(
-                                file -> requireNonNull(filesById.get(file.fileId()))
-                                        .workerIds()
-                                        .subList(0, placed.replicaCount()),
-                                placed.bucketWorkers())
-                        .orElse(placed.table().getManifest())
-                        .withReplicaCount(placed.replicaCount()))
+    /** Returns the manifests with the current workers of their files. Others of {@code memberIds} get the replicas that are not stored. */
+    List<Manifest> createManifests(List<String> memberIds) {
+        List<Manifest> manifests = new ArrayList<>();
+        for (PlacedTable placed : placedTables) {
+            int replicaCount = Math.clamp(memberIds.size(), placed.copyCount(), placed.replicaCount());
+            manifests.add(placed.table()
+                    .moveFiles(
+                            file -> addWorkers(
+                                    requireNonNull(filesById.get(file.fileId())).workerIds(), replicaCount, memberIds),
+                            placed.bucketWorkers().stream()
+                                    .map(ids -> addWorkers(ids, replicaCount, memberIds))
+                                    .toList())
+                    .orElse(placed.table().getManifest())
+                    .withReplicaCount(replicaCount));
+        }
+        return manifests;
+    }
+
+    /** Returns {@code replicaCount} workers. Equal {@code workerIds}, as of a bucket and its files, get the same additions. */
+    private static List<String> addWorkers(List<String> workerIds, int replicaCount, List<String> memberIds) {
+        Stream<String> candidateIds = IntStream.range(0, memberIds.size())
+                .mapToObj(index -> memberIds.get(Math.floorMod((long) workerIds.hashCode() + index, memberIds.size())));
+        return Stream.concat(workerIds.stream(), candidateIds)
+                .distinct()
+                .limit(replicaCount)
                 .toList();
     }
 
     @Override
     public Map<String, List<AssignedFile>> assignFiles(Multiset<String> failedWorkerIds) {
         int replicaCount =
-                placedTables.stream().mapToInt(PlacedTable::replicaCount).max().orElse(0);
+                placedTables.stream().mapToInt(PlacedTable::copyCount).max().orElse(0);
         List<Worker> workers = listEligibleWorkers.get();
         if (workers.size() < replicaCount) {
             throw new ZaffreException(
@@ -116,7 +136,7 @@ final class RestorePlacement implements FileTransfers.Plan {
     }
 
     @Override
-    public void recordCopies(String workerId, List<AssignedFile> files) {
+    public void recordCopies(String workerId, List<AssignedFile> files, Empty response) {
         Set<Long> fileIds = copiedIdsByWorkerId.computeIfAbsent(workerId, _ -> new HashSet<>());
         files.forEach(file -> fileIds.add(file.fileId()));
     }

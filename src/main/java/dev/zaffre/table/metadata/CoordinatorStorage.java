@@ -101,7 +101,7 @@ public final class CoordinatorStorage implements AutoCloseable {
         tableChanges = new TableChanges(transport, externalFiles, catalog, pins, replicaLocations);
         placement = tableChanges.getPlacement();
         registerHandlers(transport, directory);
-        new BackupService(options.configuration(), catalog, pins, replicaLocations).registerHandlers(handlers);
+        new BackupService(options, catalog, pins, replicaLocations).registerHandlers(handlers);
         disk.start(() -> {
             if (disk.hasStalled()) {
                 stallGuard.failPendingTasks(TableAdministration.createInDoubtException(createStallError()));

@@ -2,13 +2,16 @@ package dev.zaffre.table.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.BlockingTasks;
+import dev.zaffre.table.transaction.CatalogState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -18,7 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The current tables of a coordinator, and the earlier ones that queries still use. Thread-safe. */
@@ -53,6 +58,9 @@ public final class TablePins {
     @GuardedBy("this")
     private final SequencedMap<TableSnapshot, Long> startNanosBySnapshot = new LinkedHashMap<>();
 
+    /** The open snapshots of {@link #pinWithBlobs}. */
+    private final Map<TableSnapshot, Supplier<Set<String>>> blobIdsBySnapshot = new ConcurrentHashMap<>();
+
     /** Call it before {@link #setCurrent}. */
     public void setListener(Listener tableListener) {
         listener = tableListener;
@@ -65,6 +73,29 @@ public final class TablePins {
     /** Returns a live view of the blobs of the current tables and entries. Of a table that is not loaded, it has only the root. */
     public Set<String> getBlobIds() {
         return Collections.unmodifiableSet(blobIds.elementSet());
+    }
+
+    /** Pins the current set. Unlike another snapshot, the result also keeps the blobs of that set on this coordinator. */
+    public synchronized TableSnapshot pinWithBlobs() {
+        TableSnapshot snapshot = new TableSnapshot(this, null);
+        TableSet tables = snapshot.getTables();
+        blobIdsBySnapshot.put(
+                snapshot,
+                Suppliers.memoize(() -> ImmutableSet.copyOf(listBlobIds(
+                        tables,
+                        List.copyOf(tables.listTables()),
+                        tables.getState().listChangedKeys(CatalogState.EMPTY)))));
+        return snapshot;
+    }
+
+    /** Returns those of {@code storedIds} that neither the current set nor a snapshot of {@link #pinWithBlobs} has. */
+    public Set<String> selectUnusedBlobIds(Set<String> storedIds) {
+        Set<String> unusedIds = new HashSet<>(storedIds);
+        unusedIds.removeIf(blobIds::contains);
+        blobIdsBySnapshot
+                .values()
+                .forEach(pinnedIds -> unusedIds.removeIf(id -> pinnedIds.get().contains(id)));
+        return unusedIds;
     }
 
     /** {@code tables} is derived from the current set. Calls do not overlap. */
@@ -124,6 +155,7 @@ public final class TablePins {
 
     synchronized void removeSnapshot(TableSnapshot snapshot) {
         startNanosBySnapshot.remove(snapshot);
+        blobIdsBySnapshot.remove(snapshot);
     }
 
     /** Pins a set that has this version of a table, if one is pinned already. */

@@ -8,6 +8,8 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.consensus.CatalogClient;
 import dev.zaffre.consensus.CatalogNode;
 import dev.zaffre.consensus.CatalogService;
+import dev.zaffre.consensus.HistoryPosition;
+import dev.zaffre.consensus.VoterGroup;
 import dev.zaffre.storage.file.BlockingHandlers;
 import dev.zaffre.table.metadata.TablePins;
 import dev.zaffre.table.metadata.TableSet;
@@ -135,6 +137,16 @@ public final class CoordinatorCatalog implements AutoCloseable {
     public @Nullable Horizon findHorizon() {
         LoadedVersion version = hasLease() ? follower.findLoadedVersion() : null;
         return version == null || !pins.getCurrent().getUnloadedNames().isEmpty() ? null : version.getHorizon();
+    }
+
+    /** Returns the position of the current tables. Call it after {@link #awaitLease}. */
+    public HistoryPosition getHistoryPosition() {
+        LoadedVersion loaded = follower.findLoadedVersion();
+        VoterGroup group = node.findGroup();
+        if (loaded == null || group == null) {
+            throw new ZaffreException(ErrorCode.BUSY, describeMissingLease());
+        }
+        return HistoryPosition.of(group, loaded.version());
     }
 
     /** See {@link CatalogClient#isMaintenanceCoordinator}. */
@@ -332,7 +344,7 @@ public final class CoordinatorCatalog implements AutoCloseable {
         blobs.beginCollection();
         Horizon horizon = findHorizon();
         if (horizon != null) {
-            blobs.deleteGarbage(horizon, Set.copyOf(Sets.difference(blobs.listBlobIds(), pins.getBlobIds())));
+            blobs.deleteGarbage(horizon, pins.selectUnusedBlobIds(blobs.listBlobIds()));
         }
         try {
             follower.restoreBlobs();

@@ -17,8 +17,8 @@ public record LoadReport(List<String> sentences) {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-    /** Blocks until {@code client} has printed this. The change is committed, so a failure to do so is not one of the command. */
-    void sendTo(Connection client) {
+    /** Blocks until {@code client} has printed this. A failure to do so is not one of the command. */
+    public void sendTo(Connection client) {
         if (!sentences.isEmpty() && client.getProtocolVersion() >= ClusterVersions.SECOND) {
             var _ = client.call(REPORT_LOAD, this, TIMEOUT)
                     .handle((_, _) -> true)

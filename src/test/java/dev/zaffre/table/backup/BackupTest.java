@@ -9,6 +9,10 @@ import dev.zaffre.bench.data.DatasetSpec;
 import dev.zaffre.bench.data.Shard;
 import dev.zaffre.cli.cluster.CoordinatorClient;
 import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.common.Configuration;
+import dev.zaffre.storage.file.StorageDirectory;
+import dev.zaffre.storage.object.ObjectStores;
+import dev.zaffre.table.backup.BackupMessages.BackupList;
 import dev.zaffre.table.backup.BackupMessages.BackupRequest;
 import dev.zaffre.table.backup.BackupMessages.BackupResult;
 import dev.zaffre.table.backup.BackupMessages.ListRequest;
@@ -24,15 +28,20 @@ import dev.zaffre.transport.RequestType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class BackupTest {
     private static final String BY_PRODUCT = "SELECT product_id, sum(amount) FROM sales GROUP BY 1 ORDER BY 1";
     private static final List<String> QUERIES = List.of(
@@ -183,6 +192,132 @@ class BackupTest {
                     .isEqualTo(droppedRows);
             assertThat(fetchRows(target, QUERIES.get(2)).getFirst()).isEqualTo(expectedRows.get(2));
         }
+    }
+
+    @Test
+    void replacesSharedObjectsWithAnyDamage() throws IOException {
+        Path location = directory.resolve("backups");
+        createBackup(location, 0);
+        List<Path> files = listDataFiles(location);
+        flipBit(files.get(0));
+        flipBit(getIndexPath(files.get(1)));
+        Files.write(getIndexPath(files.get(2)), Arrays.copyOf(Files.readAllBytes(getIndexPath(files.get(2))), 20));
+        Files.write(getIndexPath(files.get(3)), Files.readAllBytes(getIndexPath(files.get(4))));
+        for (Path blob : MoreFiles.listFiles(location.resolve("blobs"))) {
+            flipBit(blob);
+        }
+
+        BackupResult repair = createBackup(location, 1);
+
+        assertThat(repair.copiedFileCount()).isEqualTo(4);
+        assertThat(repair.warnings()).singleElement().asString().contains("damaged objects");
+        try (TestCluster target = startEmptyCluster(1)) {
+            restoreBackup(target, location, null);
+            assertThat(fetchRows(target, QUERIES.toArray(String[]::new))).isEqualTo(expectedRows);
+        }
+    }
+
+    @Test
+    void waitsForADeletionAndKeepsTheManifestsOfItsVersion() throws IOException {
+        Path location = directory.resolve("backups");
+        createBackup(location, 0);
+        fetchRows(source, "CREATE TABLE changing AS SELECT 1 AS id", "CREATE TABLE marker AS SELECT 1 AS id");
+        Path coordinatorDirectory = source.getDirectory(TestCluster.COORDINATOR);
+        CompletableFuture<BackupResult> backup;
+        try (RepositoryLock _ = acquireLock(location, RepositoryLock.Kind.DELETION)) {
+            backup = CompletableFuture.supplyAsync(() -> createBackup(location, 0));
+            Polling.waitUntil("the backup waits", () -> countLocks(location) == 2);
+            fetchRows(source, "DROP TABLE changing");
+            // Once these later blobs are collected, those of the dropped table would be too.
+            List<Path> earlierBlobs = listBlobs(coordinatorDirectory);
+            fetchRows(source, "INSERT INTO marker VALUES (2)");
+            List<Path> laterBlobs = listBlobs(coordinatorDirectory).stream()
+                    .filter(path -> !earlierBlobs.contains(path))
+                    .toList();
+            fetchRows(source, "DROP TABLE marker");
+            Polling.waitUntil("blobs are collected", () -> laterBlobs.stream().anyMatch(Files::notExists));
+            assertThat(backup).isNotDone();
+        }
+        backup.join();
+
+        try (TestCluster target = startEmptyCluster(1)) {
+            CompletableFuture<RestoreResult> restore;
+            try (RepositoryLock _ = acquireLock(location, RepositoryLock.Kind.DELETION)) {
+                restore = CompletableFuture.supplyAsync(() -> restoreBackup(target, location, null));
+                Polling.waitUntil("the restore has a lock", () -> countLocks(location) == 2);
+            }
+            restore.join();
+            assertThat(fetchRows(target, "SELECT * FROM changing")).containsExactly(List.of("[1]"));
+        }
+    }
+
+    @Test
+    void anUnreadableRootHidesNoOtherBackupAndKeepsTheFiles() throws IOException {
+        Path location = directory.resolve("backups");
+        fetchRows(source, "CREATE TABLE obsolete AS SELECT 43 AS answer");
+        Summary damaged = createBackup(location, 0).backup();
+        fetchRows(source, "DROP TABLE obsolete");
+        Summary second = createBackup(location, 0).backup();
+        flipBit(location.resolve("backups").resolve(damaged.name()));
+
+        BackupResult last = createBackup(location, 1);
+
+        assertThat(last.deletedNames()).containsExactly(second.name());
+        assertThat(last.warnings()).singleElement().asString().contains(damaged.name());
+        assertThat(listDataFiles(location)).hasSize(damaged.fileCount());
+        BackupList list = call(source, BackupMessages.LIST_BACKUPS, new ListRequest(location.toString()));
+        assertThat(list.backups()).containsExactly(last.backup());
+        assertThat(list.warnings()).singleElement().asString().contains(damaged.name());
+    }
+
+    @Test
+    void aRestoreSkipsItsOwnEmptyBackupAndCountsAnAbsentWorker() throws IOException {
+        Path location = directory.resolve("backups");
+        Summary expected = createBackup(location, 0).backup();
+        try (TestCluster target = startEmptyCluster(2)) {
+            call(target, BackupMessages.CREATE_BACKUP, new BackupRequest(location.toString(), 1 << 30, 1));
+            target.stopNode("worker-1");
+
+            RestoreResult result = restoreBackup(target, location, null);
+
+            assertThat(result.backup()).isEqualTo(expected);
+            assertThat(result.warnings()).singleElement().asString().contains("worker-1");
+            target.startWorker("worker-1");
+            Polling.waitUntil(
+                    "every file has two copies",
+                    () -> call(target, TableAdministration.LIST_TABLES, Empty.INSTANCE).tables().stream()
+                            .allMatch(table -> table.replicaCount() == 2 && table.liveReplicaCount() == 2));
+            target.stopNode("worker-0");
+            assertThat(fetchRows(target, QUERIES.toArray(String[]::new))).isEqualTo(expectedRows);
+        }
+    }
+
+    private static void flipBit(Path path) throws IOException {
+        FileTime time = Files.getLastModifiedTime(path);
+        byte[] bytes = Files.readAllBytes(path);
+        bytes[bytes.length / 2] ^= 1;
+        Files.setLastModifiedTime(Files.write(path, bytes), time);
+    }
+
+    private static Path getIndexPath(Path dataPath) {
+        return dataPath.resolveSibling(MoreFiles.getNameWithoutExtension(dataPath) + ".index");
+    }
+
+    private static RepositoryLock acquireLock(Path location, RepositoryLock.Kind kind) {
+        return RepositoryLock.acquireLock(
+                new BackupRepository(new ObjectStores(Configuration.DEFAULTS), location.toString()),
+                kind,
+                InstantSource.system());
+    }
+
+    private static int countLocks(Path location) {
+        return location.resolve("locks").toFile().list((_, name) -> !name.startsWith(".")).length;
+    }
+
+    private static List<Path> listBlobs(Path nodeDirectory) throws IOException {
+        return MoreFiles.listFiles(new StorageDirectory(nodeDirectory).getRoot()).stream()
+                .filter(path -> path.toString().endsWith(".manifest"))
+                .toList();
     }
 
     private TestCluster startEmptyCluster(int workerCount) throws IOException {

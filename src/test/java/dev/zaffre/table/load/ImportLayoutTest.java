@@ -16,10 +16,12 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a later {@code cluster start} does to the layouts that statements have set. */
+@Tag("slow")
 class ImportLayoutTest {
     private static final String SELECT_ROWS = "SELECT i AS id FROM generate_series(1, 5000) AS s (i)";
     private static final String COUNT_ROWS = "SELECT count(*) FROM hashed WHERE id % 2 = 0";
