@@ -11,6 +11,8 @@ each row after a compaction. Black-box cases showed appends that exited with 0 a
 
 Earlier fixes had added alternative names for each file, and comparisons of sampled rows. The unit of identity was wrong: users think in files, not in requests.
 
+[Source identity](source-identity.md) later made changed and deleted files ambiguous, and has the current sizes and times.
+
 ## Identity
 
 | option | result |

@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -117,15 +118,13 @@ final class LoadedFiles {
                 history.upgrade());
     }
 
-    /** Returns the source numbers of all loads by real path. It reads the whole of {@code files}. */
-    static ListMultimap<String, Long> readAllPaths(BlobTrie files, BlobReader blobs) throws IOException {
-        ListMultimap<String, Long> numbers = ArrayListMultimap.create();
+    /** Reads the whole of {@code files}, and passes the real path and the source number of each load to {@code consumer}. */
+    static void forEachPath(BlobTrie files, BlobReader blobs, ObjLongConsumer<String> consumer) throws IOException {
         BY_CONTENT.forEachValue(
                 files,
                 value -> value.path(1).isTextual() && value.path(3).isObject(),
                 blobs,
-                load -> numbers.put(load.realPath(), load.number()));
-        return numbers;
+                load -> consumer.accept(load.realPath(), load.number()));
     }
 
     /**

@@ -1,7 +1,9 @@
 package dev.zaffre.table.load;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.zaffre.table.metadata.BlobTrie;
 import dev.zaffre.table.metadata.LoadHistory;
 import dev.zaffre.table.metadata.ManifestCodec.BlobReader;
@@ -10,12 +12,15 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The indexes of a load history that find the source numbers of files with another content hash, but possibly the same rows. Files
- * without rows are in neither. Its methods block. Not thread-safe.
+ * without rows are in neither. Its methods block.
  */
 final class SimilarFiles {
     /** By {@link ListedFile#realPath}. */
@@ -24,22 +29,27 @@ final class SimilarFiles {
     /** By {@link #getTailKey}. */
     private static final HistoryIndex<Long> BY_TAIL = new HistoryIndex<>("tail", Long.class);
 
-    /** Has the key {@link LoadHistory#sourceCount} unless the last load was by a release that does not maintain {@link #BY_PATH}. */
-    private static final HistoryIndex<Boolean> COMPLETIONS = new HistoryIndex<>("indexed paths", Boolean.class);
+    /**
+     * By {@link LoadHistory#sourceCount}, the number below which {@link #BY_PATH} has all sources. The release of cluster version 10
+     * maintains neither, so after its load the number is 0.
+     */
+    private static final HistoryIndex<Long> INDEXED_COUNTS = new HistoryIndex<>("indexed sources", Long.class);
+
+    /** Bounds the earlier sources that one commit adds to {@link #BY_PATH}, and so its heap and its blobs. */
+    static final int BACKFILL_SOURCE_COUNT = 100_000;
 
     private final LoadHistory history;
     private final BlobReader blobs;
-    private @Nullable ListMultimap<String, Long> unindexedNumbersByPath;
 
     SimilarFiles(LoadHistory history, BlobReader blobs) {
         this.history = history;
         this.blobs = blobs;
     }
 
-    /** Returns the items that index {@code files}, which get the next source numbers, and all earlier files that lack one. */
+    /** Returns the items that index {@code files}, which get the next source numbers, and the next earlier files that lack one. */
     List<BlobTrie.Item> createItems(FileSelection files) throws IOException {
         List<BlobTrie.Item> items = new ArrayList<>();
-        readUnindexedPaths().forEach((path, number) -> items.add(BY_PATH.createItem(path, number)));
+        long backfillEnd = backfillPaths(items);
         long sourceCount = history.sourceCount();
         for (List<DescribedFile> copies : files.copiesByFile()) {
             long number = sourceCount++;
@@ -52,21 +62,24 @@ final class SimilarFiles {
                         .forEach(key -> items.add(BY_TAIL.createItem(key, number)));
             }
         }
-        items.add(COMPLETIONS.createItem(Long.toString(sourceCount), true));
+        items.add(INDEXED_COUNTS.createItem(
+                Long.toString(sourceCount), backfillEnd < history.sourceCount() ? backfillEnd : sourceCount));
         return items;
     }
 
     /** Returns the loads at the real path of each of {@code files}. */
     ListMultimap<DescribedFile, Long> findByPath(Collection<DescribedFile> files) throws IOException {
-        ListMultimap<String, Long> numbers = BY_PATH.findValues(
-                history.files(),
-                files.stream().map(file -> file.file().realPath()).toList(),
-                blobs);
-        ListMultimap<DescribedFile, Long> loads = ArrayListMultimap.create();
-        for (DescribedFile file : files) {
-            loads.putAll(file, numbers.get(file.file().realPath()));
-            loads.putAll(file, readUnindexedPaths().get(file.file().realPath()));
+        Set<String> paths = files.stream().map(file -> file.file().realPath()).collect(Collectors.toSet());
+        SetMultimap<String, Long> numbers = HashMultimap.create(BY_PATH.findValues(history.files(), paths, blobs));
+        if (!paths.isEmpty() && readIndexedCount() < history.sourceCount()) {
+            LoadedFiles.forEachPath(history.files(), blobs, (path, number) -> {
+                if (paths.contains(path)) {
+                    numbers.put(path, number);
+                }
+            });
         }
+        ListMultimap<DescribedFile, Long> loads = ArrayListMultimap.create();
+        files.forEach(file -> loads.putAll(file, numbers.get(file.file().realPath())));
         return loads;
     }
 
@@ -84,18 +97,31 @@ final class SimilarFiles {
         return loads;
     }
 
-    private ListMultimap<String, Long> readUnindexedPaths() throws IOException {
-        if (unindexedNumbersByPath == null) {
+    /** Adds missing items of {@link #BY_PATH} to {@code items}, and returns the number below which it then has all sources. */
+    private long backfillPaths(List<BlobTrie.Item> items) throws IOException {
+        long start = readIndexedCount();
+        AtomicLong end = new AtomicLong(history.sourceCount());
+        if (start < history.sourceCount()) {
             ListMultimap<String, Long> numbers = ArrayListMultimap.create();
-            if (COMPLETIONS
-                    .findValues(history.files(), List.of(Long.toString(history.sourceCount())), blobs)
-                    .isEmpty()) {
-                numbers.putAll(LoadedFiles.readAllPaths(history.files(), blobs));
-                BY_PATH.findValues(history.files(), numbers.keySet(), blobs).forEach(numbers::remove);
-            }
-            unindexedNumbersByPath = numbers;
+            LoadedFiles.forEachPath(history.files(), blobs, (path, number) -> {
+                if (number >= start + BACKFILL_SOURCE_COUNT) {
+                    end.accumulateAndGet(number, Math::min);
+                } else if (number >= start) {
+                    numbers.put(path, number);
+                }
+            });
+            BY_PATH.findValues(history.files(), numbers.keySet(), blobs).forEach(numbers::remove);
+            numbers.forEach((path, number) -> items.add(BY_PATH.createItem(path, number)));
         }
-        return unindexedNumbersByPath;
+        return end.get();
+    }
+
+    private long readIndexedCount() throws IOException {
+        return INDEXED_COUNTS
+                .findValues(history.files(), List.of(Long.toString(history.sourceCount())), blobs)
+                .values()
+                .stream()
+                .reduce(0L, Math::max);
     }
 
     private static @Nullable String getTailKey(DescribedFile file) {

@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -138,21 +139,32 @@ class SourceScannerTest {
     }
 
     @Test
-    void aHistoryWithoutThePathIndexFindsAChangedFileBeforeAndAfterItsNextLoad() throws IOException {
+    void aHistoryWithoutThePathIndexFindsAChangedFileWhileLoadsCompleteThatIndex() throws IOException {
         DescribedFile changed = describeFile(listFiles("", Instant.now()).getFirst());
-        List<BlobTrie.Item> items = List.of(
-                new HistoryIndex<>("content", Object.class)
-                        .createItem("hash", Arrays.asList(0, changed.file().realPath(), null, Map.of())),
-                new HistoryIndex<>("status", Object.class).createItem("hash", List.of(0, 1)));
-        LoadHistory earlier = new LoadHistory(
-                1, Lineage.NONE, BlobTrie.EMPTY.addItems(items, NO_BLOBS), BlobTrie.EMPTY, List.of(), null);
+        String path = changed.file().realPath();
+        List<Long> numbers = List.of(0L, 3L * SimilarFiles.BACKFILL_SOURCE_COUNT);
+        List<BlobTrie.Item> items =
+                new ArrayList<>(List.of(new HistoryIndex<>("status", Object.class).createItem("hash", List.of(0, 1))));
+        numbers.forEach(number -> items.add(new HistoryIndex<>("content", Object.class)
+                .createItem("hash", Arrays.asList(number, path, null, Map.of()))));
+        LoadHistory history = new LoadHistory(
+                numbers.getLast() + 1,
+                Lineage.NONE,
+                BlobTrie.EMPTY.addItems(items, NO_BLOBS),
+                BlobTrie.EMPTY,
+                List.of(),
+                null);
 
-        for (LoadHistory history :
-                List.of(earlier, LoadedFiles.recordLoad(earlier, FileSelection.of(List.of()), List.of(), NO_BLOBS))) {
+        for (int loadCount = 0; loadCount <= 3; loadCount++) {
             assertThat(new SimilarFiles(history, NO_BLOBS)
                             .findByPath(List.of(changed))
                             .values())
-                    .containsExactly(0L);
+                    .containsExactlyInAnyOrderElementsOf(numbers);
+            assertThat(new HistoryIndex<>("path", Long.class)
+                            .findValues(history.files(), List.of(path), NO_BLOBS)
+                            .size())
+                    .isEqualTo(Math.min(loadCount, numbers.size()));
+            history = LoadedFiles.recordLoad(history, FileSelection.of(List.of()), List.of(), NO_BLOBS);
         }
     }
 
