@@ -2,8 +2,10 @@ package dev.zaffre.consensus;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -23,12 +25,14 @@ final class BranchTracker {
     /**
      * A node on another branch, or without one if it has an earlier stored format.
      *
+     * @param hasAllCommits whether it has every commit of this branch
      * @param blocksStatements whether its commits may be later than those of this branch
      */
     private record DivergedNode(
             Member member,
             @Nullable Branch branch,
             boolean hasOwnCommits,
+            boolean hasAllCommits,
             boolean blocksStatements,
             long contactNanos) {
         boolean isInGroup(long fingerprint) {
@@ -61,6 +65,12 @@ final class BranchTracker {
     /** Thread-safe. */
     Set<String> listDivergedIds() {
         return divergedNodesById.keySet();
+    }
+
+    /** Returns the nodes that have every commit of this branch, and later ones that stop its statements. Thread-safe. */
+    List<String> listLaterIds() {
+        return List.copyOf(Maps.filterValues(divergedNodesById, node -> node.hasAllCommits() && node.blocksStatements())
+                .keySet());
     }
 
     /** Returns whether a diverged node may have confirmed commits that follow those of this branch. Thread-safe. */
@@ -124,11 +134,12 @@ final class BranchTracker {
      * Records a node that stays on {@code other}. Its own commits stop this branch, unless they exist only on the disk of a
      * node that this process has seen with another disk: then this branch ran while that disk was elsewhere, so it is a copy.
      */
-    void recordDivergedNode(Member member, @Nullable Branch other, boolean hasOwnCommits) {
+    void recordDivergedNode(Member member, @Nullable Branch other, boolean hasOwnCommits, boolean hasAllCommits) {
         boolean isCopy = (other == null || !other.isProven()) && peers.hasBeenInGroup(member.id());
         DivergedNode previous = divergedNodesById.put(
                 member.id(),
-                new DivergedNode(member, other, hasOwnCommits, hasOwnCommits && !isCopy, environment.getNanos()));
+                new DivergedNode(
+                        member, other, hasOwnCommits, hasAllCommits, hasOwnCommits && !isCopy, environment.getNanos()));
         if (hasOwnCommits && (previous == null || !previous.member().equals(member))) {
             LOGGER.warn("Not adopting the catalog of {}, which has diverged through a recovery or a copy", member.id());
         }

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,9 +125,25 @@ public final class CatalogClient {
         List<String> absentIds = node.listVoterIds().stream()
                 .filter(id -> !node.isResponsive(id) && !divergedIds.contains(id))
                 .toList();
-        String divergence = describeDivergence(divergedIds, node.getSelf().id());
+        List<String> laterIds = node.getBranches().listLaterIds();
+        String divergence = laterIds.isEmpty()
+                ? describeDivergence(divergedIds, node.getSelf().id())
+                : describeLaterCatalog(laterIds);
         return Optional.of(
                 absentIds.isEmpty() ? divergence : "the voters " + absentIds + " do not respond, and " + divergence);
+    }
+
+    private String describeLaterCatalog(List<String> laterIds) {
+        List<String> earlierIds = Stream.concat(
+                        node.listVoterIds().stream(), Stream.of(node.getSelf().id()))
+                .filter(id -> !node.getBranches().listDivergedIds().contains(id))
+                .distinct()
+                .toList();
+        return "the catalog of " + Iterables.limit(laterIds, 10) + DIVERGENCE_PHRASE
+                + node.getSelf().id()
+                + ": it is newer, and has all changes of the older one. Keep it, unless you know it to be from a copy of the cluster."
+                + " To continue with it, stop the nodes with old disks, such as " + earlierIds
+                + ", delete their tables/catalog files, and start them";
     }
 
     public static String describeDivergence(Collection<String> nodeIds, String otherNodeId) {

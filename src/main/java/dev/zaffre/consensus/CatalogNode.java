@@ -49,6 +49,7 @@ public final class CatalogNode {
     private final Environment environment;
     private final @Nullable LegacyVersion legacyVersion;
     private final boolean hasStartedEmpty;
+    private final DiskOrigin diskOrigin;
     private final PeerDirectory peers;
     private final BranchTracker branches;
 
@@ -81,7 +82,12 @@ public final class CatalogNode {
 
     /** A node has at most one of {@code stored} and {@code legacyVersion}. */
     CatalogNode(
-            Member self, Environment environment, @Nullable StoredGroup stored, @Nullable LegacyVersion legacyVersion) {
+            Member self,
+            Environment environment,
+            @Nullable StoredGroup stored,
+            @Nullable LegacyVersion legacyVersion,
+            DiskOrigin diskOrigin) {
+        this.diskOrigin = diskOrigin;
         this.self = self;
         this.environment = environment;
         this.legacyVersion = legacyVersion;
@@ -144,20 +150,7 @@ public final class CatalogNode {
     }
 
     public void registerMetrics(Metrics metrics) {
-        metrics.registerGauge(
-                "zaffre_catalog_leader", "1 on the leader of the catalog's voters.", () -> isLeader ? 1 : 0);
-        if (self.isCoordinator()) {
-            metrics.registerGauge(
-                    "zaffre_catalog_voters",
-                    "Voters of the catalog.",
-                    () -> listVoterIds().size());
-            metrics.registerGauge(
-                    "zaffre_catalog_responsive_voters",
-                    "Voters that respond to this coordinator, and whose disks are neither full nor failed.",
-                    () -> listVoterIds().stream()
-                            .filter(id -> isResponsive(id) && !isUnwritable(id))
-                            .count());
-        }
+        CatalogMetrics.registerGauges(metrics, this, () -> isLeader);
     }
 
     void start() {
@@ -271,7 +264,7 @@ public final class CatalogNode {
     void receiveMessage(Envelope envelope) {
         Member sender = envelope.sender();
         if (envelope.body() instanceof GroupRefusal refusal) {
-            branches.recordDivergedNode(sender, null, refusal.hasOwnCommits());
+            branches.recordDivergedNode(sender, null, refusal.hasOwnCommits(), /* hasAllCommits= */ false);
             return;
         }
         if (envelope.body() instanceof GroupUpdate update && !isFromOwnGroup(envelope)) {
@@ -302,7 +295,9 @@ public final class CatalogNode {
         sendMessage(
                 recipient.id(),
                 new GroupUpdate(
-                        branch.group().requiresEntries(recipient) ? branch : branch.withoutEntries(), requestsReply));
+                        branch.group().requiresEntries(recipient) ? branch : branch.withoutEntries(),
+                        requestsReply,
+                        diskOrigin == DiskOrigin.ORIGINAL));
     }
 
     private boolean isFromOwnGroup(Envelope envelope) {
@@ -342,14 +337,22 @@ public final class CatalogNode {
                 && !own.isProven()
                 && !own.continues(other)
                 && (other.continues(own) || other.isProven());
+        // The later branch is no stray copy if this disk is the copy, and a voter of its group has continued on its
+        // own.
+        boolean isOldCopy = diskOrigin == DiskOrigin.COPIED
+                && !own.isProven()
+                && update.hasOriginalDisk()
+                && listVoterIds().contains(sender.id())
+                && other.includes(own);
         if ((isRecovered
+                        || isOldCopy
                         || hasNoClaim
                         || (other.continues(own) && next.voters().contains(self))
                         || own.yieldsTo(other, branches.listHolderIds(sender, other)))
                 && isAdoptable) {
             adoptBranch(other, recipients);
         } else if (!own.includes(other) || !own.isProven()) {
-            branches.recordDivergedNode(sender, other, own.lacksCommitsOf(other));
+            branches.recordDivergedNode(sender, other, own.lacksCommitsOf(other), other.includes(own));
         }
     }
 
@@ -362,7 +365,7 @@ public final class CatalogNode {
         if (isAdoptable && legacyVersion.yieldsTo(other, branches.listHolderIds(sender, other))) {
             return false;
         }
-        branches.recordDivergedNode(sender, other, true);
+        branches.recordDivergedNode(sender, other, /* hasOwnCommits= */ true, /* hasAllCommits= */ false);
         sendMessage(sender.id(), new GroupRefusal(legacyVersion.hasCommitsAfter(next)));
         return true;
     }

@@ -30,6 +30,13 @@ public final class CatalogService implements AutoCloseable {
         @Nullable
         StoredGroup readGroup();
 
+        /** Returns the last committed version on a disk of which {@link #readGroup} has found the log to be lost. A recovery may need it. */
+        @Nullable
+        CatalogVersion findSalvagedVersion();
+
+        /** Call it before the first write. */
+        DiskOrigin readDiskOrigin();
+
         /** Describes a catalog in an earlier format, which the first group will replace. */
         @Nullable
         LegacyVersion readLegacyVersion();
@@ -62,7 +69,11 @@ public final class CatalogService implements AutoCloseable {
                 isCoordinator,
                 options.configuration().get(NodeSettings.RACK));
         Environment environment = new NodeEnvironment();
-        node = new CatalogNode(self, environment, file.readGroup(), file.readLegacyVersion());
+        node = new CatalogNode(self, environment, file.readGroup(), file.readLegacyVersion(), file.readDiskOrigin());
+        CatalogVersion salvaged = file.findSalvagedVersion();
+        if (salvaged != null) {
+            node.recordCommittedState(node.getCommittedState().withVersion(salvaged));
+        }
         network.registerReceiver(node);
         if (isCoordinator) {
             pauses.start();

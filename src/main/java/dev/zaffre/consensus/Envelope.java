@@ -1,5 +1,6 @@
 package dev.zaffre.consensus;
 
+import dev.zaffre.transport.codec.Ignorable;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +32,12 @@ record Envelope(
         }
     }
 
-    /** The sender's {@code branch}. With {@code requestsReply}, a recipient that does not adopt it returns its own. */
-    record GroupUpdate(Branch branch, boolean requestsReply) implements Body {}
+    /** The sender's {@code branch}. With {@code requestsReply}, a recipient that does not adopt it returns its own.
+     *
+     * @param hasOriginalDisk see {@link DiskOrigin#ORIGINAL}
+     */
+    record GroupUpdate(
+            Branch branch, boolean requestsReply, @Ignorable boolean hasOriginalDisk) implements Body {}
 
     /** The sender keeps its catalog of an earlier stored format. With {@code hasOwnCommits}, that is later than the migrated one. */
     record GroupRefusal(boolean hasOwnCommits) implements Body {}

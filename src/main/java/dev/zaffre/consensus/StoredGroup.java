@@ -15,6 +15,14 @@ public record StoredGroup(VoterGroup group, @Nullable VoterLog log) {
         return getLogOrEmpty().computeLastState(group).version();
     }
 
+    /** Returns the version in the log's snapshot, which is committed. */
+    public CatalogVersion computeSnapshotVersion() {
+        return VoterLog.EMPTY
+                .withSnapshotOf(getLogOrEmpty())
+                .computeLastState(group)
+                .version();
+    }
+
     private VoterLog getLogOrEmpty() {
         return log != null ? log : VoterLog.EMPTY;
     }

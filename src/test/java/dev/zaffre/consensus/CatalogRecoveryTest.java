@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recoveries and diverged histories in simulated time. {@link AppendHistory} checks every read throughout. */
 @ParameterizedClass
@@ -262,6 +263,51 @@ class CatalogRecoveryTest {
     }
 
     @Test
+    void aMajorityOfCopiedOldDisksCatchesUpWithAnOriginalOne() {
+        restoreOldDisksAfterARestart(DiskOrigin.COPIED, DiskOrigin.ORIGINAL);
+
+        assertServes(first);
+    }
+
+    @Test
+    void theAdviceForOldDisksKeepsTheNewerCatalog() {
+        restoreOldDisksAfterARestart(DiskOrigin.ORIGINAL, DiskOrigin.ORIGINAL);
+
+        assertThat(first.getClient().describeVoters())
+                .contains(
+                        "[worker-2] has diverged",
+                        "it is newer",
+                        "old disks, such as [coordinator-0, coordinator-1, worker-0, worker-1]");
+        cluster.listMachines().subList(0, 4).forEach(machine -> machine.restart(null));
+        assertAppends(first);
+    }
+
+    @Test
+    void copiedDisksDoNotJoinAnotherCopy() {
+        restoreOldDisksAfterARestart(DiskOrigin.COPIED, DiskOrigin.COPIED);
+
+        assertRefusesStatements(first, "[worker-2]");
+    }
+
+    @Test
+    @ExpectedToFail(
+            "Restored file systems are the same disks as those of a cluster that meets one node of a changed copy")
+    void aMajorityOfRestoredFileSystemsCatchesUp() {
+        restoreOldDisksAfterARestart(DiskOrigin.ORIGINAL, DiskOrigin.ORIGINAL);
+
+        assertServes(first);
+    }
+
+    @Test
+    @ExpectedToFail("These are the disks and the processes of a restored backup of the whole cluster, which must serve")
+    void anEarlierGroupServesNoOldRowsWhileEveryLaterNodeIsStopped() {
+        restoreEarlierGroup();
+        cluster.runFor(TIMEOUT);
+
+        assertThat(first.readVersion()).isEmpty();
+    }
+
+    @Test
     void disksThatMissedAChangeOfTheVotersDoNotJoinACopy() {
         SimulatedCluster copy = startCopy();
         assertAppends(first);
@@ -448,6 +494,21 @@ class CatalogRecoveryTest {
         CompletableFuture<Boolean> recovery = coordinator.getClient().recoverCluster(abandonedIds);
         assertThat(history.runUntil(TIMEOUT, recovery::isDone)).isTrue();
         return recovery;
+    }
+
+    /** Restarts all nodes, commits, and restarts them again. All but the last worker then have their earlier disks. */
+    private void restoreOldDisksAfterARestart(DiskOrigin oldOrigin, DiskOrigin currentOrigin) {
+        SimulatedCluster backup = new SimulatedCluster(cluster);
+        cluster.restartMachines();
+        assertAppends(first);
+        history.runFor(Duration.ofSeconds(2));
+        for (Machine machine : cluster.listMachines().subList(0, 4)) {
+            machine.disk = backup.getMachine(machine.id).disk;
+            machine.diskOrigin = oldOrigin;
+        }
+        workers.getLast().diskOrigin = currentOrigin;
+        cluster.restartMachines();
+        history.runFor(TIMEOUT);
     }
 
     private void assertAppends(Machine coordinator) {

@@ -161,6 +161,7 @@ final class SimulatedCluster {
         final String id;
         final String rack;
         StoredGroup disk;
+        DiskOrigin diskOrigin = DiskOrigin.UNKNOWN;
         boolean isDiskFull;
         Duration writeDuration = Duration.ZERO;
         boolean isDrained;
@@ -268,7 +269,8 @@ final class SimulatedCluster {
                             machine.rack),
                     this,
                     machine.disk,
-                    null);
+                    null,
+                    machine.diskOrigin);
             client = new CatalogClient(
                     node,
                     this,

@@ -372,6 +372,13 @@ public final class StorageCluster implements AutoCloseable {
         }
     }
 
+    public GroupId readGroupId(String nodeId) {
+        return new CatalogFile(new StorageDirectory(root.resolve(nodeId)))
+                .readGroup()
+                .group()
+                .id();
+    }
+
     /** Renames the directory, because a traversal would race with the temporary files of a stopped node's interrupted threads. */
     public void eraseDisk(String nodeId) throws IOException {
         Files.move(

@@ -30,6 +30,11 @@ public final class SyncScheduler {
     private static final Logger LOGGER = LoggerFactory.getLogger(SyncScheduler.class);
     private static final Duration ROUND_INTERVAL = Duration.ofMillis(250);
 
+    /** A round visits every table, so the next one starts after at least this many times its duration. */
+    private static final int IDLE_FACTOR = 20;
+
+    private static final Duration MAX_ROUND_INTERVAL = Duration.ofSeconds(3);
+
     /** Runs a step with a synchronizer, in a change of its own that maintains the views. */
     public interface ChangeRunner {
         void runChange(Step step) throws IOException;
@@ -57,13 +62,17 @@ public final class SyncScheduler {
     /** Blocks until its thread is interrupted. */
     public void runRounds(BooleanSupplier isMaintenanceCoordinator) {
         Map<String, Run> runsByTableName = new HashMap<>();
+        long roundNanos = 0;
         while (!Thread.currentThread().isInterrupted()) {
-            LockSupport.parkNanos(ROUND_INTERVAL.toNanos());
+            LockSupport.parkNanos(
+                    Math.clamp(IDLE_FACTOR * roundNanos, ROUND_INTERVAL.toNanos(), MAX_ROUND_INTERVAL.toNanos()));
             if (!isMaintenanceCoordinator.getAsBoolean()) {
                 continue;
             }
+            long startNanos = System.nanoTime();
             Map<String, SyncState> states =
                     Maps.filterValues(readStates(), state -> state.schedule().intervalMillis() > 0);
+            roundNanos = System.nanoTime() - startNanos;
             runsByTableName
                     .entrySet()
                     .removeIf(run -> run.getValue().end().isDone() && !states.containsKey(run.getKey()));

@@ -1,5 +1,6 @@
 package dev.zaffre.table.placement;
 
+import com.google.common.base.Stopwatch;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
@@ -23,7 +24,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,6 +56,9 @@ public final class Reconciler {
     private static final int COPY_RETRY_COUNT = 4;
     private static final Duration COPY_RETRY_DELAY = Duration.ofMillis(500);
 
+    /** A round may take hours, during which other files may be left with one copy. */
+    private static final Duration QUEUE_REFRESH_INTERVAL = Duration.ofSeconds(30);
+
     /** A worker with a failed disk is usually refused, and each attempt to join lists all of its files. */
     private static final Executor DELAYED_JOINS = CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS);
 
@@ -73,6 +76,7 @@ public final class Reconciler {
     private final Scrubber scrubber;
     private final DiskMonitor disk;
     private final Reporter reporter;
+    private final SourceFailures sourceFailures = new SourceFailures(System::nanoTime);
     private final Semaphore roundRequests = new Semaphore(0);
     private final CompletableFuture<Boolean> verified = new CompletableFuture<>();
     private final CompletableFuture<Boolean> sourceWaitExpired = new CompletableFuture<>();
@@ -284,7 +288,7 @@ public final class Reconciler {
             runStep(() -> deleteGarbage(applicable, responses.size()));
         }
         boolean hasAllBlobs = pullMissingBlobs(responses);
-        boolean isComplete = copyMissingFiles(applicable) && hasAllBlobs;
+        boolean isComplete = copyMissingFiles(responses) && hasAllBlobs;
         if (wasVerified
                 && !caughtUp.isDone()
                 && groupResponses.values().stream().anyMatch(response -> response != null && response.isReady())) {
@@ -308,19 +312,25 @@ public final class Reconciler {
         }
     }
 
-    /** Returns whether no file is missing any more. */
-    private boolean copyMissingFiles(List<Instructions> instructions) {
-        Map<Long, FileCopy> copies = new LinkedHashMap<>();
-        instructions.stream()
-                .flatMap(instruction -> instruction.missingFiles().stream())
-                .forEach(copy -> copies.merge(
-                        copy.fileId(), copy, (first, _) -> first.sources().isEmpty() ? copy : first));
+    /** Returns whether no file is missing any more. A source that does not respond is left to the next round. */
+    private boolean copyMissingFiles(Map<Connection, @Nullable Instructions> responses) {
+        long startNanos = System.nanoTime();
+        RepairQueue queue = new RepairQueue();
+        queue.addMissingFiles(responses.values());
+        Stopwatch queueAge = Stopwatch.createStarted();
+        boolean isComplete = true;
         int copiedCount = 0;
-        for (FileCopy copy : copies.values()) {
+        for (FileCopy next = queue.pollCopy(); next != null; next = queue.pollCopy()) {
+            FileCopy copy = new FileCopy(next.fileId(), sourceFailures.excludeFailedSince(next.sources(), startNanos));
             Optional<IOException> failure = tryCopyFile(copy, caughtUp.isDone() ? repairRate : UNLIMITED_RATE);
+            isComplete &= failure.isEmpty();
             // Each response lists every missing file, so reports become rarer as the copying proceeds.
             if (failure.isEmpty() && Integer.bitCount(++copiedCount) == 1) {
                 reporter.reportToAll();
+            }
+            if (queueAge.elapsed().compareTo(QUEUE_REFRESH_INTERVAL) > 0) {
+                queue.addMissingFiles(reporter.reportToAll().values());
+                queueAge.reset().start();
             }
             if (failure.isPresent() && !copy.sources().isEmpty()) {
                 LOGGER.warn("Cannot restore a file: {}", failure.get().getMessage());
@@ -329,7 +339,7 @@ public final class Reconciler {
         if (copiedCount > 0) {
             reporter.reportToAll();
         }
-        return copiedCount == copies.size();
+        return isComplete;
     }
 
     /** No later round repeats a copy of a table change, and one slow source among many must not fail the change. */
@@ -350,11 +360,15 @@ public final class Reconciler {
             return Optional.empty();
         }
         List<String> failures = new ArrayList<>();
-        for (NodeAddress source : copy.sources()) {
+        for (NodeAddress source : sourceFailures.sortSources(copy.sources())) {
             try {
                 files.download(copy.fileId(), transport.connect(source), bytesPerSecond);
+                sourceFailures.recordSuccess(source);
                 return Optional.empty();
             } catch (IOException e) {
+                if (FileTransfer.isSourceFailure(e)) {
+                    sourceFailures.recordFailure(source);
+                }
                 disk.recordCopyFailure();
                 failures.add(source + ": " + Objects.toString(e.getMessage(), e.toString()));
             }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -224,6 +225,15 @@ final class ReplicaIndex {
                 .longStream()
                 .mapToObj(this::getFile)
                 .anyMatch(file -> file.isCurrent() && !isComplete(file));
+    }
+
+    /** Returns the workers that lack a file of which another worker has an unassigned copy. */
+    synchronized Set<String> listSubstitutedWorkerIds() {
+        return workers.values().stream()
+                .flatMapToLong(worker -> worker.extraIds.longStream())
+                .boxed()
+                .flatMap(id -> listLackingIds(getFile(id)).stream())
+                .collect(Collectors.toSet());
     }
 
     synchronized long[] listHeldFileIds(String workerId) {

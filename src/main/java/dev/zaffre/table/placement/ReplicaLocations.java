@@ -1,5 +1,6 @@
 package dev.zaffre.table.placement;
 
+import com.google.common.base.Suppliers;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.MoreExecutors;
@@ -24,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -46,6 +48,9 @@ public final class ReplicaLocations implements TablePins.Listener {
     }
 
     private static final long DISK_BLOCK_BYTES = 4096;
+
+    /** Running workers have reported to a new coordinator by then. */
+    private static final Duration RECONNECTION_TIME = Duration.ofSeconds(10);
 
     private final long startNanos = System.nanoTime();
     private final ReplicaIndex replicas = new ReplicaIndex();
@@ -258,12 +263,24 @@ public final class ReplicaLocations implements TablePins.Listener {
         return blobs;
     }
 
-    /** Returns whether the worker has been absent for longer than {@code delay}, or has a last copy on a failed disk. */
-    boolean isLost(String workerId, Duration delay) {
-        Worker worker = workers.get(workerId);
-        return worker != null
-                ? worker.report().hasDiskFailed()
-                : System.nanoTime() - removalNanosByWorkerId.getOrDefault(workerId, startNanos) > delay.toNanos();
+    /**
+     * Returns a test of whether a worker has been absent for longer than {@code delay}, or has a last copy on a failed disk. If this
+     * process has never seen a worker that already has substitutes, the delay has passed before its start.
+     */
+    Predicate<String> createLossTest(Duration delay) {
+        Supplier<Set<String>> substitutedIds = Suppliers.memoize(replicas::listSubstitutedWorkerIds);
+        return workerId -> {
+            Worker worker = workers.get(workerId);
+            if (worker != null) {
+                return worker.report().hasDiskFailed();
+            }
+            Long removalNanos = removalNanosByWorkerId.get(workerId);
+            long absenceNanos = System.nanoTime() - Objects.requireNonNullElse(removalNanos, startNanos);
+            return absenceNanos > delay.toNanos()
+                    || (removalNanos == null
+                            && absenceNanos > RECONNECTION_TIME.toNanos()
+                            && substitutedIds.get().contains(workerId));
+        };
     }
 
     private boolean includesLastCopy(String workerId, long[] fileIds) {

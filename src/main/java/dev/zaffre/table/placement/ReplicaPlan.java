@@ -38,7 +38,7 @@ final class ReplicaPlan {
         Stream.concat(
                         replicas.listWorkersWithMissingFiles().stream(),
                         workers.stream().map(ReplicaLocations.Worker::id))
-                .filter(workerId -> holdings.isLost(workerId, restoreDelay))
+                .filter(holdings.createLossTest(restoreDelay))
                 .forEach(lostIds::add);
         replicas.listUnderAssignedFiles().forEach(this::addSubstitutes);
         lostIds.forEach(workerId -> replicas.listAssignedFiles(workerId).forEach(this::addSubstitutes));

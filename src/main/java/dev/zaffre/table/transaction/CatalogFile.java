@@ -9,6 +9,8 @@ import com.google.common.hash.Hashing;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.consensus.CatalogService;
+import dev.zaffre.consensus.CatalogVersion;
+import dev.zaffre.consensus.DiskOrigin;
 import dev.zaffre.consensus.GroupId;
 import dev.zaffre.consensus.LegacyVersion;
 import dev.zaffre.consensus.StoredGroup;
@@ -52,6 +54,12 @@ public final class CatalogFile implements CatalogService.GroupFile {
 
     /** What this process has last written to the first file. */
     private @Nullable Snapshot lastSnapshot;
+
+    /** A copied disk counts as the original once the node has entered another group than this. */
+    private @Nullable GroupId markedGroupId;
+
+    /** The committed version in the snapshot of a log whose later entries are lost. */
+    private @Nullable CatalogVersion salvagedVersion;
 
     /** Whether the first file may have a log and the {@link #LOG_REQUIRED_TAG}. */
     private boolean requiresLog;
@@ -109,6 +117,8 @@ public final class CatalogFile implements CatalogService.GroupFile {
         }
         recordChecksum(StorageDirectory.CATALOG_NAME, requireNonNull(bytes));
         StoredGroup stored = snapshot.stored();
+        markedGroupId =
+                readDiskOrigin() == DiskOrigin.UNKNOWN ? null : stored.group().id();
         requiresLog = stored.log() != null && snapshot.snapshotId() >>> RANDOM_ID_BIT_COUNT == LOG_REQUIRED_TAG;
         if (stored.log() == null || (!requiresLog && !hasFile(StorageDirectory.CATALOG_LOG_NAME))) {
             return stored;
@@ -119,6 +129,7 @@ public final class CatalogFile implements CatalogService.GroupFile {
             LOGGER.warn(
                     "{} is missing or damaged, so this node needs the log of the other voters",
                     directory.resolve(StorageDirectory.CATALOG_LOG_NAME));
+            salvagedVersion = stored.computeSnapshotVersion();
             return new StoredGroup(stored.group(), null);
         }
         Optional.ofNullable(directory.readBytes(StorageDirectory.CATALOG_LOG_NAME))
@@ -126,6 +137,16 @@ public final class CatalogFile implements CatalogService.GroupFile {
         return log.snapshotId() == snapshot.snapshotId()
                 ? new StoredGroup(stored.group(), log.log().withSnapshotOf(stored.log()))
                 : stored;
+    }
+
+    @Override
+    public @Nullable CatalogVersion findSalvagedVersion() {
+        return salvagedVersion;
+    }
+
+    @Override
+    public DiskOrigin readDiskOrigin() {
+        return new OriginMarker(directory).readOrigin();
     }
 
     public @Nullable LegacyCatalog readLegacyCatalog() {
@@ -198,6 +219,10 @@ public final class CatalogFile implements CatalogService.GroupFile {
             Files.deleteIfExists(directory.resolve(StorageDirectory.CATALOG_LOG_NAME));
         } else {
             writeSnapshot(snapshot, new Log(snapshot.snapshotId(), stored.log().removeSnapshot()), hasDamage);
+            if (!id.equals(markedGroupId)) {
+                new OriginMarker(directory).markAsOriginal();
+                markedGroupId = id;
+            }
         }
         lastSnapshot = snapshot;
     }

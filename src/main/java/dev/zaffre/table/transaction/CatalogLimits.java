@@ -17,7 +17,7 @@ import dev.zaffre.table.migration.ClusterUpgrade;
  * @param maxTemporaryBytes for the temporary objects of all users together
  */
 record CatalogLimits(long maxBytes, long maxTemporaryBytes, long maxTemporaryBytesPerUser) {
-    static final CatalogLimits DEFAULT = new CatalogLimits(768L << 20, 256L << 20, 64L << 20);
+    static final CatalogLimits DEFAULT = new CatalogLimits(1L << 30, 256L << 20, 64L << 20);
 
     private static final int MAX_ENTRY_LENGTH = 16 << 20;
 

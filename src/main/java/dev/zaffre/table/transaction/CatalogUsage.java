@@ -29,13 +29,14 @@ public record CatalogUsage(
     /** Each voter has several copies of the log's text. So the limit of {@code byteCount} also bounds their heap, and their messages. */
     private static final int BYTES_PER_ROOT_CHARACTER = 16;
 
+    private static final int BYTES_PER_TABLE = 3 << 10;
     private static final int BYTES_PER_COLUMN = 112;
 
     /** These are written as a side effect of other changes, which no limit may refuse for it. */
     private static final Set<EntryKind<?>> FREE_KINDS =
             Set.of(EntryKind.WORKER, EntryKind.IMPORT, EntryKind.NON_VOTER, EntryKind.CLUSTER, EntryKind.REVISION);
 
-    /** Returns the usage of those of the entries {@code keys} that {@code state} has, and of the columns of {@code tables}. */
+    /** Returns the usage of those of the entries {@code keys} that {@code state} has, and of the schemas of {@code tables}. */
     public static CatalogUsage measureUsage(
             CatalogState state, Collection<String> keys, Collection<TableVersion> tables) {
         Counter counter = new Counter(state);
@@ -43,10 +44,11 @@ public record CatalogUsage(
         for (TableVersion table : tables) {
             counter.addBytes(
                     RelationName.parseKey(table.getManifest().schema().name()).schemaName(),
-                    table.getManifest().schema().columns().stream()
-                            .mapToLong(
-                                    column -> BYTES_PER_COLUMN + column.name().length())
-                            .sum());
+                    BYTES_PER_TABLE
+                            + table.getManifest().schema().columns().stream()
+                                    .mapToLong(column ->
+                                            BYTES_PER_COLUMN + column.name().length())
+                                    .sum());
         }
         return new CatalogUsage(
                 counter.byteCount,

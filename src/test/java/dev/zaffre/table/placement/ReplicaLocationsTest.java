@@ -25,7 +25,8 @@ class ReplicaLocationsTest {
                 Transport other = TestNodes.startTransport("worker-1")) {
             reportFile(replicaLocations, failed, true);
             assertThat(replicaLocations.getHolders(FILE_ID)).containsExactly("worker-0");
-            assertThat(replicaLocations.isLost("worker-0", Duration.ofHours(1))).isTrue();
+            assertThat(replicaLocations.createLossTest(Duration.ofHours(1)).test("worker-0"))
+                    .isTrue();
 
             reportFile(replicaLocations, other, false);
 

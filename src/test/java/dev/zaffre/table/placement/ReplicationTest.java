@@ -336,8 +336,8 @@ class ReplicationTest {
         cluster.startWorker("worker-1");
         assertFails(coordinator::pinTables, ErrorCode.BUSY, "worker-2] do not respond");
         waitUntil(
-                "the coordinator has met the later catalog of worker-1",
-                () -> catchThrowable(coordinator::pinTables).getMessage().contains("has diverged"));
+                "the coordinator has adopted the later catalog of worker-1",
+                () -> cluster.readGroupId(WRITER).equals(cluster.readGroupId("worker-1")));
         assertFails(coordinator::pinTables, ErrorCode.BUSY, "[worker-2] do not respond");
         cluster.startWorker("worker-2");
         StorageCluster.waitForLease(coordinator);
