@@ -154,15 +154,15 @@ class DirectoryImportTest {
     }
 
     @Test
-    void aSourceWithAnUndecodableManifestKeepsTheStoredVersion() {
+    void aSourceWithAVeryLongColumnNameIsImported() {
         writeSource("data/t", 2);
         cluster.importTables(1, 1);
         DuckDb.writeParquet(root.resolve("data/t/wide.parquet"), "SELECT 3 AS id, 1 AS " + "c".repeat(60_000));
 
-        assertThat(cluster.importTables(1, 1)).singleElement().asString().contains("keeps its stored version");
+        assertThat(cluster.importTables(1, 1)).isEmpty();
 
         cluster.startNodes(1);
-        assertHasStoredRow("t");
+        assertThat(cluster.readTable("t")).hasSize(2);
     }
 
     @Test
