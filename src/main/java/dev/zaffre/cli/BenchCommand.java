@@ -79,9 +79,9 @@ final class BenchCommand {
         }
 
         MixOptions parseOptions(
-                Mix mix, double dashboardRate, Duration analystPeriod, Duration analystRampUp, int a1Multiplier) {
+                Mix mix, double dashboardRate, Duration analystPeriod, Duration analystRampUp, Map<QueryKind, Double> multipliers) {
             Arguments.requirePositive("--duration", duration.toMillis());
-            Arguments.requireRange("--client-scale", clientScale, 0, 50);
+            Arguments.requireRange("--client-scale", clientScale, 0, 10);
             Arguments.requireRange("--check-interval", checkInterval, 0, Integer.MAX_VALUE);
             return new MixOptions(
                     mix,
@@ -92,7 +92,7 @@ final class BenchCommand {
                     clientScale,
                     analystPeriod,
                     analystRampUp,
-                    a1Multiplier,
+                    multipliers,
                     settings,
                     target.timeout,
                     checkInterval);
@@ -121,7 +121,13 @@ final class BenchCommand {
                 names = "--a1-multiplier",
                 paramLabel = "N",
                 description = "Submit N times as many A1 queries, for a dataset with 1/N of their 90 days.")
-        int a1Multiplier = 1;
+        double a1Multiplier = 1;
+
+        @Option(
+                names = "--a2-multiplier",
+                paramLabel = "N",
+                description = "Submit N times as many A2 queries, for a dataset with 1/N of their 30 days.")
+        double a2Multiplier = 1;
 
         @Mixin
         ChangeTarget changeTarget;
@@ -129,13 +135,14 @@ final class BenchCommand {
         MixOptions parseSteadyOptions() {
             Arguments.requireRange("--dashboard-rate", dashboardRate, 0, 20_000);
             Arguments.requireRange("--a1-multiplier", a1Multiplier, 1, 90);
+            Arguments.requireRange("--a2-multiplier", a2Multiplier, 1, 30);
             Arguments.requirePositive("--analyst-period", analystPeriod.toMillis());
             return parseOptions(
                     Mix.STEADY,
                     dashboardRate,
                     analystPeriod,
                     requireNonNullElse(analystRampUp, analystPeriod),
-                    a1Multiplier);
+                    Map.of(QueryKind.A1, a1Multiplier, QueryKind.A2, a2Multiplier));
         }
     }
 
@@ -143,7 +150,7 @@ final class BenchCommand {
     static final class Saturation extends MixCommand {
         @Override
         public Integer call() throws IOException, InterruptedException {
-            return runMix(parseOptions(Mix.SATURATION, 0, Duration.ZERO, Duration.ZERO, 1));
+            return runMix(parseOptions(Mix.SATURATION, 0, Duration.ZERO, Duration.ZERO, Map.of()));
         }
     }
 

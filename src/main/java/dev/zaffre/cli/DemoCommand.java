@@ -111,7 +111,7 @@ final class DemoCommand implements Callable<Integer> {
                 scale,
                 ANALYST_PERIOD,
                 ANALYST_PERIOD,
-                1,
+                Map.of(),
                 Map.of(),
                 Duration.ofMinutes(2),
                 100));

@@ -211,7 +211,7 @@ class BenchmarkTest {
                 0.01,
                 Duration.ofSeconds(1),
                 Duration.ofSeconds(1),
-                1,
+                Map.of(),
                 Map.of(),
                 TIMEOUT,
                 0));
@@ -232,7 +232,7 @@ class BenchmarkTest {
         Duration period = Duration.ofMillis(500);
 
         Report report = benchmark.runMix(
-                new MixOptions(Mix.SATURATION, period, period, 1, 4, 0.001, period, period, 1, Map.of(), period, 0));
+                new MixOptions(Mix.SATURATION, period, period, 1, 4, 0.001, period, period, Map.of(), Map.of(), period, 0));
 
         ClassReport analysts = report.classes().getFirst();
         assertThat(analysts.name()).isEqualTo("analyst");

@@ -6,22 +6,34 @@ import dev.zaffre.bench.workload.QueryKind;
 import dev.zaffre.bench.workload.WorkloadQuery;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.BlockingTasks;
+import dev.zaffre.common.SpanEvent;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
- * Runs the clients of a mix, each on its own thread. The run's clock starts at construction.
+ * Runs the clients of a mix. Each closed-loop client has a thread, and so has each open-loop query up to a limit, beyond which
+ * it is recorded as unsent. The run's clock starts at construction.
  *
  * @param <R> what a client observed of one query
  */
 public final class MixRunner<R> {
     public static final String DASHBOARD = "dashboard";
+
+    /** With this many open, dashboards have a latency of over a second at any rate up to 2,000 a second. */
+    static final int MAX_OPEN_DASHBOARD_COUNT = 2000;
+
+    /** The threads for the analysts' additional queries, and those that close queries, each have this limit. */
+    private static final int MAX_BACKGROUND_THREAD_COUNT = 1000;
+
     private static final String ANALYST = "analyst";
     private static final String SLOW_EXPORT = "slow export";
     private static final String FAST_EXPORT = "fast export";
@@ -46,7 +58,12 @@ public final class MixRunner<R> {
     /** One party for each running thread, and one for the caller of {@link #awaitClients}. */
     private final Phaser threads = new Phaser(1);
 
+    private final Semaphore dashboardPermits;
+    private final Semaphore additionalQueryPermits = new Semaphore(MAX_BACKGROUND_THREAD_COUNT);
+    private final Semaphore closingPermits = new Semaphore(MAX_BACKGROUND_THREAD_COUNT);
     private final Map<String, Long> submissionCounts = new ConcurrentHashMap<>();
+
+    private record DashboardService(Duration phase, RandomGenerator random) {}
 
     private interface Task {
         void run() throws InterruptedException;
@@ -61,7 +78,9 @@ public final class MixRunner<R> {
             QueryGenerator generator,
             MixOptions options,
             ClientRun.Factory<R> runFactory,
-            Consumer<R> records) {
+            Consumer<R> records,
+            int maxOpenDashboardCount) {
+        dashboardPermits = new Semaphore(maxOpenDashboardCount);
         this.runFactory = runFactory;
         this.records = records;
         this.client = client;
@@ -75,7 +94,7 @@ public final class MixRunner<R> {
     /** Creates a runner that times each query. Any thread may call {@code records}. */
     public static MixRunner<QueryRecord> createTimed(
             ZaffreClient client, QueryGenerator generator, MixOptions options, Consumer<QueryRecord> records) {
-        return new MixRunner<>(client, generator, options, QueryRun::new, records);
+        return new MixRunner<>(client, generator, options, QueryRun::new, records, MAX_OPEN_DASHBOARD_COUNT);
     }
 
     public void startClients() {
@@ -102,6 +121,7 @@ public final class MixRunner<R> {
 
     public void awaitMeasurement() throws InterruptedException {
         end.sleepUntilPassed();
+        SpanEvent.recordSpan("measurement", "", measurementStart.nanos(), end.nanos());
     }
 
     /** Waits until every client has closed its last query. */
@@ -122,26 +142,46 @@ public final class MixRunner<R> {
         return !new Deadline(nanos).isBefore(measurementStart);
     }
 
+    /** One thread schedules all services. They have the same period, so the order of their phases never changes. */
     private void startDashboardServices() {
         int serviceCount = (int) Math.ceil(options.dashboardRate() * REFRESH_SECONDS / TILE_COUNT);
-        for (int service = 0; service < serviceCount; service++) {
-            Duration period = Duration.ofNanos((long) (1e9 * serviceCount * TILE_COUNT / options.dashboardRate()));
-            RandomGenerator random = clientSeeds.split();
-            startThread(() -> runDashboardService(period, random));
+        if (serviceCount == 0) {
+            return;
+        }
+        Duration period = Duration.ofNanos((long) (1e9 * serviceCount * TILE_COUNT / options.dashboardRate()));
+        List<DashboardService> services = Stream.generate(clientSeeds::split)
+                .limit(serviceCount)
+                .map(random -> new DashboardService(Duration.ofNanos(random.nextLong(period.toNanos())), random))
+                .sorted(Comparator.comparing(DashboardService::phase))
+                .toList();
+        startThread(() -> {
+            for (Deadline periodStart = start; periodStart.isBefore(end); periodStart = periodStart.plus(period)) {
+                for (DashboardService service : services) {
+                    refreshTiles(periodStart.plus(service.phase()), service.random());
+                }
+            }
+        });
+    }
+
+    private void refreshTiles(Deadline arrival, RandomGenerator random) throws InterruptedException {
+        if (!arrival.isBefore(end)) {
+            return;
+        }
+        arrival.sleepUntilPassed();
+        for (int tile = 0; tile < TILE_COUNT; tile++) {
+            ClientRun<R> run = createDashboardRun(arrival, random);
+            startOpenLoopQuery(dashboardPermits, run, () -> {
+                run.read(client);
+                records.accept(run.close());
+            });
         }
     }
 
-    private void runDashboardService(Duration period, RandomGenerator random) throws InterruptedException {
-        Deadline firstArrival = start.plus(Duration.ofNanos(random.nextLong(period.toNanos())));
-        for (Deadline arrival = firstArrival; arrival.isBefore(end); arrival = arrival.plus(period)) {
-            arrival.sleepUntilPassed();
-            for (int tile = 0; tile < TILE_COUNT; tile++) {
-                ClientRun<R> run = createDashboardRun(arrival, random);
-                startThread(() -> {
-                    run.read(client);
-                    records.accept(run.close());
-                });
-            }
+    /** An open loop cannot wait for a thread, because that would delay its later arrivals. */
+    private void startOpenLoopQuery(Semaphore permits, ClientRun<R> run, Task task) throws InterruptedException {
+        if (!tryStartThread(permits, task)) {
+            run.markUnsent();
+            records.accept(run.close());
         }
     }
 
@@ -192,15 +232,24 @@ public final class MixRunner<R> {
                 drawAnalystPlan(Duration.ofSeconds(1), cancelsAtOnce ? Ending.SUBMISSION : Ending.DEADLINE, random);
         Deadline closeTime =
                 (firstClose.hasPassed() ? Deadline.after(options.analystPeriod()) : firstClose).limitTo(end);
-        for (int copy = 1; query.kind() == QueryKind.A1 && copy < options.a1Multiplier(); copy++) {
-            WorkloadQuery extraQuery = generator.drawQuery(QueryKind.A1, random);
-            startThread(() -> runAnalystQuery(extraQuery, plan, closeTime));
+        for (int count = drawAdditionalQueryCount(query.kind(), random); count > 0; count--) {
+            ClientRun<R> run = createAnalystRun(generator.drawQuery(query.kind(), random), plan, closeTime);
+            startOpenLoopQuery(additionalQueryPermits, run, () -> runAnalystQuery(run, closeTime));
         }
-        runAnalystQuery(query, plan, closeTime);
+        runAnalystQuery(createAnalystRun(query, plan, closeTime), closeTime);
     }
 
-    private void runAnalystQuery(WorkloadQuery query, ReadPlan plan, Deadline closeTime) throws InterruptedException {
-        ClientRun<R> run = runFactory.createRun(createSubmission(ANALYST, query), plan, Deadline.now(), closeTime);
+    private int drawAdditionalQueryCount(QueryKind kind, RandomGenerator random) {
+        double meanCount = options.multipliers().getOrDefault(kind, 1.0) - 1;
+        double fraction = meanCount % 1;
+        return (int) meanCount + (fraction > 0 && random.nextDouble() < fraction ? 1 : 0);
+    }
+
+    private ClientRun<R> createAnalystRun(WorkloadQuery query, ReadPlan plan, Deadline closeTime) {
+        return runFactory.createRun(createSubmission(ANALYST, query), plan, Deadline.now(), closeTime);
+    }
+
+    private void runAnalystQuery(ClientRun<R> run, Deadline closeTime) throws InterruptedException {
         Outcome outcome = run.read(client);
         if (outcome == Outcome.COMPLETED) {
             closeTime.sleepUntilPassed();
@@ -225,7 +274,9 @@ public final class MixRunner<R> {
 
     /** Closes in the background, because waiting for the server's timings would slow a closed loop. */
     private void closeRun(ClientRun<R> run, Outcome outcome) throws InterruptedException {
-        startThread(() -> records.accept(run.close()));
+        if (!tryStartThread(closingPermits, () -> records.accept(run.close()))) {
+            records.accept(run.close());
+        }
         if (outcome == Outcome.REFUSED || outcome == Outcome.FAILED) {
             pause(RETRY_DELAY);
         }
@@ -248,6 +299,20 @@ public final class MixRunner<R> {
 
     private void pause(Duration duration) throws InterruptedException {
         Deadline.after(duration).limitTo(end).sleepUntilPassed();
+    }
+
+    private boolean tryStartThread(Semaphore permits, Task task) {
+        if (!permits.tryAcquire()) {
+            return false;
+        }
+        startThread(() -> {
+            try {
+                task.run();
+            } finally {
+                permits.release();
+            }
+        });
+        return true;
     }
 
     private void startThread(Task task) {

@@ -8,6 +8,8 @@ public enum Outcome {
     CLOSED,
     /** Every coordinator answered BUSY. */
     REFUSED,
+    /** The load generator had too many open queries to send it. */
+    UNSENT,
     /** An error, or a timeout. */
     FAILED,
     /** A page broke the paging contract. */

@@ -3,6 +3,7 @@ package dev.zaffre.bench.load;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.zaffre.bench.check.Answer;
 import dev.zaffre.bench.check.Digest;
+import dev.zaffre.bench.history.Request.Failure;
 import dev.zaffre.bench.load.ReadPlan.Ending;
 import dev.zaffre.bench.workload.WorkloadQuery;
 import dev.zaffre.client.Query;
@@ -62,12 +63,14 @@ final class QueryRun implements ClientRun<QueryRecord> {
             recordFailure(e);
         }
         endNanos = System.nanoTime();
-        if (query != null) {
-            SpanEvent.recordSpan(
-                    "client delay", query.getId(), arrival.nanos(), arrival.nanos() + (long) (submissionMillis * 1e6));
-            SpanEvent.recordSpan(submission.queryName(), query.getId(), arrival.nanos(), endNanos);
-        }
         return outcome;
+    }
+
+    @Override
+    public void markUnsent() {
+        outcome = Outcome.UNSENT;
+        errorMessage = Failure.UNSENT + ": " + Failure.UNSENT_QUERY.message();
+        endNanos = System.nanoTime();
     }
 
     /** Collects the server's timings and deletes the query. This is not part of any measured time. */
@@ -82,6 +85,7 @@ final class QueryRun implements ClientRun<QueryRecord> {
         } catch (IOException | RuntimeException e) {
             recordFailure(e);
         }
+        recordSpans();
         WorkloadQuery checkedQuery = submission.checkedQuery();
         return new QueryRecord(
                 submission.className(),
@@ -97,6 +101,16 @@ final class QueryRun implements ClientRun<QueryRecord> {
                 releaseMillis,
                 digest.rowCount(),
                 checkedQuery == null ? null : new Answer(checkedQuery, digest, !Double.isNaN(lastRowMillis)));
+    }
+
+    private void recordSpans() {
+        String id = query == null ? "" : query.getId();
+        long startNanos = arrival.nanos();
+        SpanEvent.recordSpan(submission.queryName(), id, startNanos, endNanos, outcome::name);
+        SpanEvent.recordSpan("client delay", id, startNanos, startNanos + (long) (submissionMillis * 1e6));
+        if (!Double.isNaN(firstPageMillis)) {
+            SpanEvent.recordSpan("first page", id, startNanos, startNanos + (long) (firstPageMillis * 1e6));
+        }
     }
 
     private void readPages(Query query) throws IOException, InterruptedException {

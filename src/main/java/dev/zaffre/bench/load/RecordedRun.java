@@ -78,6 +78,11 @@ final class RecordedRun implements ClientRun<QueryTrace> {
         return plan.ending() == Ending.SUBMISSION ? Outcome.CLOSED : readPages();
     }
 
+    @Override
+    public void markUnsent() {
+        sendRequest(Operation.SUBMIT, 0, 0, () -> Failure.UNSENT_QUERY);
+    }
+
     /** Like {@link #read}, for a result of one page whose values the caller needs. */
     void readValues(Consumer<List<List<String>>> rowConsumer) {
         if (submitQuery() instanceof Accepted) {

@@ -6,9 +6,10 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 
 /**
- * The figures of one client class. A refusal or a failure counts as an infinite time.
+ * The figures of one client class. A refused, unsent or failed query counts as an infinite time.
  *
  * @param closedEarly queries that their client closed before the last row, as planned
+ * @param unsentCount open-loop queries that arrived while the load generator had too many open
  * @param rowsPerSecond the rows that one client reads in a second, from arrival until it stops reading
  * @param releaseMs the time from SPOOLED until the workers released the query
  */
@@ -17,6 +18,7 @@ public record ClassReport(
         long completions,
         long closedEarly,
         long refusals,
+        long unsentCount,
         long failures,
         long rowCount,
         double rowsPerSecond,
@@ -35,6 +37,7 @@ public record ClassReport(
                 countOutcomes(records, Outcome.COMPLETED),
                 countOutcomes(records, Outcome.CLOSED),
                 countOutcomes(records, Outcome.REFUSED),
+                countOutcomes(records, Outcome.UNSENT),
                 countOutcomes(records, Outcome.FAILED) + countOutcomes(records, Outcome.WRONG),
                 rowCount,
                 rowCount * 1e9 / readNanos,
@@ -51,7 +54,7 @@ public record ClassReport(
     static Distribution summarizeTimes(List<QueryRecord> records, ToDoubleFunction<QueryRecord> time) {
         return Distribution.of(records.stream().mapToDouble(record -> switch (record.outcome()) {
             case COMPLETED, CLOSED -> time.applyAsDouble(record);
-            case REFUSED, FAILED, WRONG -> Double.POSITIVE_INFINITY;
+            case REFUSED, UNSENT, FAILED, WRONG -> Double.POSITIVE_INFINITY;
         }));
     }
 }

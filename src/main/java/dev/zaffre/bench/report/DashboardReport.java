@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
  * The dashboards' time to the last row, for each query of the workload and over time.
  *
  * @param windows one for each second of the run, with the queries that arrived in the following {@link #WINDOW_SECONDS}
- * @param admittedMs of all queries that were not refused
+ * @param admittedMs of all queries that were sent and not refused
  */
 public record DashboardReport(
         Map<String, Distribution> lastRowMsByQuery, List<Distribution> windows, Distribution admittedMs) {
@@ -37,7 +37,7 @@ public record DashboardReport(
                                 collectingAndThen(toList(), DashboardReport::summarize))),
                 summarizeWindows(records),
                 summarize(records.stream()
-                        .filter(record -> record.outcome() != Outcome.REFUSED)
+                        .filter(record -> record.outcome() != Outcome.REFUSED && record.outcome() != Outcome.UNSENT)
                         .toList()));
     }
 

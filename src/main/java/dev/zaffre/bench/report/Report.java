@@ -10,6 +10,7 @@ import dev.zaffre.bench.data.DatasetSpec;
 import dev.zaffre.bench.event.EventLog;
 import dev.zaffre.bench.history.HistoryClock;
 import dev.zaffre.bench.history.Interval;
+import dev.zaffre.bench.history.Request.Failure;
 import dev.zaffre.bench.load.Outcome;
 import dev.zaffre.bench.load.QueryRecord;
 import dev.zaffre.common.ErrorCode;
@@ -59,7 +60,7 @@ public record Report(
                 .collect(groupingBy(QueryRecord::className, TreeMap::new, toList()))
                 .forEach((name, records) -> classes.add(ClassReport.of(name, records)));
         List<String> messages = allRecords.stream()
-                .filter(record -> record.outcome() == Outcome.REFUSED || record.outcome() == Outcome.FAILED)
+                .filter(record -> Set.of(Outcome.REFUSED, Outcome.UNSENT, Outcome.FAILED).contains(record.outcome()))
                 .map(QueryRecord::errorMessage)
                 .toList();
         Map<String, String> errorExamples = new TreeMap<>();
@@ -108,11 +109,11 @@ public record Report(
                 new AnswerSample(uncheckedAnswers.dataset(), List.of()));
     }
 
-    /** Returns whether no answer was wrong and no query or event failed. Refusals are normal under overload. */
+    /** Returns whether no answer was wrong and no query or event failed. Refused and unsent queries are normal under overload. */
     public boolean isSuccessful() {
         return wrongAnswers.isEmpty()
                 && events.stream().allMatch(event -> event.error() == null)
-                && Set.of(ErrorCode.BUSY.name()).containsAll(errors.keySet());
+                && Set.of(ErrorCode.BUSY.name(), Failure.UNSENT).containsAll(errors.keySet());
     }
 
     /** A query that a fault has delayed is the most likely to be wrong. */

@@ -71,7 +71,7 @@ public final class ReportFormatter {
 
     private static String formatCounts(Report report) {
         List<String> header = List.of(
-                "class", "completed", "per s", "closed early", "refused", "failed", "rows", "rows/s per client");
+                "class", "completed", "per s", "closed early", "refused", "failed", "rows", "rows/s per client", "unsent");
         return formatTable(
                 report,
                 header,
@@ -83,7 +83,7 @@ public final class ReportFormatter {
                         format("%,d", row.refusals()),
                         format("%,d", row.failures()),
                         format("%,d", row.rowCount()),
-                        format("%,.0f", row.rowsPerSecond())));
+                        format("%,.0f", row.rowsPerSecond()), format("%,d", row.unsentCount())));
     }
 
     private static String formatTimes(Report report) {
