@@ -79,7 +79,11 @@ final class BenchCommand {
         }
 
         MixOptions parseOptions(
-                Mix mix, double dashboardRate, Duration analystPeriod, Duration analystRampUp, Map<QueryKind, Double> multipliers) {
+                Mix mix,
+                double dashboardRate,
+                Duration analystPeriod,
+                Duration analystRampUp,
+                Map<QueryKind, Double> multipliers) {
             Arguments.requirePositive("--duration", duration.toMillis());
             Arguments.requireRange("--client-scale", clientScale, 0, 10);
             Arguments.requireRange("--check-interval", checkInterval, 0, Integer.MAX_VALUE);

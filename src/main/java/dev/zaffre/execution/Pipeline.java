@@ -117,6 +117,13 @@ public final class Pipeline {
         return names.toString();
     }
 
+    /** Returns the class of the operator that {@link #advance} last stopped at. Any thread may call it. */
+    String getStalledOperatorName() {
+        PipelineStage[] snapshot = stages.toArray(new PipelineStage[0]);
+        int index = stalledIndex;
+        return index < snapshot.length && snapshot[index] != null ? snapshot[index].operator.getName() : "";
+    }
+
     private @Nullable CompletableFuture<?> findBlocker() {
         CompletableFuture<?> stalledBlocker = stages.get(stalledIndex).operator.getBlocker();
         if (stalledBlocker == null) {

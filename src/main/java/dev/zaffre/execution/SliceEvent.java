@@ -15,6 +15,9 @@ final class SliceEvent extends Event {
     int taskHash;
     boolean interactive;
     String operators = "";
+    /** The operator at which the task last stalled, or "Memory"; empty if it has ended. */
+    String blocker = "";
+
     long queuedNanos;
     long startNanos;
     long endNanos;
@@ -36,6 +39,7 @@ final class SliceEvent extends Event {
             taskHash = System.identityHashCode(task);
             interactive = isInteractive;
             operators = task.getOperatorNames();
+            blocker = task.getBlockerName();
             queuedNanos = queuedAtNanos;
             commit();
         }

@@ -36,6 +36,7 @@ public final class Task {
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private final Pipeline pipeline = new Pipeline();
     private boolean operatorsCreated;
+    private boolean isBlockedByMemory;
     private long backpressureNanos;
     private long blockedSinceNanos;
     /** What the task last waited for in its sink, and since when the sink has been blocked without interruption. */
@@ -127,6 +128,14 @@ public final class Task {
         return pipeline.getOperatorNames();
     }
 
+    /** Returns what the last slice stalled at. It is exact only if no other thread has begun the next slice. */
+    String getBlockerName() {
+        if (completion.isDone()) {
+            return "";
+        }
+        return isBlockedByMemory ? "Memory" : pipeline.getStalledOperatorName();
+    }
+
     private @Nullable CompletableFuture<?> advanceWhile(BooleanSupplier mayContinue) {
         if (!operatorsCreated) {
             operatorsCreated = true;
@@ -138,6 +147,7 @@ public final class Task {
         }
         do {
             CompletableFuture<?> resumption = fragment.queryMemory().getBlocker();
+            isBlockedByMemory = resumption != null;
             if (resumption != null) {
                 return releaseMemoryUntil(resumption);
             }

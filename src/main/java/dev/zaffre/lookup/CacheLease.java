@@ -53,6 +53,11 @@ final class CacheLease implements AutoCloseable {
         return isOutdated ? replaceBinding(current) : current;
     }
 
+    @SuppressWarnings("ReferenceEquality") // A future has only its identity.
+    boolean isBarrier(CompletableFuture<?> blocker) {
+        return binding.barrier() == blocker;
+    }
+
     boolean isFresh(RowCache cache) {
         Binding current = binding;
         return cache.getFreshness().isFreshAt(freshNanos)

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SpanEvent;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.CpuAccount;
 import dev.zaffre.execution.LookupWaits;
@@ -35,6 +36,7 @@ final class LookupJoinOperator implements Operator {
 
     private final List<Type> inputTypes;
     private final int keyColumnIndex;
+    private final String attemptId;
     private final LookupWaits lookupWaits;
     private final int batchSize;
     private final long maxQueuedBytes;
@@ -74,6 +76,7 @@ final class LookupJoinOperator implements Operator {
             OperatorContext context) {
         this.inputTypes = node.input().getOutputTypes();
         this.keyColumnIndex = node.probeKey();
+        this.attemptId = context.getFragment().queryId();
         this.lookupWaits = context.getFragment().cpuAccount().getLookupWaits();
         this.batchSize = context.getBatchSize();
         this.maxQueuedBytes = maxQueuedBytes;
@@ -177,6 +180,7 @@ final class LookupJoinOperator implements Operator {
             flushRequests();
         }
         lookupWaits.recordWait(blocker);
+        SpanEvent.recordWait(lease.isBarrier(blocker) ? "barrier" : "store", attemptId, blocker);
         return blocker;
     }
 

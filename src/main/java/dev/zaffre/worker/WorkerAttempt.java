@@ -259,7 +259,12 @@ final class WorkerAttempt {
                         spec.getWorkClass(),
                         spec.timed(),
                         memory);
-        SpanEvent.recordSpan("preparation", start.attemptId(), arrivalNanos);
+        SpanEvent.recordSpan(
+                "preparation",
+                start.attemptId(),
+                arrivalNanos,
+                System.nanoTime(),
+                () -> parent.getPeer().nodeId());
         if (start.batched() && groups.stream().allMatch(group -> group.input().streamCount() == 0)) {
             var _ = attempt.getEnd().thenRun(() -> services.scanTimer().recordScan(arrivalNanos));
         }

@@ -231,8 +231,8 @@ class BenchmarkTest {
         coordinator.fetchFaults.addAll(Collections.nCopies(1_000_000, FetchFault.NOT_READY));
         Duration period = Duration.ofMillis(500);
 
-        Report report = benchmark.runMix(
-                new MixOptions(Mix.SATURATION, period, period, 1, 4, 0.001, period, period, Map.of(), Map.of(), period, 0));
+        Report report = benchmark.runMix(new MixOptions(
+                Mix.SATURATION, period, period, 1, 4, 0.001, period, period, Map.of(), Map.of(), period, 0));
 
         ClassReport analysts = report.classes().getFirst();
         assertThat(analysts.name()).isEqualTo("analyst");

@@ -43,7 +43,8 @@ public record Request(Operation operation, long offset, long limit, Interval tim
         public static final String INVALID_RESPONSE = "INVALID_RESPONSE";
 
         public static final String UNSENT = "UNSENT";
-        public static final Failure UNSENT_QUERY = new Failure(UNSENT, "The load generator had too many open queries to send it");
+        public static final Failure UNSENT_QUERY =
+                new Failure(UNSENT, "The load generator had too many open queries to send it");
 
         public static Failure of(Exception exception) {
             return switch (exception) {
@@ -55,7 +56,8 @@ public record Request(Operation operation, long offset, long limit, Interval tim
 
         public boolean isRetryable() {
             return code.equals(CONNECTION_FAILED)
-                    || (!code.equals(INVALID_RESPONSE) && !code.equals(UNSENT)
+                    || (!code.equals(INVALID_RESPONSE)
+                            && !code.equals(UNSENT)
                             && ErrorCode.valueOf(code).isRetryable());
         }
     }

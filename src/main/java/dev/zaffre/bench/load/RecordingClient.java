@@ -26,7 +26,8 @@ public record RecordingClient(
         Duration timeout,
         Consumer<Event> history) {
     public MixRunner<QueryTrace> createMixRunner(QueryGenerator generator, MixOptions options) {
-        return new MixRunner<>(client, generator, options, this::createRun, history::accept, MixRunner.MAX_OPEN_DASHBOARD_COUNT);
+        return new MixRunner<>(
+                client, generator, options, this::createRun, history::accept, MixRunner.MAX_OPEN_DASHBOARD_COUNT);
     }
 
     /** Reads the first page of an export, sends no request for {@code idleTime}, and then reads the other pages. */

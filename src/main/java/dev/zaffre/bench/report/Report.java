@@ -60,7 +60,8 @@ public record Report(
                 .collect(groupingBy(QueryRecord::className, TreeMap::new, toList()))
                 .forEach((name, records) -> classes.add(ClassReport.of(name, records)));
         List<String> messages = allRecords.stream()
-                .filter(record -> Set.of(Outcome.REFUSED, Outcome.UNSENT, Outcome.FAILED).contains(record.outcome()))
+                .filter(record ->
+                        Set.of(Outcome.REFUSED, Outcome.UNSENT, Outcome.FAILED).contains(record.outcome()))
                 .map(QueryRecord::errorMessage)
                 .toList();
         Map<String, String> errorExamples = new TreeMap<>();

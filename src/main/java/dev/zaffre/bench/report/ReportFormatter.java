@@ -71,7 +71,15 @@ public final class ReportFormatter {
 
     private static String formatCounts(Report report) {
         List<String> header = List.of(
-                "class", "completed", "per s", "closed early", "refused", "failed", "rows", "rows/s per client", "unsent");
+                "class",
+                "completed",
+                "per s",
+                "closed early",
+                "refused",
+                "failed",
+                "rows",
+                "rows/s per client",
+                "unsent");
         return formatTable(
                 report,
                 header,
@@ -83,7 +91,8 @@ public final class ReportFormatter {
                         format("%,d", row.refusals()),
                         format("%,d", row.failures()),
                         format("%,d", row.rowCount()),
-                        format("%,.0f", row.rowsPerSecond()), format("%,d", row.unsentCount())));
+                        format("%,.0f", row.rowsPerSecond()),
+                        format("%,d", row.unsentCount())));
     }
 
     private static String formatTimes(Report report) {

@@ -1,6 +1,7 @@
 package dev.zaffre.coordinator.attempt;
 
 import dev.zaffre.common.Futures;
+import dev.zaffre.common.SpanEvent;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.coordinator.scheduling.AttemptPlacement;
 import dev.zaffre.dispatch.ControlMessages;
@@ -23,6 +24,7 @@ import java.util.BitSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +92,19 @@ final class Attempt {
 
     String getId() {
         return start.attemptId();
+    }
+
+    /** Records an instant whose detail is {@code queryId} and the ids of the workers, separated by spaces. */
+    void recordLaunch(String queryId) {
+        long nanos = System.nanoTime();
+        SpanEvent.recordSpan(
+                "launch",
+                getId(),
+                nanos,
+                nanos,
+                () -> workerIndexes.stream()
+                        .mapToObj(index -> getWorker(index).getId())
+                        .collect(Collectors.joining(" ", queryId + " ", "")));
     }
 
     BitSet getWorkerIndexes() {

@@ -115,6 +115,10 @@ public final class AttemptGroup implements AttemptRace.Cluster {
         });
     }
 
+    String getQueryId() {
+        return scope.getQueryId();
+    }
+
     RetryBudget getRetries() {
         return scope.getRetries();
     }

@@ -72,6 +72,7 @@ public final class AttemptRunner {
             Attempt.SinkFactory sinks) {
         Attempt attempt = new Attempt(
                 incarnation, attemptCount.incrementAndGet(), finishedAttempts, placement, spec, rootTasks, sinks);
+        attempt.recordLaunch(group.getQueryId());
         group.getRetries().recordAttempt(attempt.getId());
         registrationsById.put(attempt.getId(), new Registration(group, attemptIndex, attempt.getWorkerIndexes()));
         return attempt;

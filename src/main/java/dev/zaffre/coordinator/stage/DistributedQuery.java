@@ -115,6 +115,7 @@ final class DistributedQuery implements PreparedQuery {
     @Override
     public void start(String queryId, ResultWriter writer) {
         if (tryClaim()) {
+            scope.setQueryId(queryId);
             Permit permit = execution.requestStartPermit();
             var _ = CompletableFuture.completedFuture(permit)
                     .thenComposeAsync(_ -> runStatement(permit, writer), scope.getEvents()::executeInline)

@@ -34,6 +34,7 @@ public final class QueryScope {
     private final AtomicReference<Work> work = new AtomicReference<>(Work.NONE);
     private final AtomicLong admissionNanos = new AtomicLong();
     private volatile CompletableFuture<?> releases = CompletableFuture.completedFuture(null);
+    private volatile String queryId = "";
     private volatile boolean allowsBackups = true;
     private volatile boolean isCancelled;
     private volatile @Nullable Runnable cancellationHandler;
@@ -47,6 +48,15 @@ public final class QueryScope {
 
     QueryOwner getOwner() {
         return owner;
+    }
+
+    /** Returns the id of the client's query; empty for a write or a build. */
+    public String getQueryId() {
+        return queryId;
+    }
+
+    void setQueryId(String queryId) {
+        this.queryId = queryId;
     }
 
     public RetryBudget getRetries() {

@@ -101,7 +101,18 @@ class MixRunnerTest {
     private MixRunner<QueryRecord> startMix(
             Duration duration, double dashboardRate, double clientScale, Map<QueryKind, Double> multipliers) {
         MixOptions options = new MixOptions(
-                Mix.STEADY, Duration.ZERO, duration, 1, dashboardRate, clientScale, duration, Duration.ZERO, multipliers, Map.of(), duration, 0);
+                Mix.STEADY,
+                Duration.ZERO,
+                duration,
+                1,
+                dashboardRate,
+                clientScale,
+                duration,
+                Duration.ZERO,
+                multipliers,
+                Map.of(),
+                duration,
+                0);
         QueryGenerator generator = new QueryGenerator(new DatasetSpec(3, 400_000, 20_000, 30_000));
         MixRunner<QueryRecord> runner =
                 new MixRunner<>(client, generator, options, BlockedRun::new, records::add, THREAD_LIMIT);
