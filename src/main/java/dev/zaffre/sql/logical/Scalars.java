@@ -272,13 +272,23 @@ public final class Scalars {
         }
         Type type = call.type();
         boolean isInfallible = switch (call.function()) {
-            case CAST -> Types.isWidening(call.arguments().getFirst().type(), type);
+            case CAST ->
+                Types.isWidening(call.arguments().getFirst().type(), type)
+                        && !choosesDate(call.arguments().getFirst());
             case ADD, SUBTRACT, MULTIPLY -> type.kind() == Type.Kind.DECIMAL && type.precision() < Type.MAX_PRECISION;
             case LIKE -> hasValidPattern(call);
             case TO_LOCAL_TIME, FROM_LOCAL_TIME -> call.arguments().get(1) instanceof Literal;
             default -> INFALLIBLE_FUNCTIONS.contains(call.function());
         };
         return !isInfallible || call.arguments().stream().anyMatch(Scalars::canFail);
+    }
+
+    /** A date beyond the range of timestamps is disregarded in a table, but CASE can make any row produce one. */
+    private static boolean choosesDate(Expression value) {
+        return value.type().equals(Type.DATE)
+                && value instanceof Call call
+                && (call.function() == ScalarFunction.CASE
+                        || call.arguments().stream().anyMatch(Scalars::choosesDate));
     }
 
     /** A pattern that ends with its escape character may be invalid, which only a row that reaches it reveals. */

@@ -1,9 +1,14 @@
 package dev.zaffre.sql.logical;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.columnar.Layout;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.Relation.Aggregate;
+import dev.zaffre.sql.logical.Relation.Aggregation;
 import dev.zaffre.sql.logical.Relation.Barrier;
 import dev.zaffre.sql.logical.Relation.Extend;
 import dev.zaffre.sql.logical.Relation.Filter;
@@ -36,11 +41,23 @@ public final class ViewBarriers {
                 : new Barrier(view, /* hidesRows= */ true);
     }
 
-    /** Removes each barrier of a view outside which all conditions are leakproof, because it would only prevent rewrites. */
+    /** Removes each barrier of a view outside which nothing can leak, because it would only prevent rewrites. */
     public static Relation removeNeedlessBarriers(Relation root) {
         return Relations.containsNode(root, node -> node instanceof Barrier barrier && barrier.hidesRows())
                 ? removeBarriers(root, root, createLeakproofTest(root))
                 : root;
+    }
+
+    /**
+     * Returns whether the keys of the rows below {@code barrier} may filter another input of a join, once the conditions are placed. Such
+     * a reduction applies only some conditions of a view, and whether the other input then fails would reveal an excluded key.
+     */
+    public static boolean allowsReductions(Barrier barrier) {
+        Decomposition parts = Decomposition.of(barrier.input());
+        return !barrier.hidesRows()
+                || (parts.base() instanceof Scan scan
+                        && parts.conjuncts().isEmpty()
+                        && scan.filters().stream().noneMatch(Scalars::canFail));
     }
 
     /** Returns whether a condition is leakproof, even with the definitions of the columns of {@code relation} in their place. */
@@ -51,21 +68,38 @@ public final class ViewBarriers {
     }
 
     private static Relation removeBarriers(Relation node, Relation root, Predicate<Expression> isLeakproof) {
-        return node instanceof Barrier barrier
-                        && barrier.hidesRows()
-                        && hasOnlyLeakproofConditions(root, barrier, isLeakproof)
+        return node instanceof Barrier barrier && barrier.hidesRows() && !canLeak(root, barrier, isLeakproof)
                 ? removeBarriers(barrier.input(), root, isLeakproof)
                 : Relations.mapInputs(node, input -> removeBarriers(input, root, isLeakproof));
     }
 
+    /** Returns whether a condition outside {@code barrier} can fail, or anything in a relation that is joined with it. */
     @SuppressWarnings("ReferenceEquality") // Comparing whole subtrees would take quadratic time.
-    private static boolean hasOnlyLeakproofConditions(
-            Relation node, Barrier skipped, Predicate<Expression> isLeakproof) {
-        return node == skipped
-                || ((!(node instanceof Filter || node instanceof Join)
-                                || Relations.listExpressions(node).stream().allMatch(isLeakproof))
-                        && Relations.listInputs(node).stream()
-                                .allMatch(input -> hasOnlyLeakproofConditions(input, skipped, isLeakproof)));
+    private static boolean canLeak(Relation node, Barrier barrier, Predicate<Expression> isLeakproof) {
+        if (node == barrier) {
+            return false;
+        }
+        if ((node instanceof Filter || node instanceof Join)
+                && !Relations.listExpressions(node).stream().allMatch(isLeakproof)) {
+            return true;
+        }
+        return Relations.listInputs(node).stream()
+                .anyMatch(input -> (node instanceof Join && !Relations.containsNode(input, inner -> inner == barrier))
+                        ? Relations.containsNode(input, inner -> canFail(inner, isLeakproof))
+                        : canLeak(input, barrier, isLeakproof));
+    }
+
+    private static boolean canFail(Relation node, Predicate<Expression> isLeakproof) {
+        return !Relations.listExpressions(node).stream().allMatch(isLeakproof)
+                || (node instanceof Aggregate aggregate
+                        && aggregate.aggregations().values().stream().anyMatch(ViewBarriers::canOverflow));
+    }
+
+    private static boolean canOverflow(Aggregation aggregation) {
+        return switch (aggregation.function()) {
+            case COUNT_ROWS, COUNT, MIN, MAX, ANY_VALUE -> false;
+            default -> requireNonNull(aggregation.argument()).type().getLayout() != Layout.LONG;
+        };
     }
 
     private static void collectLeakingColumns(Relation node, BitSet ids) {

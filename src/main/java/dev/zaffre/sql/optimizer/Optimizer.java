@@ -7,7 +7,9 @@ import dev.zaffre.sql.logical.Relation.Barrier;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Repeatability;
 import dev.zaffre.sql.logical.UniqueKeys;
+import dev.zaffre.sql.logical.ViewBarriers;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Applies the logical rewrites, each once and in a fixed order. */
 public final class Optimizer {
@@ -26,12 +28,13 @@ public final class Optimizer {
             Estimator estimator,
             UniqueKeys uniqueKeys,
             Repeatability repeatability) {
-        Relation ordered = orderJoins(root, columns, estimator, uniqueKeys);
+        Relation ordered =
+                removeBarriers(placeJoins(root, columns, estimator, uniqueKeys), ViewBarriers::allowsReductions);
         Relation expanded = new AggregationBelowExpand(columns, estimator).rewrite(ordered);
         Relation aggregated = new EagerAggregation(columns, estimator).rewrite(expanded);
         Relation narrowed = new LateMaterialization(columns, estimator, uniqueKeys).rewrite(aggregated);
         Relation reduced = new SemiJoinReduction(columns, estimator, uniqueKeys).rewrite(narrowed);
-        Relation deferred = new LateGroupKeys(columns, estimator).rewrite(reduced);
+        Relation deferred = new LateGroupKeys(columns, estimator).rewrite(removeBarriers(reduced, _ -> true));
         Relation separated = new SeparateDistincts(estimator).rewrite(deferred);
         Relation bounded = new ClusteredScans(columns, estimator)
                 .rewrite(new EnumeratedFilters(columns, estimator).rewrite(separated));
@@ -45,8 +48,7 @@ public final class Optimizer {
     /** Applies the first rewrites, which place the conjuncts and the joins of {@code root} and repeat no relation. */
     public static Relation orderJoins(
             Relation root, ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
-        return removeBarriers(
-                new JoinOrderer(columns, estimator, uniqueKeys).order(pushPredicates(root, columns, estimator)));
+        return removeBarriers(placeJoins(root, columns, estimator, uniqueKeys), _ -> true);
     }
 
     /** Moves each conjunct of {@code root} to the lowest node that can evaluate it. */
@@ -54,12 +56,17 @@ public final class Optimizer {
         return new PredicatePushdown(columns, estimator).push(root, List.of());
     }
 
-    private static Relation removeBarriers(Relation relation) {
+    private static Relation placeJoins(
+            Relation root, ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
+        return new JoinOrderer(columns, estimator, uniqueKeys).order(pushPredicates(root, columns, estimator));
+    }
+
+    private static Relation removeBarriers(Relation relation, Predicate<Barrier> isRemoved) {
         if (!Relations.containsNode(relation, Barrier.class::isInstance)) {
             return relation;
         }
-        return relation instanceof Barrier barrier
-                ? removeBarriers(barrier.input())
-                : Relations.mapInputs(relation, Optimizer::removeBarriers);
+        return relation instanceof Barrier barrier && isRemoved.test(barrier)
+                ? removeBarriers(barrier.input(), isRemoved)
+                : Relations.mapInputs(relation, input -> removeBarriers(input, isRemoved));
     }
 }

@@ -5,6 +5,7 @@ import static dev.zaffre.coordinator.write.SqlSessions.execute;
 import static dev.zaffre.coordinator.write.SqlSessions.fetchRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.TestCluster;
@@ -17,6 +18,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -115,6 +117,29 @@ final class ViewAccessTest {
         } finally {
             execute(root, "DROP " + definition.substring(0, definition.indexOf(" AS ")) + " CASCADE");
         }
+    }
+
+    /** The tables are large enough for a semi-join reduction and for an aggregation below the view's join. */
+    @Test
+    void noRewriteOfALargeQueryMakesItFailForAnExcludedRow() throws SQLException {
+        execute(root, """
+                CREATE TABLE open_groups AS SELECT 1 + g % 4 AS group_id FROM generate_series(1, 40) g;
+                CREATE TABLE events AS SELECT g % 5 AS group_id FROM generate_series(1, 1100000) g;
+                CREATE TABLE items AS SELECT g AS id, g % 5 AS group_id, 3 * g AS price FROM generate_series(1, 2000) g;
+                CREATE VIEW open_events AS SELECT group_id FROM events JOIN open_groups USING (group_id);
+                CREATE VIEW open_items AS SELECT id, price FROM items WHERE group_id IN (TABLE open_groups);
+                GRANT SELECT ON open_events, open_items TO bob""");
+        execute(
+                bob,
+                "CREATE TABLE guesses AS SELECT 1 + g % 2000 AS id, 'x' AS text FROM generate_series(1, 200000) g");
+        String guess =
+                "SELECT max(total) FROM open_items JOIN (SELECT id, sum(text::int) AS total FROM guesses GROUP BY 1) g USING (id) WHERE price = ";
+        Function<Integer, Throwable> runGuess = price -> catchThrowable(() -> fetchRows(bob, guess + price));
+
+        assertThat(String.valueOf(runGuess.apply(15))).isEqualTo(String.valueOf(runGuess.apply(16)));
+        assertThat(fetchRows(bob, """
+                SELECT max(CASE WHEN group_id = 0 THEN DATE '5000000-01-01' ELSE DATE '2026-01-01' END::timestamp)
+                FROM open_events""")).containsExactly("2026-01-01 00:00:00");
     }
 
     @Test
