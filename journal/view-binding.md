@@ -1,0 +1,64 @@
+# What a view keeps of its creation
+
+**Problem.** A view stored its text and, for a plain one, the key of each relation that it names. Each use bound the text against the
+current columns and the reader's zone. Independent testing (model-run) showed seven shapes of plain view that changed their rows after
+`ADD COLUMN`, a materialized view that became another query when an append widened a column, and a commit that bound a materialized view
+to a column without a grant. The earlier correction, which selected the outermost columns by name, covered only `SELECT *`.
+
+## Options
+
+| option | why not, or why |
+| --- | --- |
+| Store the logical plan | It freezes what must follow the reader (`current_user`, the zone of conversions, the clock) and the column types, which appends widen. It also makes every node of the plan a stored format |
+| Store a text with all names expanded, as PostgreSQL prints one | Needs a printer for the whole grammar, and each construct that it misses is this bug again |
+| Refuse `ADD COLUMN` under a view | Appends and syncs add columns too |
+| **Store the environment** | Binding is a function of the text and of what its names denote. `ViewBinding` has each name's relation, that relation's columns in order, and the zone of literals. `FromBinder` shows the query only those columns, so no construct needs its own rule |
+
+Only the last was built. The search path is not stored, because every name, also in a `regclass` constant, is stored resolved.
+
+**Identities.** No id was added. A table's id survives renames and appends, and `RENAME COLUMN` draws a new one, so a table's id and a
+name identify a column. `RelationIdentities` checks them at the commit. A committed view follows `table replace` by column name, as
+before. A column that the replacement lacks becomes an expression that fails when it is read. Refusing it when it is named was simpler,
+but would break `EXISTS (SELECT * ...)` over a column that nothing uses.
+
+**Types** follow the tables. The commit that widens a column also stores the new column types of the plain views above it.
+
+## Migration
+
+Cluster version 10 cannot read the new fields, so `cluster finalize` and a restore add the current columns to each plain view. Until
+then such a view behaves as before. The zone of its creation is unknown, and lookup tables' columns are not in the catalog; both stay
+unbound.
+
+A materialized view needs no migration, because its stored definition is its meaning. When a type changes, `ViewPlanner` looks for an
+environment in which the text gives exactly that definition with the old types: all current columns, or only those that it reads. If
+neither does, which takes a list of column aliases and an added column, the view is invalid instead of different.
+
+## Hidden rows
+
+A reader's condition could be evaluated before the view's own, and its error quoted the row. `ViewBarriers` puts the existing `Barrier`
+above a view whose tables the reader may not read. A barrier also stops join ordering and materialized views, so it is removed again
+unless a condition outside it, or a relation joined with it, can fail.
+
+The first version trusted `Scalars.canFail`, and 832 combinations of 26 views and 32 queries were compared with a copy of each view's
+rows. That, and queries aimed at single rewrites, found three ways around it:
+
+- `LIKE 'a\'` fails only when a row reaches it, and `CASE` chooses the row (11 of the 832).
+- So does the cast of a date beyond the range of timestamps. Eager aggregation moved it below the view's join, although it was in no
+  condition.
+- Semi-join reduction filtered the reader's own table by the keys of the view's table, with only some of the view's conditions. The
+  reader's table then failed exactly for a hidden key. The barrier now stays until that rewrite has run.
+
+Estimates, statistics and durations still depend on hidden rows, as in PostgreSQL.
+
+## Cost
+
+Medians in milliseconds of three rounds, alternating with the previous release, on three cores of a shared machine:
+
+| statement | before | after |
+| --- | --- | --- |
+| Uncached count through a view of 100 rows | 10.0 to 10.5 | 10.1 to 10.6 |
+| `INSERT` into a table that a plain view reads | 60 to 69 | 55 to 63 |
+| 5M rows through a view with a join, `amount = 7` | 9.7 to 12.6 | 10.5 to 13.1 |
+| The same with `amount + 1 = 7`, behind the barrier | 17.4 to 19.6 | 18.9 to 21.2 |
+
+Where a barrier stays, no materialized view serves the query through that view, which can cost far more; that was not measured.
