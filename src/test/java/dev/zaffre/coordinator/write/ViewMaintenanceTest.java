@@ -148,7 +148,7 @@ class ViewMaintenanceTest {
 
         views.appendRows(
                 "sales",
-                "SELECT * REPLACE (store + 10000000000 AS store, amount::BIGINT AS amount) FROM ("
+                "SELECT * REPLACE (store + 10000000000 AS store, amount + 10000000000 AS amount) FROM ("
                         + selectSales(0, 5, "0") + ")",
                 null);
         views.assertCovered();
