@@ -145,6 +145,9 @@ final class HttpConnections implements AutoCloseable {
         byte[] body = response.getEntity() == null ? new byte[0] : EntityUtils.toByteArray(response.getEntity());
         try {
             JsonNode error = JSON.readTree(body).path("error");
+            if (!error.hasNonNull("code")) {
+                return new GatewayException(error.path("message").asText(fallbackMessage), null);
+            }
             ErrorCode code = Stream.of(ErrorCode.values())
                     .filter(candidate ->
                             candidate.name().equals(error.path("code").asText()))
@@ -152,7 +155,7 @@ final class HttpConnections implements AutoCloseable {
                     .orElse(ErrorCode.INTERNAL_ERROR);
             return new ZaffreException(code, error.path("message").asText(fallbackMessage));
         } catch (JsonProcessingException e) {
-            return new ZaffreException(ErrorCode.INTERNAL_ERROR, fallbackMessage, e);
+            return new GatewayException(fallbackMessage, e);
         }
     }
 }

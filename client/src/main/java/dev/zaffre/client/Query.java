@@ -36,11 +36,12 @@ public final class Query implements AutoCloseable {
     private final Duration reconnectTimeout;
     private volatile boolean isClosed;
 
-    Query(HttpConnections connections, URI endpoint, QueryRequest request, JsonNode response, Duration reconnectTimeout)
-            throws IOException {
-        if (!response.hasNonNull("query_id")) {
-            throw new IOException("The response has no query_id");
-        }
+    Query(
+            HttpConnections connections,
+            URI endpoint,
+            QueryRequest request,
+            JsonNode response,
+            Duration reconnectTimeout) {
         this.connections = connections;
         this.reconnectTimeout = reconnectTimeout;
         isDurable = request.durable();
@@ -54,6 +55,15 @@ public final class Query implements AutoCloseable {
                 .toList();
         firstPageLimit = request.limit();
         firstPage = new AtomicReference<>(response.hasNonNull("page") ? response.get("page") : null);
+    }
+
+    /** Returns the body of a submission's {@code response}, or throws if it is incomplete. */
+    static JsonNode readSubmission(ClassicHttpResponse response) throws IOException {
+        JsonNode body = HttpConnections.readJson(response);
+        if (!body.hasNonNull("query_id")) {
+            throw new IOException("The response has no query_id");
+        }
+        return body;
     }
 
     public String getId() {

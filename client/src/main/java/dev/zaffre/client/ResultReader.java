@@ -146,7 +146,7 @@ public final class ResultReader<T> implements AutoCloseable {
             parallelism = 1;
             adaptsPageSize = false;
             pageRowCount = Math.max(1, pageRowCount / 4);
-        } else if (!request.canRepeat() && isLoss(failure)) {
+        } else if (!request.canRepeat() && (isLoss(failure) || failure instanceof GatewayException)) {
             throw hasCode(failure, ErrorCode.WORKER_LOST)
                     ? ZaffreException.from(failure)
                     : ZaffreClient.createUnknownCommitError(failure);

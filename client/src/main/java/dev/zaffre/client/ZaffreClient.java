@@ -138,24 +138,26 @@ public final class ZaffreClient implements AutoCloseable {
     private JsonNode sendSubmission(HttpPost post) throws IOException {
         try {
             // Sending adds headers to a request, which a second attempt would refuse.
-            return connections.send(ClassicRequestBuilder.copy(post).build(), HttpConnections::readJson);
+            return connections.send(ClassicRequestBuilder.copy(post).build(), Query::readSubmission);
         } catch (ConnectException | InterruptedIOException e) {
             throw e;
         } catch (IOException _) {
-            return connections.send(post, HttpConnections::readJson);
+            return connections.send(post, Query::readSubmission);
         }
     }
 
     /** Throws an IOException only if nothing was sent. Another or a restarted coordinator does not know the idempotency key. */
     private JsonNode sendWrite(HttpPost post) throws IOException {
         try {
-            return connections.send(post, HttpConnections::readJson);
+            return connections.send(post, Query::readSubmission);
         } catch (SSLHandshakeException | SSLPeerUnverifiedException e) {
             throw e;
         } catch (IOException e) {
             if (HttpConnections.isUnreachable(e)) {
                 throw e;
             }
+            throw createUnknownCommitError(e);
+        } catch (GatewayException e) {
             throw createUnknownCommitError(e);
         }
     }

@@ -21,7 +21,7 @@ final class ExecutionHandle {
 
     private record Active(PreparedQuery execution) implements State {}
 
-    private record Released(Statistics statistics, PlanOutline outline) implements State {}
+    private record Released(Statistics statistics, PlanOutline outline, boolean mayHaveCommitted) implements State {}
 
     private final Reservation heap;
     private final ProgressSampler progress = new ProgressSampler(this::fetchProgress);
@@ -35,7 +35,7 @@ final class ExecutionHandle {
     /** Creates the handle of an execution that ended in an earlier process, whose plan is unknown. */
     ExecutionHandle(Statistics statistics, Reservation heap) {
         this.heap = heap;
-        state = new Released(statistics, new PlanOutline(List.of(), List.of()));
+        state = new Released(statistics, new PlanOutline(List.of(), List.of()), /* mayHaveCommitted= */ false);
     }
 
     /** Returns the heap to reserve for an execution of {@code plan}. */
@@ -63,10 +63,17 @@ final class ExecutionHandle {
 
     /** Returns the error for a query that {@code cause} ends. Any code but COMMIT_UNKNOWN promises that it had no effect. */
     ZaffreException prepareAbort(ZaffreException cause) {
-        return state instanceof Active(PreparedQuery execution) && !execution.tryPreventCommit()
+        return !tryPreventCommit()
                 ? new ZaffreException(
                         ErrorCode.COMMIT_UNKNOWN, "The write may have been committed. " + cause.getMessage(), cause)
                 : cause;
+    }
+
+    private boolean tryPreventCommit() {
+        return switch (state) {
+            case Active active -> active.execution().tryPreventCommit();
+            case Released released -> !released.mayHaveCommitted();
+        };
     }
 
     boolean isInteractive() {
@@ -100,7 +107,7 @@ final class ExecutionHandle {
     void discardPlan(int textLength) {
         var _ = fetchOutline(/* hasEnded= */ true).thenAccept(fullOutline -> {
             PlanOutline outline = fullOutline.truncateDescriptions();
-            state = new Released(getStatistics(), outline);
+            state = new Released(getStatistics(), outline, !tryPreventCommit());
             heap.tryResize(RELEASED_BASE_BYTES
                     + 2L * (textLength + outline.formatText().length()));
         });

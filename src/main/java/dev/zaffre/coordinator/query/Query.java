@@ -254,10 +254,10 @@ public final class Query {
         return result.persistResult(id, Json.formatText(stored)).thenRun(() -> durability = Durability.PERSISTED);
     }
 
-    /** Returns whether a write that has been closed was committed, or may have been. */
+    /** Returns whether a query that has failed or was closed is a write that was committed, or may have been. */
     public boolean mayHaveCommitted() {
         ErrorDetail error = getError();
-        return wasSpooled || (error != null && error.code() == ErrorCode.COMMIT_UNKNOWN);
+        return error != null && error.code() == ErrorCode.COMMIT_UNKNOWN;
     }
 
     /** Restarts the idle timeout. */
@@ -306,7 +306,7 @@ public final class Query {
     public QueryRecord createRecord(String coordinatorId) {
         ResultStatus status = result.getStatus();
         QueryState state = computeState(status);
-        boolean isFinished = wasSpooled && state == QueryState.CANCELLED;
+        boolean isFinished = wasSpooled && (state == QueryState.CANCELLED || mayHaveCommitted());
         ErrorDetail error = isFinished ? null : describeFailure(status);
         PreparedQuery.Statistics statistics = execution.getStatistics();
         double elapsedMillis = getElapsedMillis();
@@ -391,7 +391,7 @@ public final class Query {
         if (result.getStatus().spooled()) {
             recordEnd(null);
         }
-        result.abortResult(wasSpooled ? cause : execution.prepareAbort(cause));
+        result.abortResult(execution.prepareAbort(cause));
         execution.releaseHeap();
         openQuery.close();
         lifetimeNanos = System.nanoTime() - submitNanos;

@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.query;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.Cancellation;
 import dev.zaffre.common.Configuration;
@@ -24,6 +25,7 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.Spool;
 import dev.zaffre.spool.SpooledResult;
 import dev.zaffre.sql.SqlStatement;
+import dev.zaffre.transport.http.HttpResponses.ErrorDetail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -61,6 +63,14 @@ public final class QueryRegistry implements AutoCloseable {
         DeletedQuery(Query query, User canceller) {
             this(query.getOwner(), canceller, query.getStatus().truncateError(MAX_DELETED_MESSAGE_LENGTH));
         }
+
+        /** Returns {@code cause}, unless the query is a write that may have been committed, which any other code would deny. */
+        ZaffreException chooseError(ZaffreException cause) {
+            ErrorDetail error = status.error();
+            return error != null && error.code() == ErrorCode.COMMIT_UNKNOWN
+                    ? new ZaffreException(error.code(), error.message())
+                    : cause;
+        }
     }
 
     /** Nearly every query ends with one, so it has no stack trace. */
@@ -92,7 +102,7 @@ public final class QueryRegistry implements AutoCloseable {
     /** Each holds the latest entries, so that frequent deletions do not displace the expired queries. */
     private final Map<String, DeletedQuery> deletedQueriesById = createBoundedMap();
 
-    private final Map<String, User> expiredOwnersById = createBoundedMap();
+    private final Map<String, DeletedQuery> expiredQueriesById = createBoundedMap();
 
     /** The deleted queries whose recorded status lacks the statistics of their release. */
     private final Queue<Query> unreleasedQueries = new ConcurrentLinkedQueue<>();
@@ -181,8 +191,8 @@ public final class QueryRegistry implements AutoCloseable {
     }
 
     /**
-     * Returns an open query and restarts its idle timeout, or throws CANCELLED, QUERY_EXPIRED or QUERY_NOT_FOUND. In
-     * all methods, a query that {@code user} cannot access is QUERY_NOT_FOUND.
+     * Returns an open query and restarts its idle timeout, or throws CANCELLED, QUERY_EXPIRED, COMMIT_UNKNOWN or
+     * QUERY_NOT_FOUND. In all methods, a query that {@code user} cannot access is QUERY_NOT_FOUND.
      */
     public Query getQuery(User user, String queryId) {
         Query query = inspectQuery(user, queryId);
@@ -193,13 +203,13 @@ public final class QueryRegistry implements AutoCloseable {
     /** Like {@link #getQuery}, but does not restart the idle timeout. */
     public Query inspectQuery(User user, String queryId) {
         Query query = openQueries.get(queryId);
-        User expiredOwner = expiredOwnersById.get(queryId);
-        if (expiredOwner != null && user.canAccess(expiredOwner)) {
-            throw createExpiryError();
+        DeletedQuery expired = expiredQueriesById.get(queryId);
+        if (expired != null && user.canAccess(expired.owner())) {
+            throw expired.chooseError(createExpiryError());
         }
         if (query == null || !user.canAccess(query.getOwner())) {
             throw findDeletedQuery(user, queryId)
-                    .map(deleted -> createCancellationError(deleted.owner(), deleted.canceller()))
+                    .map(deleted -> deleted.chooseError(createCancellationError(deleted.owner(), deleted.canceller())))
                     .orElseGet(() -> new ZaffreException(
                             ErrorCode.QUERY_NOT_FOUND, "This coordinator has no query with id " + queryId));
         }
@@ -224,8 +234,12 @@ public final class QueryRegistry implements AutoCloseable {
         }
     }
 
-    /** Cancels a query and frees its spool space. It is idempotent, and throws QUERY_NOT_FOUND for an unknown id. */
-    public void deleteQuery(User user, String queryId) {
+    /**
+     * Cancels a query and frees its spool space. It is idempotent, and throws QUERY_NOT_FOUND for an unknown id. Returns false for a
+     * write that may have been committed.
+     */
+    @CanIgnoreReturnValue
+    public boolean deleteQuery(User user, String queryId) {
         Query query;
         try {
             query = getQuery(user, queryId);
@@ -233,9 +247,10 @@ public final class QueryRegistry implements AutoCloseable {
             if (e.getCode() == ErrorCode.QUERY_NOT_FOUND) {
                 throw e;
             }
-            return;
+            return e.getCode() != ErrorCode.COMMIT_UNKNOWN;
         }
         deleteQuery(query, user);
+        return !query.mayHaveCommitted();
     }
 
     /** Like {@link #deleteQuery(User, String)}, and does nothing if {@code query} is no longer open. */
@@ -443,9 +458,9 @@ public final class QueryRegistry implements AutoCloseable {
     }
 
     private void expireQuery(Query query) {
-        expiredOwnersById.put(query.getId(), query.getOwner());
-        openQueries.remove(query.getId());
         query.closeQuery(createExpiryError());
+        expiredQueriesById.put(query.getId(), new DeletedQuery(query, query.getOwner()));
+        openQueries.remove(query.getId());
     }
 
     private ZaffreException createExpiryError() {

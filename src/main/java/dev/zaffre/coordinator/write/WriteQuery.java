@@ -242,8 +242,10 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
     }
 
     private void runStatement(String queryId, ResultWriter writer) {
+        boolean isCommitted = false;
         try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
             long rowCount = writeRows();
+            isCommitted = job.mayHaveCommitted();
             BatchBuilder row = new BatchBuilder(List.of(Type.BIGINT), memory);
             row.appendJavaRow(List.of(rowCount));
             writer.append(new BatchEncoder(memory).encode(row.build(Batch.NO_SOURCE)));
@@ -253,7 +255,13 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
             if (failure.getCode() == ErrorCode.INTERNAL_ERROR) {
                 LOGGER.error("Write {} failed", queryId, failure);
             }
-            writer.fail(failure);
+            writer.fail(
+                    isCommitted
+                            ? new ZaffreException(
+                                    ErrorCode.COMMIT_UNKNOWN,
+                                    "The write was committed, but its result is lost: " + failure.getMessage(),
+                                    failure)
+                            : failure);
         } finally {
             releaseResources();
         }

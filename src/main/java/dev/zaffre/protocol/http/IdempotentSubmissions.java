@@ -20,19 +20,32 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Gives a repeated submission the query of the first one, until that query fails, is deleted or expires. Thread-safe. */
+/**
+ * Gives a repeated submission the query of the first one, until that query fails, is deleted or expires. It then runs again, unless
+ * it is a write that may have taken effect. Thread-safe.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // The callbacks cannot fail.
 final class IdempotentSubmissions {
+    /** Twice as many take 16 MB. */
+    private static final int RETAINED_WRITE_COUNT = 750_000;
+
     private record Key(String userName, String idempotencyKey) {}
 
     /** It has a digest of the submission, whose statement may take megabytes. */
     private record Entry(HashCode digest, CompletableFuture<Query> query) {}
 
     record Content(
-            String sql, List<Literal> parameters, Map<String, String> settings, boolean retain, boolean durable) {}
+            String userName,
+            String idempotencyKey,
+            String sql,
+            List<Literal> parameters,
+            Map<String, String> settings,
+            boolean retain,
+            boolean durable) {}
 
     private final QueryRegistry registry;
     private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
+    private final RecentFingerprints endedWrites = new RecentFingerprints(RETAINED_WRITE_COUNT);
 
     IdempotentSubmissions(QueryRegistry registry) {
         this.registry = registry;
@@ -44,16 +57,27 @@ final class IdempotentSubmissions {
             return startQuery(user, connection, submission);
         }
         Key key = new Key(user.name(), submission.idempotencyKey());
-        HashCode digest = computeDigest(submission);
+        HashCode digest = computeDigest(key, submission);
         AtomicBoolean isNew = new AtomicBoolean();
         Entry entry = entries.computeIfAbsent(key, _ -> {
+            if (endedWrites.containsFingerprint(digest.asLong())) {
+                throw new ZaffreException(
+                        ErrorCode.COMMIT_UNKNOWN,
+                        "The write of this " + ApiRequests.IDEMPOTENCY_KEY_HEADER
+                                + " may have been committed, so it is not run again");
+            }
             isNew.set(true);
             return new Entry(digest, startQuery(user, connection, submission));
         });
         if (isNew.get()) {
             entry.query().whenComplete((query, failure) -> {
                 if (failure == null) {
-                    query.addFailureListener(() -> entries.remove(key, entry));
+                    query.addFailureListener(() -> {
+                        if (query.mayHaveCommitted()) {
+                            endedWrites.addFingerprint(digest.asLong());
+                        }
+                        entries.remove(key, entry);
+                    });
                 } else {
                     entries.remove(key, entry);
                 }
@@ -67,10 +91,12 @@ final class IdempotentSubmissions {
         return entry.query().copy();
     }
 
-    private static HashCode computeDigest(Submission submission) {
+    private static HashCode computeDigest(Key key, Submission submission) {
         return Hashing.sha256()
                 .newHasher()
                 .putBytes(RecordCodec.encodeValue(new Content(
+                        key.userName(),
+                        key.idempotencyKey(),
                         submission.statement().text(),
                         submission.statement().parameters(),
                         submission.settings(),

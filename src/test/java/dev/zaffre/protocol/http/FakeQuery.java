@@ -27,6 +27,7 @@ final class FakeQuery implements PreparedQuery {
     final AtomicInteger progressRequestCount = new AtomicInteger();
 
     volatile boolean areWorkersFull;
+    volatile boolean hasBegunCommit;
     /** The planning thread waits for it. */
     volatile CompletableFuture<Void> planningEnd = CompletableFuture.completedFuture(null);
 
@@ -83,6 +84,11 @@ final class FakeQuery implements PreparedQuery {
     @Override
     public void cancel() {
         cancellation.complete(null);
+    }
+
+    @Override
+    public boolean tryPreventCommit() {
+        return !hasBegunCommit;
     }
 
     @Override

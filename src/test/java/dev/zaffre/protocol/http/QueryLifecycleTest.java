@@ -26,6 +26,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryLifecycleTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
@@ -56,6 +58,35 @@ class QueryLifecycleTest {
 
         api.deleteQuery(queryId);
         api.postWithKey("other", key).assertError(ErrorCode.INVALID_SQL);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fails", "is deleted while it commits", "is deleted", "expires"})
+    void aWriteThatMayHaveCommittedIsNeitherRepeatedNorReportedAsWithoutEffect(String end) {
+        api = new ApiHarness(directory, "query.idle_timeout=" + (end.equals("expires") ? "2s" : "1h"));
+        String key = UUID.randomUUID().toString();
+        FakeQuery write = FakeQuery.createIdle(1);
+        write.hasBegunCommit = true;
+        String sql = api.registerQuery(write);
+        String queryId = api.postWithKey(sql, key).readJson().get("query_id").asText();
+
+        switch (end) {
+            case "fails" -> write.getWriter().fail(new ZaffreException(ErrorCode.COMMIT_UNKNOWN, "No quorum"));
+            case "is deleted while it commits" -> api.deleteQuery(queryId);
+            case "is deleted" -> {
+                write.produceRows(1, 1);
+                api.waitUntilSpooled(queryId);
+                api.deleteQuery(queryId);
+            }
+            default -> {
+                write.produceRows(1, 1);
+                Polling.waitUntil("the query has expired", () -> api.readMetric("zaffre_open_queries") == 0);
+            }
+        }
+
+        api.fetchPage(queryId, 0, 1).assertError(ErrorCode.COMMIT_UNKNOWN);
+        api.postWithKey(sql, key).assertError(ErrorCode.COMMIT_UNKNOWN);
+        assertThat(api.readMetric("zaffre_queries_admitted_total")).isOne();
     }
 
     @Test
