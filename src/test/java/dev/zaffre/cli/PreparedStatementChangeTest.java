@@ -91,6 +91,27 @@ class PreparedStatementChangeTest {
         }
     }
 
+    @Test
+    void flightStartsNoWriteWithARoundedKey() throws SQLException {
+        long key = (1L << 53) + 1;
+        replaceTable("SELECT 1::bigint AS id, 1 AS price");
+        try (Connection connection = DriverManager.getConnection(
+                        cluster.getFlightUrl().replace("grpc:", "jdbc:arrow-flight-sql:") + "?useEncryption=false");
+                PreparedStatement delete = connection.prepareStatement("DELETE FROM items WHERE id = ?")) {
+            replaceTable("SELECT * FROM (VALUES (%d, 2), (%d, 3)) t(id, price)".formatted(key - 1, key));
+            long admittedCount = cluster.sumMetric("zaffre_queries_admitted_total");
+            delete.setLong(1, key);
+
+            assertThatThrownBy(delete::executeUpdate).hasStackTraceContaining("?::bigint");
+            assertThat(cluster.sumMetric("zaffre_queries_admitted_total")).isEqualTo(admittedCount);
+            try (PreparedStatement exactDelete =
+                    connection.prepareStatement("DELETE FROM items WHERE id = ?::bigint")) {
+                exactDelete.setLong(1, key);
+                assertThat(exactDelete.executeUpdate()).isOne();
+            }
+        }
+    }
+
     private static void replaceTable(String query) {
         Path directory = sourceDirectory.resolve(String.valueOf(versionCount++));
         DuckDb.writeParquet(directory.resolve("0.parquet"), query);

@@ -50,12 +50,16 @@ record ParameterChecks(String sql, Function<SqlStatement, StatementDescription> 
                 .toList();
         for (int index : indexes) {
             if (types.get(index).conversion() != Conversion.COMPARED) {
-                throw new ZaffreException(
-                        ErrorCode.INVALID_VALUE,
-                        "Parameter " + (index + 1) + " was sent as a DOUBLE, which may have rounded it, and its"
-                                + " column now has values of that size; prepare the statement again");
+                throw createRoundingError(
+                        index, "and its column now has values of that size; prepare the statement again");
             }
         }
+    }
+
+    static ZaffreException createRoundingError(int index, String consequence) {
+        return new ZaffreException(
+                ErrorCode.INVALID_VALUE,
+                "Parameter " + (index + 1) + " was sent as a DOUBLE, which may have rounded it, " + consequence);
     }
 
     /** Throws INVALID_VALUE if a division truncates only because the {@code values} at some of {@code indexes} are integers. */

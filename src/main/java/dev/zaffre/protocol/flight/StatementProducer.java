@@ -113,9 +113,16 @@ final class StatementProducer extends MetadataProducer {
         BoundStatement bound = StatementHandles.decodeHandle(handle);
         ParameterChecks checks = createChecks(bound.statement().text(), context);
         checks.checkDividedValues(bound.statement().parameters(), bound.dividedIndexes());
+        if (!bound.roundedIndexes().isEmpty() && isWrite(bound.statement().text(), context)) {
+            // A write may be planned again on later rows, and no check could undo it.
+            throw ParameterChecks.createRoundingError(
+                    bound.roundedIndexes().getFirst(),
+                    "so a write could change the rows of another value; prepare the statement with a cast, as in ?::bigint");
+        }
+        checks.checkRoundedValues(bound.roundedIndexes());
         Query query = submitQuery(bound.statement(), context);
         try {
-            // A check before the submission would miss a table change between the two.
+            // The table may have changed before the query was planned.
             checks.checkRoundedValues(bound.roundedIndexes());
         } catch (RuntimeException e) {
             registry.deleteQuery(query);
@@ -171,17 +178,18 @@ final class StatementProducer extends MetadataProducer {
     @Override
     public void cancelFlightInfo(
             CancelFlightInfoRequest request, CallContext context, StreamListener<CancelStatus> listener) {
+        User user = CallAuthenticator.getUser(context);
+        CancelStatus status = CancelStatus.CANCELLED;
         for (FlightEndpoint endpoint : request.getInfo().getEndpoints()) {
             Any ticket = FlightSqlUtils.parseOrThrow(endpoint.getTicket().getBytes());
             if (ticket.is(TicketStatementQuery.class)) {
-                registry.deleteQuery(
-                        CallAuthenticator.getUser(context),
-                        FlightSqlUtils.unpackOrThrow(ticket, TicketStatementQuery.class)
-                                .getStatementHandle()
-                                .toStringUtf8());
+                String queryId = FlightSqlUtils.unpackOrThrow(ticket, TicketStatementQuery.class)
+                        .getStatementHandle()
+                        .toStringUtf8();
+                status = registry.deleteQuery(user, queryId) ? status : CancelStatus.NOT_CANCELLABLE;
             }
         }
-        listener.onNext(CancelStatus.CANCELLED);
+        listener.onNext(status);
         listener.onCompleted();
     }
 
