@@ -4,24 +4,20 @@ import dev.zaffre.client.Query;
 import dev.zaffre.client.QueryRequest;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.sql.ast.SessionStatement.Begin;
+import dev.zaffre.sql.ast.SessionStatement;
 import dev.zaffre.sql.ast.SessionStatement.Reset;
 import dev.zaffre.sql.ast.SessionStatement.SetParameter;
 import dev.zaffre.sql.parser.Parser;
+import dev.zaffre.sql.parser.StatementBoundary;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Pattern;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The effect of a shell's SET and RESET statements. HTTP has no session, so each submission carries it. */
 final class SessionSettings {
-    /** Spares the other statements the loading of the parser. */
-    private static final Pattern KEYWORD = Pattern.compile("(?i)\\b((re)?set|begin|start)\\b");
-
-    private static final int MAX_STATEMENT_LENGTH = 1000;
-
     private Map<String, String> values = Map.of();
 
     Map<String, String> getValues() {
@@ -31,7 +27,7 @@ final class SessionSettings {
     /** Returns false unless {@code sql} is a SET or a RESET. The coordinator validates it, and a refused one changes nothing. */
     boolean tryApplyStatement(String sql, ZaffreClient client) throws IOException {
         Map<String, String> nextValues = new HashMap<>(values);
-        switch (tryParseStatement(sql)) {
+        switch (isSetting(sql) ? tryParseStatement(sql) : null) {
             case SetParameter set when !set.isLocal() -> nextValues.compute(toKey(set.name()), (_, _) -> set.value());
             case Reset(String name) when name != null -> nextValues.remove(toKey(name));
             case Reset _ -> nextValues.clear();
@@ -45,15 +41,21 @@ final class SessionSettings {
         return true;
     }
 
-    /** Returns whether {@code sql} starts a transaction, which HTTP refuses. */
+    /** Returns whether {@code sql} is meant to start a transaction, which HTTP refuses. It need not be valid. */
     static boolean isBegin(String sql) {
-        return tryParseStatement(sql) instanceof Begin;
+        return Set.of("begin", "start").contains(StatementBoundary.readFirstWord(sql));
+    }
+
+    static boolean isTransactionEnd(String sql) {
+        Object syntax = tryParseStatement(sql);
+        return syntax instanceof SessionStatement.Commit || syntax instanceof SessionStatement.Rollback;
+    }
+
+    static boolean isSetting(String sql) {
+        return Set.of("set", "reset").contains(StatementBoundary.readFirstWord(sql));
     }
 
     private static @Nullable Object tryParseStatement(String sql) {
-        if (sql.length() > MAX_STATEMENT_LENGTH || !KEYWORD.matcher(sql).find()) {
-            return null;
-        }
         try {
             return Parser.parseStatement(sql).syntax();
         } catch (ZaffreException _) {

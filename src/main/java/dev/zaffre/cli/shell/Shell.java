@@ -32,6 +32,10 @@ public final class Shell {
     private boolean hasExited;
     private boolean hasFailed;
     private boolean commitsEachResult;
+
+    /** True from a BEGIN to its COMMIT or ROLLBACK, which an interactive shell reads as scripts of their own. */
+    private boolean isInRefusedTransaction;
+
     private volatile boolean isCancelled;
 
     public Shell(StatementRunner runner, Destination destination) {
@@ -152,9 +156,11 @@ public final class Shell {
     }
 
     private void runStatement(Statement statement) throws IOException {
-        Path exportFile = nextExportFile;
-        nextExportFile = null;
-        if (isCancelled) {
+        // A setting has no result, so an export waits for the next statement.
+        boolean isSetting = SessionSettings.isSetting(statement.text());
+        Path exportFile = isSetting ? null : nextExportFile;
+        nextExportFile = isSetting ? nextExportFile : null;
+        if (isCancelled || skipTransaction(statement)) {
             return;
         }
         try {
@@ -169,10 +175,8 @@ public final class Shell {
         } catch (ZaffreException e) {
             String hint = e.getCode() == ErrorCode.UNAUTHENTICATED ? " (use --token-file or ZAFFRE_TOKEN)" : "";
             reportError(e.getCode() + ": " + statement.locateError(e.getMessage()) + hint);
-            if (SessionSettings.isBegin(statement.text())) {
-                isCancelled = true;
-                reportError(
-                        "The rest of the script is skipped, because each write would commit by itself. Use psql for transactions");
+            if (isSetting && e.getCode().isRetryable()) {
+                skipAfterSetting();
             }
         } catch (OutputException e) {
             if (exportFile == null) {
@@ -182,7 +186,34 @@ public final class Shell {
             reportError(FailureText.describeFailure(e.getFailure()));
         } catch (IOException e) {
             reportError(FailureText.describeFailure(e));
+            if (isSetting) {
+                skipAfterSetting();
+            }
         }
+    }
+
+    /** Returns whether {@code statement} belongs to a transaction, none of which is sent. Its BEGIN ends the script. */
+    private boolean skipTransaction(Statement statement) {
+        if (isInRefusedTransaction) {
+            isInRefusedTransaction = !SessionSettings.isTransactionEnd(statement.text());
+            reportError(
+                    isInRefusedTransaction
+                            ? "The statement is skipped, because BEGIN was refused. End the transaction with ROLLBACK"
+                            : "The refused transaction has ended, and none of its statements has run");
+            return true;
+        }
+        if (SessionSettings.isBegin(statement.text())) {
+            isInRefusedTransaction = true;
+            isCancelled = true;
+            reportError(ErrorCode.UNSUPPORTED + ": The shell has no transactions; use psql for them."
+                    + " The rest of the script is skipped, because each write would commit by itself");
+        }
+        return isInRefusedTransaction;
+    }
+
+    private void skipAfterSetting() {
+        isCancelled = true;
+        reportError("The rest of the script is skipped, because it would run without that setting");
     }
 
     private void exportResult(Statement statement, Path file) throws IOException {

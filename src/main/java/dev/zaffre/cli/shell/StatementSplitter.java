@@ -14,6 +14,9 @@ public final class StatementSplitter {
     /** Whether the statement has more than whitespace and comments. */
     private boolean hasContent;
 
+    /** Whether a string at the start of the next line continues one with escapes, and so has them too. */
+    private boolean followsEscapeString;
+
     private int lineNumber;
     private int startLine;
     private int startColumn;
@@ -66,6 +69,7 @@ public final class StatementSplitter {
         statement.setLength(0);
         openToken.setLength(0);
         hasContent = false;
+        followsEscapeString = false;
         return result;
     }
 
@@ -77,8 +81,9 @@ public final class StatementSplitter {
     }
 
     private void splitLine(String line, List<Statement> statements) {
-        String text = openToken + line;
-        int lineOffset = openToken.length();
+        String prefix = followsEscapeString ? "E''\n" : openToken.toString();
+        String text = prefix + line;
+        int lineOffset = prefix.length();
         openToken.setLength(0);
         for (int offset = 0; offset <= text.length(); ) {
             StatementBoundary boundary = StatementBoundary.findNext(text, offset);
@@ -90,6 +95,7 @@ public final class StatementSplitter {
             }
             statement.append(part);
             hasContent |= boundary.hasTokens();
+            followsEscapeString = boundary.endsWithEscapeString();
             openToken.append(text, boundary.openTokenOffset(), boundary.endOffset());
             if (boundary.endOffset() < text.length()) {
                 moveStatementTo(statements);

@@ -75,6 +75,11 @@ final class Lexer {
         return tokenOffset;
     }
 
+    /** Returns the offset behind the last token, even an invalid one. */
+    int getOffset() {
+        return offset;
+    }
+
     /** Returns whether the text has ended inside a comment, string or quoted name. */
     boolean isUnterminated() {
         return isUnterminated;

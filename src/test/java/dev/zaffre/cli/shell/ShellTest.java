@@ -23,6 +23,8 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShellTest {
     private static final List<ResultColumn> COLUMNS =
@@ -31,9 +33,17 @@ class ShellTest {
             List.of(List.of(1, "a,\"é\""), Arrays.asList(200, null), List.of(3, ""));
     private static final List<List<Object>> BRACKET_ROWS = List.of(List.of(1, "\"],[\\"), List.of(2, "["));
 
+    private volatile boolean isBusy;
+
     @AutoClose
     private final FakeCoordinator coordinator = new FakeCoordinator(sql -> switch (sql) {
         case "rows", "'a\r\nb\rc\n\uFEFF'" -> new Result(COLUMNS, ROWS);
+        case "SELECT 1" -> {
+            if (isBusy) {
+                throw new ZaffreException(ErrorCode.BUSY, "The queue is full");
+            }
+            yield new Result(COLUMNS, List.of());
+        }
         case "brackets" -> new Result(COLUMNS, BRACKET_ROWS);
         case "empty", "SHOW TABLES", "DESCRIBE \"a b\"" -> new Result(COLUMNS, List.of());
         case "controls" -> new Result(COLUMNS, List.of(List.of(1, "\033[2J\r\n\t\u009b" + (char) 0x202e + "$")));
@@ -165,6 +175,49 @@ class ShellTest {
         assertThat(errorOutput.toString()).contains("The rest of the script is skipped");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"BEGIN", "begin tran", "START TRANSACTION WITH CONSISTENT SNAPSHOT"})
+    void anyBeginEndsTheScriptAfterALongComment(String begin) throws IOException {
+        assertThat(runScript(OutputFormat.TABLE, "-- header\n".repeat(200) + begin + "; rows; ROLLBACK"))
+                .isFalse();
+
+        assertThat(output.size()).isZero();
+    }
+
+    @Test
+    void anInteractiveShellSkipsEachLineOfARefusedTransaction() throws IOException {
+        runScript(OutputFormat.TABLE, "BEGIN;", "rows;", "ROLLBACK TO s;", "rows;", "ROLLBACK;", "empty;");
+
+        assertThat(output).hasToString("id | name\n---+-----\n(0 rows)\n");
+    }
+
+    @Test
+    void aSettingThatMeetsABusyCoordinatorEndsTheScript() throws IOException {
+        isBusy = true;
+
+        assertThat(runScript(OutputFormat.TABLE, "SET search_path = staging; rows"))
+                .isFalse();
+        assertThat(output.size()).isZero();
+    }
+
+    @Test
+    void anExportWaitsForTheStatementAfterALongSetting(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("rows.json");
+
+        assertThat(runScript(
+                        OutputFormat.TABLE,
+                        "\\export " + file + "\n" + "-- header\n".repeat(200) + "SET TIME ZONE 'UTC'; rows"))
+                .isTrue();
+        assertThat(file).content().contains("200");
+    }
+
+    @Test
+    void aContinuedStringKeepsItsEscapes() throws IOException {
+        runScript(OutputFormat.TABLE, "E'a'\n\n'don\\'t; rows; '\n'\\'; rows; '; E'b' -- '\n'\\'; empty");
+
+        assertThat(output).hasToString("id | name\n---+-----\n(0 rows)\n");
+    }
+
     @Test
     void anAuthenticationErrorNamesTheOption() throws IOException {
         runScript(OutputFormat.TABLE, "private");
@@ -172,12 +225,14 @@ class ShellTest {
         assertThat(errorOutput.toString()).contains("No token", "--token-file");
     }
 
-    private boolean runScript(OutputFormat format, String script) throws IOException {
+    private boolean runScript(OutputFormat format, String... scripts) throws IOException {
         try (ZaffreClient client = new ZaffreClient(List.of(coordinator.getUrl()))) {
             Shell shell = new Shell(
                     new StatementRunner(client, OptionalLong.of(2), new PrintWriter(errorOutput), false),
                     new Destination(output, format, /* isFile= */ false));
-            shell.runScript(new BufferedReader(new StringReader(script)));
+            for (String script : scripts) {
+                shell.runScript(new BufferedReader(new StringReader(script)));
+            }
             return !shell.hasFailed();
         }
     }
