@@ -18,7 +18,11 @@ final class SessionObjects implements AutoCloseable {
 
     private final Map<String, PreparedStatement> statementsByName = new HashMap<>();
     private final Map<String, Portal> portalsByName = new HashMap<>();
+    /** Numbers the open portals of queries in the order of their creation. */
+    private final Map<Portal, Long> numbersByCursor = new HashMap<>();
+
     private final ClientHeap heap;
+    private long createdCursorCount;
     private long byteCount;
 
     /** Takes ownership of {@code heap}. */
@@ -73,6 +77,18 @@ final class SessionObjects implements AutoCloseable {
         }
         reserveBytes(computeSize(name, portal.getByteCount()));
         portalsByName.put(name, portal);
+        if (portal.getStatement().getCommand() instanceof Command.Select) {
+            numbersByCursor.put(portal, ++createdCursorCount);
+        }
+    }
+
+    /** Returns a value for {@link #closeCursorsAfter}, which only an open portal of a query changes. */
+    long getLastCursorNumber() {
+        return numbersByCursor.values().stream().max(Long::compare).orElse(0L);
+    }
+
+    void closeCursorsAfter(long cursorNumber) {
+        closePortals(portal -> numbersByCursor.getOrDefault(portal, 0L) > cursorNumber);
     }
 
     Portal getPortal(String name) {
@@ -89,6 +105,7 @@ final class SessionObjects implements AutoCloseable {
         Portal portal = portalsByName.remove(name);
         if (portal != null) {
             addBytes(-computeSize(name, portal.getByteCount()));
+            numbersByCursor.remove(portal);
             portal.close();
         }
     }

@@ -13,8 +13,10 @@ import java.util.List;
 final class Transaction {
     private static final int MAX_SAVEPOINT_COUNT = 10_000;
 
+    private record Savepoint(String name, SessionParameters.Snapshot values, int operationCount, long cursorNumber) {}
+
     /** {@code count} consecutive equal savepoints, as a driver sets before each statement. */
-    private record SavepointRun(String name, SessionParameters.Snapshot values, int operationCount, long count) {}
+    private record SavepointRun(Savepoint savepoint, long count) {}
 
     private final SessionObjects objects;
     private final SessionParameters parameters;
@@ -106,32 +108,32 @@ final class Transaction {
 
     void addSavepoint(String name) {
         requireBlock("A savepoint");
-        SessionParameters.Snapshot values = parameters.getSnapshot();
+        Savepoint savepoint = new Savepoint(
+                name, parameters.getSnapshot(), writes.getOperationCount(), objects.getLastCursorNumber());
         long count = 1;
-        if (!savepoints.isEmpty()
-                && savepoints.getLast().name().equals(name)
-                && savepoints.getLast().values().equals(values)
-                && savepoints.getLast().operationCount() == writes.getOperationCount()) {
+        if (!savepoints.isEmpty() && savepoints.getLast().savepoint().equals(savepoint)) {
             count += savepoints.removeLast().count();
         } else if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
             throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
                     "The transaction has " + MAX_SAVEPOINT_COUNT + " savepoints; release some");
         }
-        savepoints.add(new SavepointRun(name, values, writes.getOperationCount(), count));
+        savepoints.add(new SavepointRun(savepoint, count));
     }
 
     void releaseSavepoint(String name) {
         removeSavepointsAfter(name);
         SavepointRun run = savepoints.removeLast();
         if (run.count() > 1) {
-            savepoints.add(new SavepointRun(name, run.values(), run.operationCount(), run.count() - 1));
+            savepoints.add(new SavepointRun(run.savepoint(), run.count() - 1));
         }
     }
 
     void rollBackToSavepoint(String name) {
         removeSavepointsAfter(name);
-        parameters.restoreSnapshot(savepoints.getLast().values());
-        writes.rollBackTo(savepoints.getLast().operationCount());
+        Savepoint savepoint = savepoints.getLast().savepoint();
+        objects.closeCursorsAfter(savepoint.cursorNumber());
+        parameters.restoreSnapshot(savepoint.values());
+        writes.rollBackTo(savepoint.operationCount());
         status = TransactionStatus.ACTIVE;
     }
 
@@ -161,7 +163,7 @@ final class Transaction {
 
     private void removeSavepointsAfter(String name) {
         requireBlock("A savepoint");
-        int index = Lists.transform(savepoints, SavepointRun::name).lastIndexOf(name);
+        int index = Lists.transform(savepoints, run -> run.savepoint().name()).lastIndexOf(name);
         if (index < 0) {
             throw SqlState.INVALID_SAVEPOINT.createError("The savepoint '" + name + "' does not exist");
         }
