@@ -73,11 +73,11 @@ final class TimeFunctions {
         });
         functions.define("to_char", 2, 2, arguments -> {
             if (Types.isNumeric(arguments.get(0).type())) {
-                return FormatFunctions.callText(
-                        TextFunction.FORMAT_NUMBER,
-                        VARCHAR,
-                        cast(arguments.get(0), VARCHAR),
-                        arguments.coerce(1, VARCHAR));
+                Expression text = cast(arguments.get(0), VARCHAR);
+                Expression format = arguments.coerce(1, VARCHAR);
+                return Types.isApproximate(arguments.get(0).type())
+                        ? FormatFunctions.callText(TextFunction.FORMAT_NUMBER, VARCHAR, text, format, toLiteral(1))
+                        : FormatFunctions.callText(TextFunction.FORMAT_NUMBER, VARCHAR, text, format);
             }
             Expression time = arguments.get(0).type().equals(Type.TIME) ? arguments.get(0) : arguments.getTime(0);
             return arguments.bindWithText(

@@ -17,7 +17,7 @@ final class NumberFormat {
 
     private NumberFormat() {}
 
-    static String formatNumber(String text, String format) {
+    static String formatNumber(String text, String format, boolean isApproximate) {
         Matcher parts = FORMAT.matcher(format);
         if (!parts.matches()) {
             throw new ZaffreException(
@@ -27,7 +27,9 @@ final class NumberFormat {
         boolean isCompact = parts.group("fill") != null;
         String integerPattern = parts.group("integer").replaceAll("[Gg]", ",");
         String fractionPattern = requireNonNullElse(parts.group("fraction"), "");
-        BigDecimal number = new BigDecimal(text).setScale(fractionPattern.length(), RoundingMode.HALF_UP);
+        BigDecimal number = isApproximate
+                ? roundBinaryValue(text, fractionPattern.length())
+                : new BigDecimal(text).setScale(fractionPattern.length(), RoundingMode.HALF_UP);
         String digits = number.unscaledValue().abs().toString();
         digits = "0".repeat(Math.max(0, fractionPattern.length() - digits.length())) + digits;
         int pointIndex = digits.length() - fractionPattern.length();
@@ -52,6 +54,13 @@ final class NumberFormat {
                 + padding
                 + (trailingSign == null ? sign + magnitude : magnitude + sign)
                 + parts.group("suffix");
+    }
+
+    /** Rounds as C's printf does. Digits beyond those of the shortest {@code text} are 0. */
+    private static BigDecimal roundBinaryValue(String text, int scale) {
+        BigDecimal shortest = new BigDecimal(text);
+        return (shortest.scale() <= scale ? shortest : new BigDecimal(shortest.doubleValue()))
+                .setScale(scale, RoundingMode.HALF_EVEN);
     }
 
     /** Returns the end of {@code pattern} with {@code digits}, from the first of them or from its first 0. */

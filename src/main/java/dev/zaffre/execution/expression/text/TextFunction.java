@@ -69,7 +69,7 @@ public enum TextFunction {
     QUOTE_LITERAL,
     PARSE_IDENTIFIER,
     HASH_TEXT,
-    /** (number, format). */
+    /** (number, format [, any value if the number is a REAL or a DOUBLE]). */
     FORMAT_NUMBER;
 
     private static final Pattern WHOLE_HOUR_OFFSET = Pattern.compile("(?<=:\\d\\d(\\.\\d{1,6})?)[+-]\\d\\d$");
@@ -138,7 +138,8 @@ public enum TextFunction {
                         + first.replace("\\", "\\\\").replace("'", "''") + "'";
             case PARSE_IDENTIFIER -> formatArray(SqlIdentifiers.parseName(first));
             case HASH_TEXT -> TextHash.hashBytes(first.getBytes(UTF_8));
-            case FORMAT_NUMBER -> NumberFormat.formatNumber(first, last);
+            case FORMAT_NUMBER ->
+                NumberFormat.formatNumber(first, arguments.get(1), /* isApproximate= */ arguments.size() > 2);
         };
     }
 
