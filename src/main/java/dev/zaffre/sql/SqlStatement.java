@@ -35,7 +35,9 @@ public record SqlStatement(
         Session session,
         @Nullable TransactionHandle transaction) {
     /** The uncommitted writes of a session. Only the coordinator's storage looks into it. */
-    public interface TransactionHandle {}
+    public interface TransactionHandle {
+        boolean hasWrites();
+    }
 
     /** Up to this year, the microseconds since 1970 fit a long. */
     private static final int MAX_YEAR = 290_000;
@@ -73,6 +75,11 @@ public record SqlStatement(
     /** Returns this statement with {@code use_materialized_views = off}. */
     public SqlStatement withoutViews() {
         return withSession(session.withSetting(SessionParameter.USE_MATERIALIZED_VIEWS.getKey(), "off"));
+    }
+
+    /** Returns whether earlier statements of the transaction have writes that are not yet committed. */
+    public boolean followsWrites() {
+        return transaction != null && transaction.hasWrites();
     }
 
     public SqlStatement withSyntax(Statement newSyntax) {

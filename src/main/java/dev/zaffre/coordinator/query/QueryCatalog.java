@@ -13,8 +13,8 @@ import java.util.List;
 public interface QueryCatalog {
     List<TableSchema> listTables(User user);
 
-    /** Returns the tables whose names equal {@code name}, ignoring case. */
-    List<TableSchema> findTables(User user, String name);
+    /** Returns an object that stays the same instance while the catalog of {@code statement}, with its own writes, is unchanged. */
+    Object readVersion(SqlStatement statement);
 
     /** Plans {@code statement}, which may omit its values, or throws a ZaffreException. It belongs on a planning thread. */
     StatementDescription describeStatement(User user, SqlStatement statement);

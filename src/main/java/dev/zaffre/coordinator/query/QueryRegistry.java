@@ -389,7 +389,8 @@ public final class QueryRegistry implements AutoCloseable {
                                 planning -> submitReplanning(owner, statement, planning))));
         List<Runnable> rollbackActions = new ArrayList<>(List.of(execution::cancel));
         try {
-            if (isShuttingDown) {
+            // The shutdown waits for an open transaction, which must be able to commit.
+            if (isShuttingDown && !statement.followsWrites()) {
                 throw createShutdownError();
             }
             QueryPlan plan = execution.getPlan();

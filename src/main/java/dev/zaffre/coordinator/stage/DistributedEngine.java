@@ -144,8 +144,10 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
     }
 
     @Override
-    public List<TableSchema> findTables(User user, String name) {
-        return readCatalog(user, () -> catalog.findTables(name));
+    public Object readVersion(SqlStatement statement) {
+        try (TableSnapshot tables = storage.pinTables(statement)) {
+            return tables.getTables();
+        }
     }
 
     @Override

@@ -126,8 +126,8 @@ public record WriteEngine(
     }
 
     @Override
-    public List<TableSchema> findTables(User user, String name) {
-        return engine.findTables(user, name);
+    public Object readVersion(SqlStatement statement) {
+        return engine.readVersion(statement);
     }
 
     @Override

@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a session retains of a statement. A query keeps its text instead of its much larger syntax tree. */
@@ -75,16 +74,13 @@ sealed interface Command {
 
     /** The input of the planner, which parses {@code sql} unless there is a {@code syntax}. */
     record QueryText(
-            String sql,
-            int parameterCount,
-            Set<String> tableNames,
-            @Nullable Statement syntax) {
+            String sql, int parameterCount, @Nullable Statement syntax) {
         QueryText(String sql, ParsedStatement statement) {
-            this(sql, statement.parameterCount(), statement.tableNames(), null);
+            this(sql, statement.parameterCount(), null);
         }
 
         QueryText withSyntax(Statement newSyntax) {
-            return new QueryText(sql, parameterCount, tableNames, newSyntax);
+            return new QueryText(sql, parameterCount, newSyntax);
         }
     }
 
@@ -118,7 +114,7 @@ sealed interface Command {
             WriteStatement.@Nullable Insert mergeableInsert)
             implements Command {
         static final Write COMMIT = new Write(
-                new QueryText("COMMIT", 0, Set.of(), new SessionStatement.Commit()),
+                new QueryText("COMMIT", 0, new SessionStatement.Commit()),
                 "COMMIT",
                 "COMMIT",
                 false,

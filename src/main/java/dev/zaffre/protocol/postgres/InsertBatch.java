@@ -84,8 +84,7 @@ final class InsertBatch {
         Query query = replaceBody(
                 insert.query(), new QueryBody.Values(insert.query().body().position(), rows));
         WriteStatement merged = new WriteStatement.Insert(insert.table(), insert.columnNames(), query);
-        QueryText text =
-                new QueryText(write.query().sql(), values.size(), write.query().tableNames(), merged);
+        QueryText text = new QueryText(write.query().sql(), values.size(), merged);
         Write command = new Write(text, write.commandName(), write.tag(), true, false, false, false, null, null);
         return new Portal(new PreparedStatement(command, List.of(), 0, literalZone), values, Formats.TEXT, 0);
     }

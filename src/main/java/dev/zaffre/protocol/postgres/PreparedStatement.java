@@ -1,5 +1,7 @@
 package dev.zaffre.protocol.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression.Literal;
@@ -30,8 +32,8 @@ final class PreparedStatement {
     private final ZoneId literalZone;
     /** The declared types and, once the statement is described, the inferred ones. */
     private List<Integer> parameterOids;
-    /** The hash of the columns from which types were inferred. */
-    private long tableColumnsHash;
+    /** The context in which the types were last inferred. */
+    private @Nullable BindingContext inferenceContext;
 
     private boolean areParametersDescribed;
     private DescribedColumns describedColumns = DescribedColumns.of(List.of());
@@ -84,9 +86,9 @@ final class PreparedStatement {
 
     /** Gives each parameter without a declared type that of its context, and returns the query's columns. */
     List<Column> describeQuery(QueryRunner runner) {
-        long currentHash = runner.hashTableColumns(command);
+        BindingContext context = declaredOids.contains(UNSPECIFIED_OID) ? runner.readBindingContext() : null;
         parameterOids = inferOids(runner);
-        tableColumnsHash = currentHash;
+        inferenceContext = context;
         areParametersDescribed = true;
         return command.findQuery()
                 .map(query ->
@@ -135,11 +137,12 @@ final class PreparedStatement {
         if (parameterOids.equals(declaredOids)) {
             return;
         }
-        long currentHash = runner.hashTableColumns(command);
-        if (currentHash != tableColumnsHash && !inferOids(runner).equals(parameterOids)) {
+        BindingContext context = runner.readBindingContext();
+        if (!context.isSameAs(requireNonNull(inferenceContext))
+                && !inferOids(runner).equals(parameterOids)) {
             throw PostgresException.createStaleStatementError("The parameters no longer have the described types");
         }
-        tableColumnsHash = currentHash;
+        inferenceContext = context;
     }
 
     /** A parameter that the statement does not use is text. */

@@ -1,16 +1,12 @@
 package dev.zaffre.protocol.postgres;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import dev.zaffre.columnar.Column;
-import dev.zaffre.columnar.Type;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.admission.ResourceGroup;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.coordinator.query.QueryCatalog;
 import dev.zaffre.coordinator.query.QueryRegistry;
 import dev.zaffre.plan.Expression.Literal;
-import dev.zaffre.plan.TableSchema;
 import dev.zaffre.protocol.postgres.Command.QueryText;
 import dev.zaffre.protocol.postgres.Command.Select;
 import dev.zaffre.sql.SqlStatement;
@@ -29,8 +25,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -100,20 +94,10 @@ final class QueryRunner {
         return parameters.getZone();
     }
 
-    /** Returns a hash of the names and column types of the tables that {@code command} names. */
-    long hashTableColumns(Command command) {
-        Hasher hasher = Hashing.murmur3_128().newHasher();
-        for (String name : command.findQuery().map(QueryText::tableNames).orElse(Set.of())) {
-            for (TableSchema table : catalog.findTables(user, name)) {
-                hasher.putUnencodedChars(table.name()).putInt(table.columns().size());
-                table.columns()
-                        .forEach(column -> hasher.putUnencodedChars(column.name()
-                                + '\0'
-                                + Optional.ofNullable(column.type()).map(Type::getCastName)
-                                + '\0'));
-            }
-        }
-        return hasher.hash().asLong();
+    BindingContext readBindingContext() {
+        var session = parameters.createSession(writes.findTemporarySchema());
+        SqlStatement statement = new SqlStatement("", null, List.of(), Map.of(), session, writes);
+        return new BindingContext(catalog.readVersion(statement), session);
     }
 
     StatementDescription describeQuery(QueryText query, List<@Nullable Object> values) {

@@ -42,7 +42,7 @@ final class Transaction {
     }
 
     boolean hasWrites() {
-        return writes.getOperationCount() > 0;
+        return writes.hasWrites();
     }
 
     /** Precedes the start of {@code write}, and returns whether that commits the transaction. */
@@ -155,6 +155,7 @@ final class Transaction {
     /** The writes of a transaction that {@code isCommitted} are committed already. */
     void endTransaction(boolean isCommitted) {
         writes.rollBack();
+        writes.finishDiscard(isCommitted);
         status = TransactionStatus.IDLE;
         savepoints.clear();
         objects.closePortals(portal -> !portal.retainAfterTransaction(isCommitted));

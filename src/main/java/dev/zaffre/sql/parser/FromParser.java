@@ -73,7 +73,7 @@ final class FromParser {
             return parseParenthesized(position, isLateral);
         }
         tokens.accept("only");
-        QualifiedName name = tokens.readTableName();
+        QualifiedName name = tokens.readQualifiedName();
         if (isLateral || tokens.startsWith("(")) {
             FunctionCall call = new CallParser(tokens, expressions).parseCall(name);
             return new TableFunction(call, tokens.accept("with", "ordinality"), parseAlias());

@@ -111,8 +111,7 @@ public final class Parser {
         if (!tokens.isStatementEnd(0)) {
             throw tokens.createSyntaxError();
         }
-        return new ParsedStatement(
-                tokens.getTextFrom(start), syntax, tokens.takeParameterCount(), tokens.takeTableNames());
+        return new ParsedStatement(tokens.getTextFrom(start), syntax, tokens.takeParameterCount());
     }
 
     private Statement parseExplain() {

@@ -216,7 +216,9 @@ final class SelectParser {
         if (tokens.peek().isAnyOf("insert", "update", "delete")) {
             throw tokens.createUnsupportedError("A write inside a query or after WITH");
         }
-        return tokens.accept("table") ? createTableQuery(tokens.readTableName(), List.of()) : parseParenthesizedQuery();
+        return tokens.accept("table")
+                ? createTableQuery(tokens.readQualifiedName(), List.of())
+                : parseParenthesizedQuery();
     }
 
     private Select parseSelect(Position position) {

@@ -10,7 +10,6 @@ import dev.zaffre.sql.ast.Position;
 import dev.zaffre.sql.ast.QualifiedName;
 import dev.zaffre.sql.parser.Token.Kind;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -37,7 +36,6 @@ final class TokenStream {
     private final String sql;
     private final Lexer lexer;
     private final List<Token> lookahead = new ArrayList<>();
-    private final Set<String> tableNames = new HashSet<>();
     private int endOffset;
     private int nestingDepth;
     private int treeHeight;
@@ -175,19 +173,6 @@ final class TokenStream {
             parts.add(readLabel());
         }
         return new QualifiedName(List.copyOf(parts));
-    }
-
-    QualifiedName readTableName() {
-        QualifiedName name = readQualifiedName();
-        tableNames.add(name.getSimpleName());
-        return name;
-    }
-
-    /** Returns the table names since the last call. */
-    Set<String> takeTableNames() {
-        Set<String> names = Set.copyOf(tableNames);
-        tableNames.clear();
-        return names;
     }
 
     /** Reads an optional list of names in parentheses. */

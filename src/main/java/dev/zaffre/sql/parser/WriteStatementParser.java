@@ -98,7 +98,7 @@ final class WriteStatementParser {
             var _ = tokens.readIdentifier();
         }
         tokens.expect("on");
-        QualifiedName table = tokens.readTableName();
+        QualifiedName table = tokens.readQualifiedName();
         if (tokens.accept("using")) {
             var _ = tokens.readIdentifier();
         }
@@ -263,7 +263,7 @@ final class WriteStatementParser {
 
     private Statement parseInsert() {
         tokens.expect("into");
-        QualifiedName table = tokens.readTableName();
+        QualifiedName table = tokens.readQualifiedName();
         List<Identifier> columnNames =
                 queries.isAtQuery(1) || tokens.peek(1).is("(") ? List.of() : tokens.readColumnNames();
         tokens.rejectUnsupported("default", "values");
@@ -351,7 +351,7 @@ final class WriteStatementParser {
 
     private NamedTable parseTarget() {
         tokens.accept("only");
-        QualifiedName name = tokens.readTableName();
+        QualifiedName name = tokens.readQualifiedName();
         boolean hasAlias = tokens.accept("as") || (!tokens.startsWith("set") && queries.isAtImplicitAlias());
         return new NamedTable(name, hasAlias ? new Alias(tokens.readIdentifier(), List.of()) : null);
     }
@@ -369,7 +369,7 @@ final class WriteStatementParser {
         if (tokens.startsWith("(")) {
             return parseCopyTo(queries.parseParenthesizedQuery(), tokens.getTextFrom(start));
         }
-        QualifiedName table = tokens.readTableName();
+        QualifiedName table = tokens.readQualifiedName();
         String tableText = tokens.getTextFrom(start);
         List<Identifier> columnNames = tokens.readColumnNames();
         if (tokens.accept("from")) {

@@ -45,6 +45,8 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     /** The Parquet {@code file} with the rows of a COPY FROM STDIN. */
     public record UploadedRows(Path file, UploadTarget target) {}
 
+    private record DiscardedSchema(String name, boolean isCommitted) {}
+
     private final CoordinatorCatalog catalog;
     private final TablePins pins;
     private final BlobReader blobs;
@@ -85,6 +87,10 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     @GuardedBy("this")
     private boolean isTemporarySchemaCommitted;
 
+    /** The schema that this transaction has discarded, and that its rollback restores. */
+    @GuardedBy("this")
+    private @Nullable DiscardedSchema discardedSchema;
+
     public WriteTransaction(CoordinatorCatalog catalog, TablePins pins, RevisionCommitter committer) {
         this.catalog = catalog;
         this.pins = pins;
@@ -111,6 +117,11 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         return operations.size();
     }
 
+    @Override
+    public boolean hasWrites() {
+        return getOperationCount() > 0;
+    }
+
     public synchronized boolean hasOpenChange() {
         return change != null;
     }
@@ -127,8 +138,30 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         return temporarySchema;
     }
 
-    /** The background drops the temporary relations. */
+    /** Hides the temporary relations from the session, until {@link #finishDiscard} drops or restores them. */
     public synchronized void discardTemporarySchema() {
+        if (temporarySchema != null && discardedSchema == null) {
+            discardedSchema = new DiscardedSchema(temporarySchema, isTemporarySchemaCommitted);
+            temporarySchema = null;
+        }
+        releaseTemporarySchema();
+    }
+
+    /** Ends the transaction of {@link #discardTemporarySchema}, if there was one. */
+    public synchronized void finishDiscard(boolean isCommitted) {
+        DiscardedSchema discarded = discardedSchema;
+        discardedSchema = null;
+        if (discarded != null && isCommitted) {
+            catalog.getTemporarySchemas().releaseName(discarded.name());
+        } else if (discarded != null) {
+            releaseTemporarySchema();
+            temporarySchema = discarded.name();
+            isTemporarySchemaCommitted = discarded.isCommitted();
+        }
+    }
+
+    /** The background drops the temporary relations. */
+    private synchronized void releaseTemporarySchema() {
         if (temporarySchema != null) {
             catalog.getTemporarySchemas().releaseName(temporarySchema);
         }
@@ -263,6 +296,7 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     public void close() {
         rollBack();
         discardTemporarySchema();
+        finishDiscard(/* isCommitted= */ true);
     }
 
     private void startEvacuation() {

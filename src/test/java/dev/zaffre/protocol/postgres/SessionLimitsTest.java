@@ -111,6 +111,21 @@ class SessionLimitsTest {
     }
 
     @Test
+    void aTransactionWithWritesCommitsDuringAShutdown() throws IOException {
+        try (Socket socket = openSession()) {
+            sendMessage(socket, "Q", "BEGIN; CREATE TABLE notes AS SELECT 1 AS id\0");
+            assertThat(readResponseTypes(socket)).endsWith("CCZ");
+
+            CompletableFuture<?> shutdown =
+                    cluster.getNode(TestCluster.COORDINATOR).beginShutdown();
+            sendMessage(socket, "Q", "INSERT INTO notes VALUES (2); COMMIT\0");
+
+            assertThat(readResponseTypes(socket)).isEqualTo("CCZ");
+            assertThat(shutdown).succeedsWithin(Duration.ofSeconds(60));
+        }
+    }
+
+    @Test
     void readersOfWideRowsWaitForBuffersBesideAStalledClient(@TempDir Path dataDirectory, @TempDir Path stateDirectory)
             throws IOException {
         restartWithBufferLimit(dataDirectory, stateDirectory, 12_000_000);
