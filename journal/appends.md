@@ -79,8 +79,8 @@ in one catalog change; the garbage collector deletes the rest. `sql/write` plans
 A SQL statement stores its files and leaves an `Operation`, a function from the tables to a catalog update, in its session's
 `WriteTransaction`. Later statements read a `CatalogDraft`: the latest tables with those operations applied, pinned like any
 proposed version. The commit applies them once more, and each throws if what it relies on has changed. A statement without a
-session is a transaction of one operation. `Definitions` has the rules for schemas, views and names. Rows have no identity, so
-`RowChangePlanner` selects them by value, and `KeyedRewrite` joins each file with the stored keys. See
+session is a transaction of one operation. `Definitions` has the rules for schemas, views and names. `RowChangePlanner` selects rows by a
+filter or by [row ids](row-ids.md). See
 [the journal](transactions.md).
 
 `table/backup` pins one catalog version and writes its entries as text, whatever their kind. The workers copy the files, which are

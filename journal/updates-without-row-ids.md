@@ -1,5 +1,7 @@
 # UPDATE and DELETE without row ids
 
+[Row ids](row-ids.md) have replaced this design.
+
 ## Problem
 
 `table delete` rewrote files by a predicate on the row alone. SQL also has subqueries, `FROM` and `USING`, and a scan has no row identity.

@@ -56,18 +56,25 @@ public final class TableLoader {
 
     /** Blocks until the change is confirmed. */
     public void applyChange(TableChange request, CatalogChange change) throws IOException {
-        TableSet base = change.readLatestTables();
-        String name = resolveName(request, base.getState());
-        WrittenTable table =
-                request.action() == Action.DROP ? null : writeTable(name, requireNonNull(request.source()), null, base);
         if (request.isPrivate()) {
             change.addUpdateExtension((update, _) ->
                     AccessEntries.makePrivate(update, Securable.ofRelation(resolveName(request, update.getBase()))));
         }
-        do {
-            base = change.readLatestTables();
-            name = resolveName(request, base.getState());
-        } while (!change.commitTable(base, name, table == null ? null : createVersion(table, name, base)));
+        WrittenTable table = null;
+        Optional<TableProperties> inherited = Optional.empty();
+        while (true) {
+            TableSet base = change.readLatestTables();
+            String name = resolveName(request, base.getState());
+            // The files are written again if the layout, the constraints or the owner that they inherit has changed.
+            Optional<TableProperties> properties = base.findTable(name)
+                    .map(each -> each.getManifest().properties().withBucketWorkers(List.of()));
+            if (request.action() != Action.DROP && (table == null || !properties.equals(inherited))) {
+                table = writeTable(name, requireNonNull(request.source()), null, base);
+                inherited = properties;
+            } else if (change.commitTable(base, name, table == null ? null : createVersion(table, name, base))) {
+                return;
+            }
+        }
     }
 
     /** Stores the rows of {@code source} like those of a new table, in the types of any {@code copyTarget}, and commits nothing. */

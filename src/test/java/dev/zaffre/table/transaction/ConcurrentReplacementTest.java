@@ -13,13 +13,18 @@ import dev.zaffre.table.load.TableAdministration.Source;
 import dev.zaffre.table.load.TableAdministration.TableChange;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.testing.DuckDb;
+import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,20 +54,14 @@ class ConcurrentReplacementTest {
         Source original = new Source(isAppend ? root.resolve("unpartitioned").toString() : directory, false, 1);
         cluster.changeTable(WRITER, new TableChange(Action.ADD, "t", original));
         Source batch = new Source(root.resolve("day=2/batch").toString(), false, 0);
-        try (Transport client = TestNodes.startTransport("client")) {
-            Supplier<?> replacement = Suppliers.memoize(() ->
-                    cluster.changeTable(WRITER, new TableChange(Action.REPLACE, "t", new Source(directory, false, 2))));
-            new BlockingHandlers(client, Thread::startVirtualThread).register(ClientProbe.PROBE_CLIENT, (_, _) -> {
-                var _ = replacement.get();
-                return Empty.INSTANCE;
-            });
-            var writer = client.connect(cluster.getWriterAddress());
-            var change = isAppend
-                    ? writer.call(TableAdministration.APPEND_ROWS, new Append("t", batch, null, null), TIMEOUT)
-                    : writer.call(
-                            TableAdministration.DELETE_ROWS, new TableAdministration.Deletion("t", "id = 0"), TIMEOUT);
-            change.join();
-        }
+        runAroundChange(
+                new TableChange(Action.REPLACE, "t", new Source(directory, false, 2)),
+                writer -> isAppend
+                        ? writer.call(TableAdministration.APPEND_ROWS, new Append("t", batch, null, null), TIMEOUT)
+                        : writer.call(
+                                TableAdministration.DELETE_ROWS,
+                                new TableAdministration.Deletion("t", "id = 0"),
+                                TIMEOUT));
 
         assertThat(cluster.readTable("t")).hasToString(isAppend ? "[[0, 1], [1, 1], [2, 2]]" : "[[1, 1]]");
         try (TableSnapshot snapshot = cluster.getWriter().pinTables()) {
@@ -70,6 +69,44 @@ class ConcurrentReplacementTest {
                             .getManifest()
                             .entries())
                     .allSatisfy(entry -> assertThat(entry.workerIds()).hasSize(2));
+        }
+    }
+
+    @Test
+    void aReplacementInheritsTheLayoutThatAConcurrentChangeHasSet() {
+        cluster = new StorageCluster(root);
+        cluster.startNodes(2);
+        DuckDb.writeParquet(root.resolve("table/a.parquet"), "SELECT range AS id FROM range(2)");
+        Source source = new Source(root.resolve("table").toString(), false, 0);
+        cluster.changeTable(WRITER, new TableChange(Action.ADD, "t", source));
+
+        runAroundChange(
+                new TableChange(
+                        Action.REPLACE,
+                        "t",
+                        new Source(source.directory(), false, 0, null, Map.of("cluster_by", "id"))),
+                writer -> writer.call(
+                        TableAdministration.CHANGE_TABLE, new TableChange(Action.REPLACE, "t", source), TIMEOUT));
+
+        try (TableSnapshot snapshot = cluster.getWriter().pinTables()) {
+            assertThat(snapshot.getTables()
+                            .getReadableTable("t")
+                            .getManifest()
+                            .properties()
+                            .clusteringKey())
+                    .containsExactly("id");
+        }
+    }
+
+    /** Commits {@code concurrent} when {@code command} has stored its files, and is about to commit. */
+    private void runAroundChange(TableChange concurrent, Function<Connection, CompletableFuture<?>> command) {
+        try (Transport client = TestNodes.startTransport("client")) {
+            Supplier<?> replacement = Suppliers.memoize(() -> cluster.changeTable(WRITER, concurrent));
+            new BlockingHandlers(client, Thread::startVirtualThread).register(ClientProbe.PROBE_CLIENT, (_, _) -> {
+                var _ = replacement.get();
+                return Empty.INSTANCE;
+            });
+            command.apply(client.connect(cluster.getWriterAddress())).join();
         }
     }
 }
