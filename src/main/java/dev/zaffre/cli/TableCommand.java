@@ -70,7 +70,8 @@ final class TableCommand {
         @Option(
                 names = "--column",
                 paramLabel = "NAME=TYPE",
-                description = "The SQL type of a column of CSV files. Repeatable. Default: inferred.")
+                description =
+                        "Declares the SQL type of a column of CSV or Parquet files. Repeatable. Default: inferred.")
         Map<String, String> columnTypes = new LinkedHashMap<>();
 
         @Option(

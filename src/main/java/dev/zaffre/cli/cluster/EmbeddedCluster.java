@@ -81,8 +81,10 @@ public class EmbeddedCluster implements AutoCloseable {
 
     /** Closes a node's sockets without telling its peers. */
     public void stopNode(String nodeId) {
-        getNode(nodeId).close();
-        nodesById.remove(nodeId);
+        Node node = getNode(nodeId);
+        node.close();
+        // Another thread may have started a successor meanwhile.
+        nodesById.remove(nodeId, node);
     }
 
     public Node getNode(String nodeId) {

@@ -24,6 +24,7 @@ import java.math.RoundingMode;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -36,6 +37,9 @@ public record ExactCasts(ZoneId zone, MemoryContext memory) {
     private static final int REAL_DIGIT_COUNT = 7;
 
     private static final int DOUBLE_DIGIT_COUNT = 15;
+
+    /** The cast to TIME would drop a date or an offset. */
+    private static final Pattern TIME_OF_DAY = Pattern.compile("(?i)[\\d:.\\s]*+([ap]m\\s*)?");
 
     /** Returns whether both types are numbers, or both dates or timestamps, so that the values decide whether they convert. */
     public static boolean haveSameFamily(Type first, Type second) {
@@ -84,6 +88,15 @@ public record ExactCasts(ZoneId zone, MemoryContext memory) {
         if (isTime(type) && (isTime(source) || source.equals(Type.VARCHAR))) {
             return new ExactTimes(zone).convertValues(values, type, rowCount, memory);
         }
+        if (type.isArray()) {
+            return convertArrays(values, type, rowCount);
+        }
+        if (type.equals(Type.TIME) && source.equals(Type.VARCHAR)) {
+            requireRows(
+                    values,
+                    rowCount,
+                    row -> TIME_OF_DAY.matcher(getText(values, row)).matches());
+        }
         if (!isNumber(type)) {
             return castValues(values, type, rowCount);
         }
@@ -100,6 +113,26 @@ public record ExactCasts(ZoneId zone, MemoryContext memory) {
 
     static ZaffreException createInexactError() {
         return new ZaffreException(ErrorCode.INVALID_VALUE, "The conversion would change a value");
+    }
+
+    /** An element is unchanged if the widest type of its family reads the same from the text and from the result. */
+    private Vector convertArrays(Vector texts, Type type, int rowCount) {
+        Vector result = castValues(texts, type, rowCount);
+        Type widestType = switch (type.getElementType().kind()) {
+            case DECIMAL -> Type.NUMERIC;
+            case REAL -> Type.DOUBLE;
+            case DATE, TIMESTAMP -> Type.TIMESTAMPTZ;
+            default -> null;
+        };
+        if (widestType != null) {
+            Vector expected = castValues(texts, widestType.toArrayType(), rowCount);
+            Vector actual = castValues(
+                    new Vector(Type.VARCHAR, result.values(), result.nulls(), result.dictionary()),
+                    widestType.toArrayType(),
+                    rowCount);
+            requireRows(texts, rowCount, row -> getText(expected, row).equals(getText(actual, row)));
+        }
+        return result;
     }
 
     private Vector convertNumbers(Vector values, Type type, int rowCount) {

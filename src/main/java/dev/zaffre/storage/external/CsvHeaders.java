@@ -22,8 +22,8 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
     /** A column is one of categories if each of its values has at least this many rows on average. */
     private static final int MIN_CATEGORY_ROW_COUNT = 5;
 
-    /** Text that is far more likely to be a value than the name of a column: an address, a URL or a code. */
-    private static final Pattern VALUE_TEXT = Pattern.compile("(?s).*(\\w@\\w|://|\\d{4}).*|\\d.*");
+    /** Text that is far more likely to be a value than the name of a column: an address, a URL, a code or a fence of Markdown. */
+    private static final Pattern VALUE_TEXT = Pattern.compile("(?s).*(\\w@\\w|://|\\d{4}).*|[\\d`].*");
 
     /** The reverse: the usual names of columns of text. */
     private static final Pattern NAME_TEXT = Pattern.compile(

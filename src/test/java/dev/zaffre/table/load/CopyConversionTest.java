@@ -51,6 +51,9 @@ class CopyConversionTest {
             numeric(6,2) | csv         | 1.799            | a: line 1: the value '1.799' of column v
             numeric(6,2) | text        | 1.799            | a: row 1: the value '1.799' of column v
             date         | text        | 2026-01-02 03:04 | a: row 1: the value '2026-01-02 03:04' of column v
+            time         | csv         | 08:30+02         | a: line 1: the value '08:30+02' of column v
+            dec(6,2)[]   | csv         | {1.799}          | a: line 1: the value '{1.799}' of column v
+            timestamp[]  | csv         | {2026-01-02T03:04+02} | a: line 1: the value '{2026-01-02T03:04+02}' of column v
             bytea        | csv         | AP8=             | a: line 1: the value of column v may be Base64
             """)
     void aLineThatWouldBeLostOrChangedIsRefused(String type, String format, String line, String expectedMessage) {

@@ -141,6 +141,7 @@ class CsvLoadTest {
                 Arguments.of("Al,Rome\n\nname,city,land\nBo,Oslo,NO\n", "line 1: it may be a title or a part"),
                 Arguments.of(",amount\nfirst,unknown\nb,1\nc,2\n", "line 1: it may be a title or a part"),
                 Arguments.of("Alice\nBob\nCarol\n", "line 1: it may be a header or a row"),
+                Arguments.of("```\nid\n1\n2\n3\n```\n", "line 1: it may be a header or a row"),
                 Arguments.of("Alice,Rome\nBob,Oslo\n", "line 1: it may be a header or a row"),
                 Arguments.of("1,unknown\n2,3\n4,5\n", "line 1: it may be a header or a row"),
                 Arguments.of("name,city\nAl,Rome\nname,city\nBo,Oslo\n", "line 3: it may be a row or a repeat"),

@@ -37,7 +37,7 @@ class ExactLoadTest {
 
     private static final String EVERY_TYPE = """
             (id bigint, flag boolean, small smallint, ratio real, measure double, price numeric(20,2), quotient numeric, name text,
-             bytes bytea, guid uuid, day date, at timestamp, instant timestamptz, span interval, opening time, payload jsonb, tags int[])""";
+             bytes bytea, guid uuid, day date, at timestamp, instant timestamptz, span interval, opening time, payload jsonb, tags numeric(4,2)[])""";
 
     @TempDir
     static Path root;
@@ -60,7 +60,7 @@ class ExactLoadTest {
         cluster.fetchRows("""
                 INSERT INTO originals VALUES
                     (1, true, -7, 0.1, 0.30000000000000004, -1.799, 1.25, e'ü,"x"\\n', '\\x00ff', '550e8400-e29b-41d4-a716-446655440000',
-                     '2026-01-02', '2026-01-02 03:04:05.5', '2026-01-02 03:04:05+02', '1 year 2 days 03:00', '08:30', '{"a": [1]}', '{1,NULL}'),
+                     '2026-01-02', '2026-01-02 03:04:05.5', '2026-01-02 03:04:05+02', '1 year 2 days 03:00', '08:30', '{"a": [1]}', '{1.5,NULL}'),
                     (2, false, 0, 'NaN', -1e300, 123456789012345678.25, 1e-10, '', '', NULL,
                      '0044-03-15 BC', '0001-01-01 00:00 BC', '1970-01-01 00:00+00', '-1 second', '00:00', 'null', '{}'),
                     (3, NULL, NULL, 3.4e38, 'Infinity', NULL, NULL, 'NA', 'abc', NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL)""");

@@ -227,6 +227,21 @@ class TableSyncTest {
     }
 
     @Test
+    void anAppendedSnapshotIsConvertedToTheTypesOfTheTable() throws IOException {
+        LakehouseTable source = createLocalTable("delta_classic");
+        source.publishVersion(2);
+        cluster.addTable(table + "_source", source.location());
+        cluster.fetchRows("CREATE TABLE " + table + " (\"ID\" DECIMAL(10,2), day TIMESTAMP)");
+
+        cluster.appendFiles(table, source.location());
+
+        String query = "SELECT id::BIGINT, day::DATE FROM %s ORDER BY 1, 2";
+        assertThat(cluster.fetchRows(query.formatted(table)))
+                .hasSize(29)
+                .isEqualTo(cluster.fetchRows(query.formatted(table + "_source")));
+    }
+
+    @Test
     void theCatalogNamesTheCurrentMetadata() throws IOException {
         LakehouseTable source = createLocalTable("iceberg_v2");
         source.publishVersion(1);
