@@ -43,7 +43,8 @@ takes 1 to 4 bytes a row of the column cache. `worker.join_index=off` switches i
 ## Filtering by a lookup before the merge
 
 A2 merged 2.8M groups at the reducers, looked each up, and kept a twelfth. `LookupBeforeMerge` looks the partial groups up
-first. `worker_cpu_ms` went from 3,050 to 3,300 (two runs) to 2,360 to 2,820 (two runs).
+first. `worker_cpu_ms` went from 3,050 to 3,300 (two runs) to 2,360 to 2,820 (two runs). It was removed, because it
+[truncated totals](one-lookup-row-per-group.md) while profiles changed.
 
 Tried and dropped: keeping the partial table cache-sized when its hit rate stops rising, as it does for skewed keys. The
 rows that it no longer merged cost as much in the exchange and the lookup: 2,590 to 3,520. Also measured, with a spelling of A2 that
