@@ -122,7 +122,10 @@ public final class CatalogChange implements AutoCloseable {
             extension.extendUpdate(update, releaseLocks);
         }
         TableSet before = readLatestTables();
-        CatalogPublisher.LocalCommit commit = publisher.commitUpdate(id, update, precondition);
+        CatalogPublisher.LocalCommit commit = publisher.commitUpdate(id, update, () -> {
+            update.checkLimits(readLatestTables());
+            precondition.run();
+        });
         if (commit.isCommitted() && author != null) {
             CommittedChange.describeUpdate(author, update, before, readLatestTables())
                     .forEach(publisher.getChangeListener());

@@ -68,7 +68,9 @@ public final class CatalogDraft {
     }
 
     CatalogUpdate createUpdate() {
-        return copyUpdate(base);
+        CatalogUpdate copy = copyUpdate(base);
+        copy.bindLimits(base, tables);
+        return copy;
     }
 
     public static ZaffreException createManifestError(IOException cause) {

@@ -2,6 +2,9 @@ package dev.zaffre.table.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.table.metadata.TableSet;
+import java.util.function.Supplier;
+import java.util.function.Consumer;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.zaffre.common.ClusterVersions;
@@ -67,6 +70,8 @@ public final class CatalogUpdate {
     private final Set<String> fencedKeys = new HashSet<>();
     private final Map<String, byte[]> newBlobs = new HashMap<>();
     private final Map<String, List<ManifestRevision.Rewrite>> rewritesByTable = new HashMap<>();
+    private final Map<String, SharedLimit> limitsByName = new HashMap<>();
+    private Consumer<TableSet> limitCheck = _ -> {};
 
     public CatalogUpdate(CatalogState base) {
         this.base = base;
@@ -193,6 +198,25 @@ public final class CatalogUpdate {
         entryBlobsByKey.putAll(later.entryBlobsByKey);
         fencedKeys.addAll(later.fencedKeys);
         newBlobs.putAll(later.newBlobs);
+        limitsByName.putAll(later.limitsByName);
+    }
+
+    /**
+     * Makes each attempt to commit the update of an {@link Operation} check {@code limit}. The log refuses an attempt that has not seen
+     * another commit with the same {@code name}, so none overlooks the other, and neither is derived again.
+     */
+    public void requireLimit(String name, SharedLimit limit) {
+        limitsByName.put(name, limit);
+        fenceEntry(EntryKind.REVISION, "/limits/" + name);
+    }
+
+    /** {@code result} is {@code baseTables} with this update. */
+    void bindLimits(TableSet baseTables, Supplier<TableSet> result) {
+        limitCheck = latest -> limitsByName.values().forEach(limit -> limit.requireCapacity(baseTables, result.get(), latest));
+    }
+
+    void checkLimits(TableSet latest) {
+        limitCheck.accept(latest);
     }
 
     /** Returns the names of the entries of {@code kind} that the update reads or writes, each of which stands for any letter case. */

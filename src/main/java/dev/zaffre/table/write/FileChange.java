@@ -47,8 +47,8 @@ record FileChange(
         if (!appended.isEmpty()) {
             Manifest files = concatenateManifests();
             revision.appendFiles(files);
-            quota.requireSpace(
-                    tables,
+            quota.reserveSpace(
+                    tables, update,
                     latest.getManifest().properties().owner(),
                     addedByteCount + StorageQuota.countBytes(files.entries()));
         }

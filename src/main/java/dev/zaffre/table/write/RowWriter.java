@@ -3,6 +3,9 @@ package dev.zaffre.table.write;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.storage.file.IoErrors;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -69,7 +72,7 @@ record RowWriter(
             boolean isNew = new Definitions(update).reserveKey(name, ifNotExists);
             rowCount.set(isNew ? files.schema().rowCount() : 0);
             if (isNew) {
-                quota.requireSpace(latest, files.properties().owner(), StorageQuota.countBytes(files.entries()));
+                quota.reserveSpace(latest, update, files.properties().owner(), StorageQuota.countBytes(files.entries()));
                 update.createTable(
                         name,
                         tableId,
@@ -107,12 +110,7 @@ record RowWriter(
         } catch (IOException e) {
             throw CatalogDraft.createManifestError(e);
         } catch (ZaffreException e) {
-            throw file != null && e.getCode() == ErrorCode.DATA_CORRUPT
-                    ? new ZaffreException(
-                            ErrorCode.INVALID_VALUE,
-                            String.valueOf(e.getMessage()).replace(name + "/" + file.getFileName(), "the data of COPY"),
-                            e)
-                    : e;
+            throw file != null && e.getCode() == ErrorCode.DATA_CORRUPT ? translateUploadError(e, name, file) : e;
         }
         try (ScratchTable source = ScratchTable.open(tables, loaded, services.pins(), blobs)) {
             Function<InternalQuery, QueryPlan> planQuery = query -> context.planInternalQuery(source.tables(), query);
@@ -128,6 +126,23 @@ record RowWriter(
                         : e;
             }
         }
+    }
+
+    /** A load reports an unreadable file and an invalid one alike, but only the second is an error of the client. */
+    private static ZaffreException translateUploadError(ZaffreException failure, String tableName, Path file) {
+        try {
+            Files.copy(file, OutputStream.nullOutputStream());
+        } catch (IOException e) {
+            return new ZaffreException(
+                    ErrorCode.DATA_UNAVAILABLE,
+                    "The coordinator cannot read the data of COPY from its disk: " + IoErrors.describeError(e)
+                            + "; no table was changed",
+                    failure);
+        }
+        return new ZaffreException(
+                ErrorCode.INVALID_VALUE,
+                String.valueOf(failure.getMessage()).replace(tableName + "/" + file.getFileName(), "the data of COPY"),
+                failure);
     }
 
     /** Returns {@code failure} itself if every value has its column's type, and so one violates a constraint. */

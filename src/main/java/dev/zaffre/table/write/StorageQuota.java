@@ -1,5 +1,6 @@
 package dev.zaffre.table.write;
 
+import dev.zaffre.table.transaction.CatalogUpdate;
 import com.google.common.math.LongMath;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Units;
@@ -22,17 +23,24 @@ public record StorageQuota(ToLongFunction<String> getLimit) {
         return owner == null ? Long.MAX_VALUE : LongMath.saturatedMultiply(2, getLimit.applyAsLong(owner));
     }
 
+    /** Like {@link #requireSpace}, and repeats the check at the commit of {@code update}, because other tables may grow meanwhile. */
+    void reserveSpace(TableSet tables, CatalogUpdate update, @Nullable String owner, long addedByteCount) {
+        requireSpace(tables, owner, addedByteCount);
+        if (owner != null && getLimit.applyAsLong(owner) != Long.MAX_VALUE && addedByteCount > 0) {
+            update.requireLimit(
+                    "storage/" + owner,
+                    (base, result, latest) ->
+                            requireSpace(latest, owner, countUsedBytes(result, owner) - countUsedBytes(base, owner)));
+        }
+    }
+
     /** A table without an {@code owner} has no limit. */
     void requireSpace(TableSet tables, @Nullable String owner, long addedByteCount) {
         long limit = owner == null ? Long.MAX_VALUE : getLimit.applyAsLong(owner);
         if (limit == Long.MAX_VALUE || addedByteCount <= 0) {
             return;
         }
-        long usedByteCount = tables.listTables().stream()
-                .filter(table ->
-                        Objects.equals(owner, table.getManifest().properties().owner()))
-                .mapToLong(table -> table.getIndex().countBytes())
-                .sum();
+        long usedByteCount = countUsedBytes(tables, owner);
         if (addedByteCount > limit - usedByteCount) {
             throw new ZaffreException(
                     ErrorCode.STORAGE_LIMIT_EXCEEDED,
@@ -43,5 +51,13 @@ public record StorageQuota(ToLongFunction<String> getLimit) {
                                     Units.formatSize(addedByteCount),
                                     Units.formatSize(limit)));
         }
+    }
+
+    private static long countUsedBytes(TableSet tables, @Nullable String owner) {
+        return tables.listTables().stream()
+                .filter(table ->
+                        Objects.equals(owner, table.getManifest().properties().owner()))
+                .mapToLong(table -> table.getIndex().countBytes())
+                .sum();
     }
 }

@@ -4,9 +4,12 @@ import static dev.zaffre.coordinator.write.SqlSessions.assertFailure;
 import static dev.zaffre.coordinator.write.SqlSessions.execute;
 import static dev.zaffre.coordinator.write.SqlSessions.fetchLong;
 import static dev.zaffre.coordinator.write.SqlSessions.fetchText;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.postgresql.copy.CopyIn;
+import java.util.stream.Stream;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.plan.RelationName;
 import dev.zaffre.testing.DuckDb;
@@ -265,6 +268,47 @@ final class TransactionTest {
                 "CREATE TABLE endless WITH (file_rows = 50000) AS SELECT a.digest || b.digest FROM other a, other b");
 
         execute(first, "UPDATE other SET digest = upper(digest); TRUNCATE other; INSERT INTO other " + rows);
+    }
+
+    @Test
+    void concurrentCommitsToDifferentTablesShareTheStorageLimit() throws SQLException {
+        for (int round = 0; round < 3; round++) {
+            String rows = " AS SELECT md5(i::text) AS digest FROM generate_series(1, 40000) i";
+            execute(first, "BEGIN; CREATE TABLE other" + rows);
+            execute(second, "BEGIN; CREATE TABLE another" + rows);
+
+            List<CompletableFuture<String>> states = Stream.of(first, second)
+                    .map(connection -> CompletableFuture.supplyAsync(
+                            () -> {
+                                try {
+                                    execute(connection, "COMMIT");
+                                    return "00000";
+                                } catch (SQLException e) {
+                                    return e.getSQLState();
+                                }
+                            },
+                            BlockingTasks::start))
+                    .toList();
+
+            List<String> actualStates = states.stream().map(CompletableFuture::join).toList();
+            execute(first, "DROP TABLE IF EXISTS other, another");
+            assertThat(actualStates).containsExactlyInAnyOrder("00000", "53100");
+        }
+    }
+
+    @Test
+    void anUnreadableUploadIsNoErrorOfTheData() throws SQLException, IOException {
+        CopyIn copy = first.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY t FROM STDIN CSV");
+        Path uploads = cluster.nodes.getDirectory(TestCluster.COORDINATOR).resolve("uploads");
+        Polling.waitUntil("the upload has a file", () -> uploads.toFile().list().length == 1);
+        Path file = uploads.toFile().listFiles()[0].toPath();
+        Files.delete(file);
+        Files.createDirectory(file);
+        copy.writeToCopy("1,1\n".getBytes(UTF_8), 0, 4);
+
+        assertThatThrownBy(copy::endCopy)
+                .isInstanceOfSatisfying(
+                        SQLException.class, e -> assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo("58000"));
     }
 
     @ParameterizedTest
