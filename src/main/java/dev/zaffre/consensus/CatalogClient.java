@@ -2,6 +2,7 @@ package dev.zaffre.consensus;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import com.google.common.collect.Iterables;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -174,12 +175,15 @@ public final class CatalogClient {
                         .formatted(voterIds, missingIds);
     }
 
-    /** Returns whether this is the first of the reachable lease holders. In a partition, there may briefly be two. */
+    /**
+     * Returns whether this is the first of the reachable lease holders, of which those with a full or failed disk are last, because a
+     * commit stores its manifest locally. In a partition, or when a disk's state changes, there may briefly be two.
+     */
     public boolean isMaintenanceCoordinator() {
         return hasLease()
                 && listLeaseHolderIds().stream()
                         .filter(node::isReachable)
-                        .findFirst()
+                        .min(Comparator.comparing(node::isUnwritable).thenComparing(Comparator.naturalOrder()))
                         .equals(Optional.of(node.getSelf().id()));
     }
 

@@ -46,7 +46,6 @@ public final class DiskMonitor implements AutoCloseable {
             2, Thread.ofPlatform().name("disk-monitor-", 0).daemon().factory());
 
     private final AtomicInteger failedProbeCount = new AtomicInteger();
-    private final AtomicBoolean hasCopyFailed = new AtomicBoolean();
     private volatile Runnable metadataProbe = () -> {};
     private volatile @Nullable CopyProbe copyProbe;
     private volatile boolean isUnwritable;
@@ -95,7 +94,7 @@ public final class DiskMonitor implements AutoCloseable {
 
     /** Makes the next probe create a file, because free bytes do not show a lack of inodes or an exhausted quota. */
     public void recordCopyFailure() {
-        hasCopyFailed.set(true);
+        directory.recordWriteFailure();
     }
 
     /** Like {@link #start(Runnable)}, and also probes the copies of {@code files}. */
@@ -132,7 +131,7 @@ public final class DiskMonitor implements AutoCloseable {
 
     private void probeDisk() {
         long freeBytes = directory.getAvailableBytes();
-        if (freeBytes > 0 && (hasCopyFailed.getAndSet(false) || isUnwritable)) {
+        if (freeBytes > 0 && (directory.pollWriteFailure() || isUnwritable)) {
             isUnwritable = !tryCreateFile();
         }
         availableBytes = isUnwritable ? 0 : freeBytes;

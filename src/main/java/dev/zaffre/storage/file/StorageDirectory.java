@@ -1,5 +1,6 @@
 package dev.zaffre.storage.file;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
@@ -53,6 +54,8 @@ public final class StorageDirectory {
     private final Path root;
     private final InodeReserve inodes;
     private final AtomicLong pendingCopyBytes = new AtomicLong();
+
+    private final AtomicBoolean hasWriteFailed = new AtomicBoolean();
 
     /** By name, the content of the files that {@link #evictFile} has removed from the disk. */
     private final Map<String, byte[]> evictedFiles = new ConcurrentHashMap<>();
@@ -167,9 +170,23 @@ public final class StorageDirectory {
     public String writeBlob(byte[] bytes) throws IOException {
         String blobId = ContentHash.compute(bytes);
         if (findBlob(blobId) == null) {
-            writeBytes(getBlobName(blobId), bytes);
+            try {
+                writeBytes(getBlobName(blobId), bytes);
+            } catch (IOException e) {
+                recordWriteFailure();
+                throw e;
+            }
         }
         return blobId;
+    }
+
+    void recordWriteFailure() {
+        hasWriteFailed.set(true);
+    }
+
+    /** Returns whether a write has failed since the previous call. */
+    boolean pollWriteFailure() {
+        return hasWriteFailed.getAndSet(false);
     }
 
     public Set<String> listBlobIds() throws IOException {

@@ -120,7 +120,6 @@ public final class Reconciler {
     public void start(Executor executor, Duration roundInterval, Duration verificationTimeout) {
         // That ends the queries and the steps of changes that wait for this disk.
         disk.start(files, () -> reporter.closeConnections("the disk of this worker has failed"));
-        catalog.setUnusableDiskCondition(() -> disk.hasFailed() || disk.getAvailableBytes() == 0);
         verified.completeOnTimeout(false, verificationTimeout.toNanos(), TimeUnit.NANOSECONDS)
                 .thenRun(this::requestRound);
         executor.execute(() -> {

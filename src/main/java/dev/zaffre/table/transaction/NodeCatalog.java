@@ -29,7 +29,10 @@ public record NodeCatalog(CatalogService service, BlobStore blobs, CatalogFile f
         return new NodeCatalog(service, blobs, file);
     }
 
-    /** Returns a monitor, not started yet, whose probes also start the restoration of a deleted or damaged catalog or manifest. */
+    /**
+     * Returns a monitor, not started yet, whose probes also start the restoration of a deleted or damaged catalog or manifest, and tell
+     * the other nodes that the disk is full or has failed.
+     */
     public DiskMonitor createDiskMonitor(NodeOptions options, StorageDirectory directory) throws IOException {
         DiskMonitor monitor = new DiskMonitor(directory, options.configuration().get(StorageSettings.DISK_TIMEOUT));
         monitor.setMetadataProbe(() -> {
@@ -38,6 +41,7 @@ public record NodeCatalog(CatalogService service, BlobStore blobs, CatalogFile f
                 service.getNode().restoreGroupFile();
             }
         });
+        service.getNode().setUnusableDiskCondition(() -> monitor.hasFailed() || monitor.getAvailableBytes() == 0);
         return monitor;
     }
 }
