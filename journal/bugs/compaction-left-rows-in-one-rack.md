@@ -9,7 +9,7 @@ row, but the table was `DATA_UNAVAILABLE`.
 
 **Fix.** While the connected workers are in one rack, `TableMaintenance` selects only files that are in one rack already. Before the commit it
 discards an output in one rack whose inputs may span two, which covers a rack that fails meanwhile, is cut off or is full. A delete still rewrites
-into the remaining rack, because it has to work during the outage.
+into the remaining rack, because it has to work during the outage. This covered only the merge of small files; see [the later fix](rewrites-left-second-rack.md).
 
 **Cost.** If all connected workers name the same rack, the files of an absent worker are not merged or converted until it returns or is drained.
 With a full rack, a discarded rewrite is repeated after a minute.

@@ -2,7 +2,6 @@ package dev.zaffre.consensus;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Comparator;
 import com.google.common.collect.Iterables;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -14,6 +13,7 @@ import dev.zaffre.consensus.Envelope.RecoveryResponse;
 import dev.zaffre.consensus.Envelope.ValidationResponse;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -10,8 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the next version of a table, and rebuilds only the parts of its manifest that change. Not thread-safe. */
@@ -22,6 +22,9 @@ public final class ManifestRevision {
     private final ManifestIndex base;
     private final List<Rewrite> rewrites = new ArrayList<>();
     private final Map<Long, List<Manifest.Entry>> replacementsByFileId = new HashMap<>();
+    /** By the id of the last input. */
+    private final Map<Long, List<Manifest.Entry>> inputsByFileId = new HashMap<>();
+
     private final List<Manifest> sources = new ArrayList<>();
 
     private final List<Lineage> deletedLineages = new ArrayList<>();
@@ -42,6 +45,7 @@ public final class ManifestRevision {
         inputs.forEach(input -> replacementsByFileId.put(input.fileId(), List.of()));
 
         replacementsByFileId.put(inputs.getLast().fileId(), outputs);
+        inputsByFileId.put(inputs.getLast().fileId(), inputs);
         long rowCount = Manifest.countRows(inputs) - Manifest.countRows(outputs);
         removedRowCount += rowCount;
         if (rowCount > 0) {
@@ -75,10 +79,17 @@ public final class ManifestRevision {
         sources.add(files);
     }
 
-    /** Replaces each list of new entries by the same files, with the workers that {@code assignWorkers} gives them. */
-    public void reassignNewFiles(UnaryOperator<List<Manifest.Entry>> assignWorkers) {
-        replacementsByFileId.replaceAll((_, outputs) -> assignWorkers.apply(outputs));
-        sources.subList(1, sources.size()).replaceAll(files -> files.withEntries(assignWorkers.apply(files.entries())));
+    /**
+     * Replaces each list of new entries by the same files, with the workers that {@code assignWorkers} gives them. Its first argument
+     * is the files that they replace. Appended files may have the new versions of any removed rows.
+     */
+    public void reassignNewFiles(BinaryOperator<List<Manifest.Entry>> assignWorkers) {
+        replacementsByFileId.replaceAll(
+                (fileId, outputs) -> assignWorkers.apply(inputsByFileId.getOrDefault(fileId, List.of()), outputs));
+        List<Manifest.Entry> replaced =
+                inputsByFileId.values().stream().flatMap(List::stream).toList();
+        sources.subList(1, sources.size())
+                .replaceAll(files -> files.withEntries(assignWorkers.apply(replaced, files.entries())));
     }
 
     public long getRemovedRowCount() {

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -80,6 +81,34 @@ public final class CopySets {
             selectedIds.add(copySet.get(1 + Math.floorMod(rotation + index, copySet.size() - 1)));
         }
         return List.copyOf(selectedIds);
+    }
+
+    /**
+     * Returns the first worker of {@code file} and others that span racks. They are its neighbors if those can hold the file, and
+     * otherwise any worker of another rack replaces the last. The files of a bucket get the same ones.
+     */
+    public Optional<List<String>> selectWorkersAcrossRacks(AssignedFile file, Predicate<String> canHold) {
+        List<String> assignedIds = file.workerIds();
+        String firstId = assignedIds.getFirst();
+        if (!hasSeveralRacks || !containsWorker(firstId)) {
+            return Optional.empty();
+        }
+        long rotation = file.bucket() == FileDistribution.NO_BUCKET ? file.fileId() >>> 2 : file.bucket();
+        return IntStream.range(0, NEIGHBOR_COUNT)
+                .mapToObj(offset -> selectWorkers(firstId, rotation + offset, assignedIds.size()))
+                .filter(ids ->
+                        ids.size() == assignedIds.size() && ids.stream().skip(1).allMatch(canHold))
+                .findFirst()
+                .or(() -> IntStream.range(0, workerIds.size())
+                        .mapToObj(offset -> workerIds.get(Math.floorMod(rotation + offset, workerIds.size())))
+                        .filter(id -> !shareRack(id, firstId) && canHold.test(id))
+                        .findFirst()
+                        .map(id -> replaceLastWorker(assignedIds, id)));
+    }
+
+    static List<String> replaceLastWorker(List<String> workerIds, String workerId) {
+        return Stream.concat(workerIds.stream().limit(workerIds.size() - 1L), Stream.of(workerId))
+                .toList();
     }
 
     /**

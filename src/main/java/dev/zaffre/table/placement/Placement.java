@@ -6,15 +6,22 @@ import java.util.List;
 
 /** Chooses the workers of the files and buckets of the tables, which it is given in table order. */
 interface Placement {
-    /** The choice is final unless the file follows its bucket. */
+    /** Returns the workers of a file that has no bucket or cannot follow it. */
     List<String> selectWorkers(AssignedFile file);
+
+    /** Returns the workers of {@code file}, which has a live copy and whose bucket has the connected {@code bucketIds}. */
+    default List<String> selectWorkers(AssignedFile file, List<String> bucketIds) {
+        // A placement counts each file, and may refuse it.
+        var _ = selectWorkers(file);
+        return bucketIds;
+    }
 
     /** Returns the workers of each bucket of {@code table}; empty without a hash distribution. */
     List<List<String>> selectBucketWorkers(Manifest table);
 
-    /** Returns whether {@code file}, which has a live copy, moves to the connected {@code workerIds} of its bucket now. */
-    default boolean followsBucket(AssignedFile file, List<String> workerIds) {
-        return true;
+    /** Returns the workers of {@code file} in place of {@code confinedIds}, which would cost it its second rack. */
+    default List<String> avoidRackLoss(AssignedFile file, List<String> confinedIds) {
+        return file.workerIds();
     }
 
     /** Returns whether all workers of {@code file} must have their copies even if the file does not move. */

@@ -1,8 +1,8 @@
 package dev.zaffre.table.placement;
 
 import dev.zaffre.table.metadata.AssignedFile;
-import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.Manifest;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,14 +11,14 @@ import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /**
- * Gives a second rack to the files that were stored while only one was connected, and returns a file that was stored while a worker
+ * Gives a second rack to the files that were stored while only one was connected or had space, and returns a file that was stored while a worker
  * of its bucket was absent or full to the bucket's workers. It takes at most half of a worker's available space, because one failed
  * copy discards all others.
  */
 final class PlacementRepair implements Placement {
     private final ReplicaLocations locations;
     private final CopySets ring;
-    private final Set<String> drainedIds;
+    private final RackPolicy racks;
     private final Predicate<String> includesTable;
     private final BiPredicate<AssignedFile, List<String>> admitCopy;
     private final Map<String, Long> remainingBytesByWorkerId = new HashMap<>();
@@ -32,7 +32,7 @@ final class PlacementRepair implements Placement {
             BiPredicate<AssignedFile, List<String>> admitCopy) {
         this.locations = locations;
         this.ring = ring;
-        this.drainedIds = drainedIds;
+        racks = new RackPolicy(locations, drainedIds);
         this.includesTable = includesTable;
         this.admitCopy = admitCopy;
         locations
@@ -41,33 +41,40 @@ final class PlacementRepair implements Placement {
                         worker.id(), worker.report().availableBytes() / 2));
     }
 
-    /** The first copy stays. */
+    /** The first live copy stays. */
     @Override
     public List<String> selectWorkers(AssignedFile file) {
         List<String> assignedIds = file.workerIds();
-        if (file.bucket() != FileDistribution.NO_BUCKET
-                || !ring.isConfinedToOneRack(assignedIds)
-                || locations.getHolders(file.fileId()).isEmpty()) {
+        if (!racks.isConfinedToOneRack(assignedIds)) {
             return assignedIds;
         }
-        for (int offset = 0; offset < CopySets.NEIGHBOR_COUNT; offset++) {
-            List<String> workerIds =
-                    ring.selectWorkers(assignedIds.getFirst(), (file.fileId() >>> 1) + offset, assignedIds.size());
-            if (hasSpace(file, workerIds)) {
-                return reserveCopies(file, workerIds) ? workerIds : assignedIds;
-            }
+        List<String> holderIds = locations.getHolders(file.fileId());
+        AssignedFile reordered = file.withWorkerIds(assignedIds.stream()
+                .sorted(Comparator.comparing((String id) -> !ring.containsWorker(id))
+                        .thenComparing(id -> !holderIds.contains(id)))
+                .toList());
+        return holderIds.isEmpty()
+                ? assignedIds
+                : ring.selectWorkersAcrossRacks(reordered, id -> canHold(id, file, holderIds))
+                        .filter(workerIds -> reserveCopies(file, workerIds))
+                        .orElse(assignedIds);
+    }
+
+    @Override
+    public List<String> selectWorkers(AssignedFile file, List<String> bucketIds) {
+        if (bucketIds.equals(file.workerIds())) {
+            return bucketIds;
         }
-        return assignedIds;
+        List<String> holderIds = locations.getHolders(file.fileId());
+        if (racks.losesRack(file, bucketIds) || !bucketIds.stream().allMatch(id -> canHold(id, file, holderIds))) {
+            return selectWorkers(file);
+        }
+        return reserveCopies(file, bucketIds) ? bucketIds : file.workerIds();
     }
 
     @Override
     public List<List<String>> selectBucketWorkers(Manifest table) {
-        return BucketPlacement.repairBuckets(table, ring, drainedIds);
-    }
-
-    @Override
-    public boolean followsBucket(AssignedFile file, List<String> workerIds) {
-        return hasSpace(file, workerIds) && reserveCopies(file, workerIds);
+        return BucketPlacement.repairBuckets(table, ring, racks.drainedIds());
     }
 
     @Override
@@ -75,10 +82,11 @@ final class PlacementRepair implements Placement {
         return includesTable.test(tableName);
     }
 
-    private boolean hasSpace(AssignedFile file, List<String> workerIds) {
-        return listTargets(file, workerIds).stream()
-                .allMatch(id -> remainingBytesByWorkerId.getOrDefault(id, 0L)
-                        >= ReplicaLocations.estimateCopyBytes(file.size()));
+    private boolean canHold(String workerId, AssignedFile file, List<String> holderIds) {
+        return file.workerIds().contains(workerId)
+                || holderIds.contains(workerId)
+                || remainingBytesByWorkerId.getOrDefault(workerId, 0L)
+                        >= ReplicaLocations.estimateCopyBytes(file.size());
     }
 
     private boolean reserveCopies(AssignedFile file, List<String> workerIds) {

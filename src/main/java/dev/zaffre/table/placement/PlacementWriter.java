@@ -138,8 +138,9 @@ public final class PlacementWriter {
         }
         Set<String> drainedIds = pins.getCurrent().getState().drainedWorkerIds();
         CopySets ring = ReplicaLocations.createRing(workerCalls.listEligibleWorkers(drainedIds));
+        RackPolicy racks = new RackPolicy(replicaLocations, drainedIds);
         boolean lacksRack = ring.hasSeveralRacks()
-                && replicaLocations.getReplicas().listAssignments().stream().anyMatch(ring::isConfinedToOneRack);
+                && replicaLocations.getReplicas().listAssignments().stream().anyMatch(racks::isConfinedToOneRack);
         if (lacksRack) {
             unrepairedTables.addAllTables();
         }
@@ -292,6 +293,24 @@ public final class PlacementWriter {
             @Override
             public List<List<String>> selectBucketWorkers(Manifest table) {
                 return BucketPlacement.replaceWorkers(table, ring, Set.of(workerId));
+            }
+
+            // Without another connected rack, the operator may be removing the last worker of one.
+            @Override
+            public List<String> avoidRackLoss(AssignedFile file, List<String> confinedIds) {
+                RackPolicy racks = createRackPolicy(Set.of(workerId));
+                if (!racks.hasOtherRack(confinedIds.getFirst())) {
+                    return confinedIds;
+                }
+                return replicaLocations.getHolders(file.fileId()).stream()
+                        .filter(id -> !racks.drainedIds().contains(id)
+                                && !replicaLocations.hasDiskFailed(id)
+                                && !racks.shareRack(id, confinedIds.getFirst()))
+                        .findFirst()
+                        .map(id -> CopySets.replaceLastWorker(confinedIds, id))
+                        .or(() -> racks.selectWorkersWithSpace(file.withWorkerIds(confinedIds), ring))
+                        .orElseThrow(() ->
+                                createRefusal(workerId, "no worker of a second rack can store " + findFileName(file)));
             }
 
             // The assigned workers of a substitute's file may be connected with empty or full disks.
@@ -501,20 +520,26 @@ public final class PlacementWriter {
         return movedTables;
     }
 
-    /** A file goes where its bucket is, if it can. */
+    /** A file goes where its bucket is, if it can. Every move is chosen here, so none loses a rack unless {@code placement} says so. */
     private List<String> selectWorkers(
             AssignedFile file, Placement placement, List<List<String>> buckets, CopySets ring) {
-        List<String> ownChoice = placement.selectWorkers(file);
-        if (file.bucket() == FileDistribution.NO_BUCKET || buckets.isEmpty()) {
-            return ownChoice;
-        }
-        List<String> bucketIds = buckets.get(file.bucket());
-        return Iterables.all(bucketIds, ring::containsWorker)
-                        && (bucketIds.equals(file.workerIds())
-                                || (!replicaLocations.getHolders(file.fileId()).isEmpty()
-                                        && placement.followsBucket(file, bucketIds)))
-                ? bucketIds
-                : ownChoice;
+        List<String> bucketIds = file.bucket() == FileDistribution.NO_BUCKET || buckets.isEmpty()
+                ? List.of()
+                : buckets.get(file.bucket());
+        boolean followsBucket = !bucketIds.isEmpty()
+                && Iterables.all(bucketIds, ring::containsWorker)
+                && (bucketIds.equals(file.workerIds())
+                        || !replicaLocations.getHolders(file.fileId()).isEmpty());
+        List<String> nextIds = followsBucket ? placement.selectWorkers(file, bucketIds) : placement.selectWorkers(file);
+        return !nextIds.equals(file.workerIds()) && createRackPolicy(Set.of()).losesRack(file, nextIds)
+                ? placement.avoidRackLoss(file, nextIds)
+                : nextIds;
+    }
+
+    /** Returns the policy for the time when {@code drainingIds} are drained too. */
+    private RackPolicy createRackPolicy(Set<String> drainingIds) {
+        return new RackPolicy(
+                replicaLocations, Sets.union(pins.getCurrent().getState().drainedWorkerIds(), drainingIds));
     }
 
     /** A newly assigned worker is a target even if it has a copy, because it may be about to delete that as surplus. */

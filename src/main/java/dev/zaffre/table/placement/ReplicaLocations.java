@@ -60,6 +60,7 @@ public final class ReplicaLocations implements TablePins.Listener {
     private final Executor removals = MoreExecutors.newSequentialExecutor(BlockingTasks::start);
 
     private final Map<String, Long> removalNanosByWorkerId = new ConcurrentHashMap<>();
+    private final Map<String, String> racksByWorkerId = new ConcurrentHashMap<>();
     private final Set<Connection> reportingConnections = ConcurrentHashMap.newKeySet();
     private final Set<String> failedDiskWorkerIds = ConcurrentHashMap.newKeySet();
     /** The workers whose surplus copies an open snapshot may still read. */
@@ -199,6 +200,11 @@ public final class ReplicaLocations implements TablePins.Listener {
         unresponsiveWorkerIds = detector;
     }
 
+    /** Returns the rack that the worker, which may be absent, has last reported to this process, or else the empty string. */
+    public String getRack(String workerId) {
+        return racksByWorkerId.getOrDefault(workerId, "");
+    }
+
     public @Nullable Worker findWorker(String workerId) {
         return workers.get(workerId);
     }
@@ -300,6 +306,7 @@ public final class ReplicaLocations implements TablePins.Listener {
             return false;
         }
         Report report = worker.report();
+        racksByWorkerId.put(worker.id(), report.rack());
         if (report.hasDiskFailed()) {
             failedDiskWorkerIds.add(worker.id());
         } else {

@@ -158,9 +158,12 @@ public final class WorkerReports implements AutoCloseable {
         ReplicaIndex.UnneededFiles unneeded = replicaLocations
                 .getReplicas()
                 .findUnneededFiles(worker.id(), worker.report().damagedFileIds());
+        RackPolicy racks =
+                new RackPolicy(replicaLocations, pins.getCurrent().getState().drainedWorkerIds());
         Set<Long> surplusIds = unneeded.surplusFiles().stream()
                 .filter(placed -> !plan.isSubstitute(worker.id(), placed.file().fileId())
-                        && hasEnoughOtherCopies(placed, worker.id()))
+                        && hasEnoughOtherCopies(placed, worker.id())
+                        && !racks.isSecondRackCopy(placed.file(), worker.id()))
                 .map(placed -> placed.file().fileId())
                 .collect(Collectors.toSet());
         // A copy becomes surplus by a new holder or a new catalog, and a query that started earlier may still read it.

@@ -2,9 +2,6 @@ package dev.zaffre.table.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.zaffre.table.metadata.TableSet;
-import java.util.function.Supplier;
-import java.util.function.Consumer;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.zaffre.common.ClusterVersions;
@@ -19,6 +16,7 @@ import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestCodec;
 import dev.zaffre.table.metadata.ManifestCodec.EncodedManifest;
 import dev.zaffre.table.metadata.ManifestRevision;
+import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.migration.ClusterUpgrade;
 import dev.zaffre.table.view.StoredView;
 import java.io.IOException;
@@ -31,6 +29,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -212,7 +212,8 @@ public final class CatalogUpdate {
 
     /** {@code result} is {@code baseTables} with this update. */
     void bindLimits(TableSet baseTables, Supplier<TableSet> result) {
-        limitCheck = latest -> limitsByName.values().forEach(limit -> limit.requireCapacity(baseTables, result.get(), latest));
+        limitCheck = latest ->
+                limitsByName.values().forEach(limit -> limit.requireCapacity(baseTables, result.get(), latest));
     }
 
     void checkLimits(TableSet latest) {

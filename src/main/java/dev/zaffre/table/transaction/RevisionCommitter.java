@@ -148,7 +148,8 @@ public final class RevisionCommitter {
             update.fenceTable(tableName);
             return;
         }
-        revision.reassignNewFiles(entries -> workerCalls.evacuateFiles(entries, base.drainedWorkerIds()));
+        revision.reassignNewFiles((inputs, outputs) -> workerCalls.evacuateReplacements(
+                inputs, outputs, base.drainedWorkerIds(), /* changesRows= */ revision.getRemovedRowCount() > 0));
         update.recordRewrites(tableName, revision.listRewrites());
         Manifest manifest = revision.createManifest();
         if (manifest.isModified()) {

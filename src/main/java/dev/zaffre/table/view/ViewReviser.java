@@ -390,7 +390,7 @@ final class ViewReviser {
         for (Manifest files : addedStates) {
             ManifestRevision revision = new ManifestRevision(states);
             revision.appendFiles(files);
-            revision.reassignNewFiles(entries -> writer.evacuateFiles(entries, drainedIds));
+            revision.reassignNewFiles((_, entries) -> writer.evacuateFiles(entries, drainedIds));
             states = new ManifestIndex(revision.createManifest(), states);
         }
         return states.getManifest();

@@ -63,8 +63,11 @@ final class ColumnRenaming {
             }
             new Definitions(update).requireRenamableColumns(table.name());
             List<Manifest.Entry> files = services.workerCalls()
-                    .evacuateFiles(
-                            rewriteFiles(latest, version), latest.getState().drainedWorkerIds());
+                    .evacuateReplacements(
+                            version.getManifest().entries(),
+                            rewriteFiles(latest, version),
+                            latest.getState().drainedWorkerIds(),
+                            /* changesRows= */ false);
             update.createTable(
                     table.name(), tableId, renameColumn(version.getManifest()).withEntries(files));
             AccessEntries.moveColumnGrants(update, Securable.ofRelation(table.name()), plan.oldName(), plan.newName());

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.FinalFailure;
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanNode;
@@ -14,11 +15,16 @@ import dev.zaffre.table.metadata.KeyRange;
 import dev.zaffre.table.metadata.LeadingKey;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableProperties;
+import dev.zaffre.table.placement.ReplicaLocations;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,9 +78,30 @@ final class DistributedWrite {
         return ImmutableList.copyOf(Iterables.concat(files));
     }
 
-    /** Runs one unit that writes {@code slices} to one file for {@code workerIds}, or to none if no row remains. */
+    /**
+     * Runs one unit that writes the stored {@code slices} to one file for {@code workerIds}, or to none if no row remains. If no usable
+     * worker holds them all, it writes a file for each set of holders.
+     */
     List<Manifest.Entry> writeFile(List<InputSlice> slices, List<String> workerIds, boolean removesRows) {
-        return writeTask(slices, workerIds, removesRows, /* joinsDimension= */ !removesRows);
+        try {
+            return writeTask(slices, workerIds, removesRows, /* joinsDimension= */ !removesRows);
+        } catch (FinalFailure e) {
+            Map<Set<String>, List<InputSlice>> slicesByReaders = slices.stream()
+                    .collect(Collectors.groupingBy(this::listReaderIds, LinkedHashMap::new, Collectors.toList()));
+            if (slicesByReaders.size() == 1 || !UnitRetries.isWorkerFault(e)) {
+                throw e;
+            }
+            return slicesByReaders.values().stream()
+                    .flatMap(group -> writeFile(group, group.getLast().preferredWorkerIds(), removesRows).stream())
+                    .toList();
+        }
+    }
+
+    private Set<String> listReaderIds(InputSlice slice) {
+        ReplicaLocations locations = runner.services().locations();
+        return WorkerCalls.getIds(locations.listWorkers()).stream()
+                .filter(id -> slice.isReadableBy(id, locations))
+                .collect(Collectors.toSet());
     }
 
     /** Returns whether the filter of {@code scan} is true for any row of {@code file}. It reads only the filter's columns. */

@@ -48,7 +48,8 @@ record FileChange(
             Manifest files = concatenateManifests();
             revision.appendFiles(files);
             quota.reserveSpace(
-                    tables, update,
+                    tables,
+                    update,
                     latest.getManifest().properties().owner(),
                     addedByteCount + StorageQuota.countBytes(files.entries()));
         }

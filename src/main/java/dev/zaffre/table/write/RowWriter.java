@@ -3,9 +3,6 @@ package dev.zaffre.table.write;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import dev.zaffre.storage.file.IoErrors;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -17,6 +14,7 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.sql.write.InternalQuery;
 import dev.zaffre.sql.write.Upload;
 import dev.zaffre.sql.write.WritePlan;
+import dev.zaffre.storage.file.IoErrors;
 import dev.zaffre.table.load.ImportTarget;
 import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.load.TableLoader;
@@ -33,6 +31,8 @@ import dev.zaffre.table.transaction.EntryKind;
 import dev.zaffre.table.transaction.Operation;
 import dev.zaffre.table.transaction.RevisionCommitter;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +72,8 @@ record RowWriter(
             boolean isNew = new Definitions(update).reserveKey(name, ifNotExists);
             rowCount.set(isNew ? files.schema().rowCount() : 0);
             if (isNew) {
-                quota.reserveSpace(latest, update, files.properties().owner(), StorageQuota.countBytes(files.entries()));
+                quota.reserveSpace(
+                        latest, update, files.properties().owner(), StorageQuota.countBytes(files.entries()));
                 update.createTable(
                         name,
                         tableId,

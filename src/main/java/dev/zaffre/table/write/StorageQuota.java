@@ -1,12 +1,12 @@
 package dev.zaffre.table.write;
 
-import dev.zaffre.table.transaction.CatalogUpdate;
 import com.google.common.math.LongMath;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.table.transaction.CatalogUpdate;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ToLongFunction;

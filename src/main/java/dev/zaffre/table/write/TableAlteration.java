@@ -3,35 +3,23 @@ package dev.zaffre.table.write;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.sql.write.WritePlan;
-import dev.zaffre.storage.file.IoErrors;
 import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableVersion;
+import dev.zaffre.table.transaction.CatalogDraft;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 
 /** Runs ALTER TABLE SET. Its methods block. */
 record TableAlteration(WriteJob job, WriteServices services, TableCommits commits) {
-    void runStatement(TableIdentity table, WritePlan.LayoutChange statement) {
-        try {
-            setProperties(table, statement.propertyValues());
-        } catch (IOException e) {
-            throw new ZaffreException(
-                    ErrorCode.DATA_UNAVAILABLE,
-                    "Cannot store the manifest: " + IoErrors.describeError(e) + "; no row was changed",
-                    e);
-        }
-    }
-
     /**
      * Returns once every file that is not in the tail of a later append has the layout. If the table has that layout already,
      * only its tail and the files that an earlier statement has left are rewritten.
      */
-    private void setProperties(TableIdentity planned, Map<String, String> values) throws IOException {
+    void runStatement(TableIdentity planned, WritePlan.LayoutChange statement) {
         TableSet tables = services.pins().getCurrent();
         TableVersion table = planned.resolveIn(tables);
         Manifest manifest = table.getManifest();
@@ -44,7 +32,7 @@ record TableAlteration(WriteJob job, WriteServices services, TableCommits commit
                         Manifest.listStoredColumns(manifest.schema().columns()),
                         tables,
                         services.owners())
-                .parseProperties(values, current, workerCount);
+                .parseProperties(statement.propertyValues(), current, workerCount);
         TableProperties layout = parsed.equals(current.withBucketWorkers(List.of()))
                 ? current
                 : parsed.withLayoutId(current.layoutId() + 1);
@@ -54,7 +42,14 @@ record TableAlteration(WriteJob job, WriteServices services, TableCommits commit
         // Even a batch without files commits, which confirms that every coordinator has the layout.
         boolean isFirstBatch = true;
         do {
-            boolean isCommitted = rewrite.rewriteBatch();
+            boolean isCommitted;
+            try {
+                isCommitted = rewrite.rewriteBatch();
+            } catch (IOException e) {
+                throw describeFailure(CatalogDraft.createManifestError(e), isFirstBatch);
+            } catch (ZaffreException e) {
+                throw describeFailure(e, isFirstBatch);
+            }
             // Other changes add files of the earlier layout until the first commit, and afterwards only in place of
             // such files.
             if (isFirstBatch || !isCommitted || rewrite.isComplete()) {
@@ -62,5 +57,17 @@ record TableAlteration(WriteJob job, WriteServices services, TableCommits commit
             }
             isFirstBatch &= !isCommitted;
         } while (!rewrite.isComplete());
+    }
+
+    /** The message of a failed batch says that nothing has changed, which is untrue of the statement after its first commit. */
+    private static ZaffreException describeFailure(ZaffreException failure, boolean isFirstBatch) {
+        if (isFirstBatch || failure.getCode() == ErrorCode.WRITE_CONFLICT) {
+            return failure;
+        }
+        return new ZaffreException(
+                failure.getCode(),
+                String.valueOf(failure.getMessage()).replace("; no table was changed", "")
+                        + ". The table has the new properties and all its rows; repeat the statement to rewrite the remaining files",
+                failure);
     }
 }

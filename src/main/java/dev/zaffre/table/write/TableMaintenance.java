@@ -12,13 +12,13 @@ import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableVersion;
 import dev.zaffre.table.placement.PendingTables;
+import dev.zaffre.table.placement.RackPolicy;
 import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.placement.ReplicaLocations.Worker;
 import dev.zaffre.table.transaction.CatalogChange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -138,7 +138,8 @@ public final class TableMaintenance {
                     .commitRevision(
                             change,
                             table.getManifest().schema().name(),
-                            (_, latest) -> replaceInputs(latest.getIndex(), rewrites));
+                            (latestTables, latest) ->
+                                    replaceInputs(latest.getIndex(), rewrites, createRackPolicy(latestTables)));
         }
     }
 
@@ -152,18 +153,25 @@ public final class TableMaintenance {
         return change;
     }
 
+    /** Leaves out the files whose rewrite could not be committed, because only one rack has space for it. */
     private List<Manifest.Entry> retainRewritable(TableSet tables, List<Manifest.Entry> files) {
+        RackPolicy racks = createRackPolicy(tables);
         boolean hasOneRack = !files.isEmpty()
-                && isOneRack(replicaLocations.listWorkers().stream()
-                        .filter(worker -> !tables.getState().drainedWorkerIds().contains(worker.id()))
+                && racks.isConfinedToOneRack(services.workerCalls().listEligibleWorkers(racks.drainedIds()).stream()
+                        .filter(worker -> worker.report().availableBytes() > 0)
+                        .map(Worker::id)
                         .toList());
         return files.stream()
-                .filter(entry -> isReadable(entry) && !(hasOneRack && maySpanRacks(entry)))
+                .filter(entry -> isReadable(entry) && !(hasOneRack && racks.spansRacks(entry.toAssignedFile())))
                 .toList();
     }
 
+    private RackPolicy createRackPolicy(TableSet tables) {
+        return new RackPolicy(replicaLocations, tables.getState().drainedWorkerIds());
+    }
+
     /** Discards a rewrite if another change has meanwhile removed or moved one of its inputs, or if it would lose a rack. */
-    private ManifestRevision replaceInputs(ManifestIndex table, List<FileRewrites.Rewrite> rewrites) {
+    private ManifestRevision replaceInputs(ManifestIndex table, List<FileRewrites.Rewrite> rewrites, RackPolicy racks) {
         ManifestRevision revision = new ManifestRevision(table);
         for (FileRewrites.Rewrite rewrite : rewrites) {
             List<Manifest.Entry> inputs = rewrite.inputs();
@@ -176,35 +184,16 @@ public final class TableMaintenance {
                         "Cannot rewrite {}: {}",
                         inputs.getLast().name(),
                         rewrite.failure().getMessage());
-            } else if (inputs.stream().anyMatch(this::maySpanRacks)
-                    && rewrite.outputs().stream().anyMatch(output -> isOneRack(listConnectedWorkers(output)))) {
-                inputs.stream().filter(this::maySpanRacks).forEach(input -> failedFileIds.put(input.fileId(), true));
+            } else if (racks.losesRack(inputs, rewrite.outputs())) {
+                // Its refusal would fail the commit of the other rewrites too.
+                inputs.stream()
+                        .filter(input -> racks.spansRacks(input.toAssignedFile()))
+                        .forEach(input -> failedFileIds.put(input.fileId(), true));
             } else {
                 revision.replaceFiles(inputs, rewrite.outputs());
             }
         }
         return revision;
-    }
-
-    /** The rack of an absent worker is unknown. */
-    private boolean maySpanRacks(Manifest.Entry entry) {
-        List<Worker> workers = listConnectedWorkers(entry);
-        return entry.workerIds().size() > 1
-                && (workers.size() < entry.workerIds().size() || !isOneRack(workers));
-    }
-
-    private List<Worker> listConnectedWorkers(Manifest.Entry entry) {
-        return entry.workerIds().stream()
-                .map(replicaLocations::findWorker)
-                .filter(Objects::nonNull)
-                .toList();
-    }
-
-    /** A worker without a rack shares one with no other. */
-    private static boolean isOneRack(List<Worker> workers) {
-        return workers.stream()
-                .allMatch(worker -> !worker.rack().isEmpty()
-                        && worker.rack().equals(workers.getFirst().rack()));
     }
 
     private boolean isReadable(Manifest.Entry entry) {

@@ -99,7 +99,7 @@ final class UnitRetries {
         return failure instanceof WorkerFailure fault && suspectedIds.add(fault.getWorkerId());
     }
 
-    private static boolean isWorkerFault(ZaffreException failure) {
+    static boolean isWorkerFault(ZaffreException failure) {
         return switch (failure.getCode()) {
             case WORKER_LOST, DISK_FULL, DATA_UNAVAILABLE, DATA_CORRUPT -> true;
             default -> false;

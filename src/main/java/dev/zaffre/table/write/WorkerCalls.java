@@ -7,6 +7,7 @@ import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.table.metadata.AssignedFile;
 import dev.zaffre.table.metadata.Manifest;
+import dev.zaffre.table.placement.RackPolicy;
 import dev.zaffre.table.placement.Rebalancer;
 import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.placement.ReplicaLocations.Worker;
@@ -153,6 +154,21 @@ public final class WorkerCalls {
                     .map(entry -> storedByFileId.getOrDefault(entry.fileId(), entry))
                     .toList();
         });
+    }
+
+    /**
+     * Like {@link #evacuateFiles}, for {@code outputs} that replace {@code inputs}. If an input is in two racks, it gives each output
+     * a second rack or throws. Only a write that {@code changesRows} continues while no other rack is connected, as an append does.
+     */
+    public List<Manifest.Entry> evacuateReplacements(
+            List<Manifest.Entry> inputs,
+            List<Manifest.Entry> outputs,
+            Set<String> drainedWorkerIds,
+            boolean changesRows) {
+        return inputs.isEmpty() || outputs.isEmpty()
+                ? evacuateFiles(outputs, drainedWorkerIds)
+                : new RewritePlacement(this, new RackPolicy(replicaLocations, drainedWorkerIds))
+                        .placeOutputs(inputs, outputs, changesRows);
     }
 
     private void requireLiveCopy(Manifest.Entry entry) {

@@ -103,6 +103,7 @@ final class AlterTableFaultTest {
             cluster.nodes.stopNode("worker-2");
             QueryRows.assertFailure(
                     ErrorCode.DATA_UNAVAILABLE, () -> QueryRows.appendRemainingPages(alteration, new ArrayList<>()));
+            assertThat(QueryRows.fetchStatus(alteration).toString()).contains("has the new properties");
         }
         cluster.nodes.startWorker("worker-1");
         cluster.nodes.startWorker("worker-2");

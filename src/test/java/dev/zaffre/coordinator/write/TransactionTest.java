@@ -8,8 +8,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.postgresql.copy.CopyIn;
-import java.util.stream.Stream;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.plan.RelationName;
 import dev.zaffre.testing.DuckDb;
@@ -28,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 
 /** What differs from PostgreSQL, which makes the second writer wait, and what a client cannot see. */
 @Tag("slow")
@@ -290,7 +290,8 @@ final class TransactionTest {
                             BlockingTasks::start))
                     .toList();
 
-            List<String> actualStates = states.stream().map(CompletableFuture::join).toList();
+            List<String> actualStates =
+                    states.stream().map(CompletableFuture::join).toList();
             execute(first, "DROP TABLE IF EXISTS other, another");
             assertThat(actualStates).containsExactlyInAnyOrder("00000", "53100");
         }
@@ -308,7 +309,8 @@ final class TransactionTest {
 
         assertThatThrownBy(copy::endCopy)
                 .isInstanceOfSatisfying(
-                        SQLException.class, e -> assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo("58000"));
+                        SQLException.class,
+                        e -> assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo("58000"));
     }
 
     @ParameterizedTest

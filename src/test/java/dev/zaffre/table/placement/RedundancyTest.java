@@ -15,9 +15,13 @@ import dev.zaffre.table.metadata.Split;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.transaction.CatalogFile;
 import dev.zaffre.testing.DuckDb;
+import dev.zaffre.testing.SmallDisk;
 import dev.zaffre.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -68,6 +72,47 @@ class RedundancyTest {
                     () -> listFileIds().size() <= fileIds.size() + 2);
 
             assertThat(listFileIds()).containsAll(fileIds);
+        }
+    }
+
+    @Test
+    void aSurplusCopyStaysWhileItIsTheOnlyOneInASecondRack() {
+        cluster.setSetting("node.rack", "a");
+        cluster.startNodes(3);
+        cluster.setSetting("node.rack", "b");
+        cluster.setSetting("storage.repair_rate", "1B");
+        cluster.startWorker("worker-3");
+        addTable(writeSource(0, 8, 2));
+        cluster.changeTable(WRITER, new TableChange(Action.ADD, "u", writeSource(8, 1, 2)));
+        cluster.stopNode("worker-3");
+        cluster.call(WRITER, WorkerAdministration.DRAIN_WORKER, new WorkerAdministration.WorkerChange("worker-0"));
+        cluster.changeTable(WRITER, new TableChange(Action.DROP, "u", null));
+
+        cluster.startWorker("worker-3");
+
+        waitUntil("the dropped file is deleted", () -> countCopies("worker-3") <= 8);
+        cluster.waitUntilCaughtUp("worker-3");
+        assertThat(countCopies("worker-3")).isEqualTo(8);
+    }
+
+    @Test
+    void theSecondCoordinatorCompactsWhileTheDiskOfTheFirstIsFull() throws IOException {
+        try (SmallDisk disk = new SmallDisk(root.resolve("mount"), "size=8m")) {
+            Files.createSymbolicLink(
+                    Files.createDirectories(cluster.getNodeDirectory(WRITER)).resolve("tables"),
+                    Files.createDirectory(disk.getPath().resolve("tables")));
+            cluster.startNodes(2);
+            cluster.addCoordinator("coordinator-1");
+            addTable(writeSource(0, 1, 2));
+            disk.fillSpace(0);
+
+            cluster.call(
+                    "coordinator-1",
+                    TableAdministration.APPEND_ROWS,
+                    new Append("t", writeSource(1, 8, 2), null, null));
+
+            waitUntil("the files are compacted", () -> Set.copyOf(listFileIds()).size() <= 3);
+            cluster.close();
         }
     }
 

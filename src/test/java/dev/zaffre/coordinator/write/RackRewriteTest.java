@@ -1,0 +1,192 @@
+package dev.zaffre.coordinator.write;
+
+import static dev.zaffre.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.NodeOptions;
+import dev.zaffre.table.placement.WorkerAdministration;
+import dev.zaffre.table.placement.WorkerAdministration.WorkerChange;
+import dev.zaffre.testing.QueryRows;
+import dev.zaffre.testing.SmallDisk;
+import dev.zaffre.testing.TestCluster;
+import dev.zaffre.worker.Worker;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Rack a has the three workers of a {@link WriteCluster}. Rewrites, drains and repairs keep each row in rack b too. */
+@Tag("slow")
+final class RackRewriteTest {
+    private static final String CREATION =
+            "CREATE TABLE t WITH (distribute_by = 'range(id)', file_rows = 1000) AS SELECT id, 0 AS batch FROM generate_series(1, 5000) s(id)";
+    private static final String ALTERATION =
+            "ALTER TABLE t SET (distribute_by = '', cluster_by = 'id', file_rows = 100000)";
+    private static final String RENAMING = "ALTER TABLE t RENAME COLUMN batch TO other";
+
+    @TempDir
+    Path root;
+
+    private final Map<String, Worker> secondRack = new HashMap<>();
+    private WriteCluster cluster;
+    private SmallDisk disk;
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        secondRack.values().forEach(Worker::close);
+        cluster.close();
+        if (disk != null) {
+            disk.close();
+        }
+    }
+
+    @Test
+    void nothingMovesRowsOutOfAFullRack() throws IOException {
+        startCluster();
+        disk = new SmallDisk(root.resolve("mount"), "size=64m");
+        Files.createSymbolicLink(
+                cluster.nodes.getDirectory("worker-3").resolve("tables"),
+                Files.createDirectory(disk.getPath().resolve("tables")));
+        startInSecondRack("worker-3");
+        startInSecondRack("worker-4");
+        cluster.fetchRows(CREATION);
+        cluster.fetchRows(
+                "CREATE TABLE u WITH (distribute_by = 'range(id)', file_rows = 1000) AS SELECT id FROM t LIMIT 0");
+        disk.fillSpace(1 << 20);
+
+        assertThat(listFileIds("t", "worker-4")).isNotEmpty();
+        assertThatThrownBy(() -> drainWorker("worker-4")).hasMessageContaining("space");
+
+        disk.releaseSpace();
+        waitUntil("the drain succeeds", () -> tryDrainWorker("worker-4"));
+        disk.fillSpace(1 << 20);
+        Set<Long> fileIds = listFileIds("t", "worker-3");
+        for (String sql : List.of(ALTERATION, RENAMING, "DELETE FROM t WHERE id = 7", "UPDATE t SET batch = 1")) {
+            QueryRows.assertFailure(ErrorCode.DISK_FULL, () -> cluster.fetchRows(sql));
+        }
+        // The background merges the rows of each insert with the earlier files, and u only after t.
+        cluster.fetchRows("INSERT INTO t SELECT 6 * id, 1 FROM generate_series(1, 800) s(id)");
+        cluster.fetchRows("INSERT INTO u SELECT id FROM generate_series(1, 800) s(id)");
+        Set<Long> tailIds = listFileIds("u", "worker-0", "worker-1", "worker-2");
+        waitUntil(
+                "the tail of u is distributed",
+                () -> !listFileIds("u", "worker-0", "worker-1", "worker-2").containsAll(tailIds));
+        drainWorker("worker-0");
+
+        assertThat(listFileIds("t", "worker-3")).isEqualTo(fileIds);
+        List.of("worker-1", "worker-2").forEach(cluster.nodes::stopNode);
+        assertThat(cluster.fetchRows("SELECT count(*) FROM t WHERE batch = 0")).containsExactly("[5000]");
+    }
+
+    @Test
+    void onlyRowChangesContinueWhileTheSecondRackIsAbsent() throws IOException {
+        startCluster();
+        startInSecondRack("worker-3");
+        cluster.fetchRows(CREATION);
+        secondRack.remove("worker-3").close();
+
+        for (String sql : List.of(ALTERATION, RENAMING)) {
+            QueryRows.assertFailure(ErrorCode.DATA_UNAVAILABLE, () -> cluster.fetchRows(sql));
+        }
+        cluster.fetchRows("DELETE FROM t WHERE id = 7");
+
+        drainWorker("worker-3");
+        cluster.fetchRows(ALTERATION);
+        assertThat(cluster.fetchRows("SELECT count(*) FROM t")).containsExactly("[4999]");
+    }
+
+    @Test
+    void theFilesOfBucketsGetASecondRackAlthoughOneOfItsWorkersStaysAbsent() throws IOException {
+        startCluster();
+        List.of("worker-3", "worker-4").forEach(this::startInSecondRack);
+        cluster.fetchRows("CREATE TABLE t (id bigint) WITH (distribute_by = 'hash(id)', file_rows = 1000)");
+        List.of("worker-3", "worker-4").forEach(id -> secondRack.remove(id).close());
+        cluster.fetchRows("INSERT INTO t SELECT * FROM generate_series(1, 20000)");
+        // The other two workers of rack a keep the catalog's quorum.
+        cluster.nodes.stopNode("worker-2");
+
+        startInSecondRack("worker-3");
+
+        waitUntil(
+                "the second rack has every file",
+                () -> listFileIds("t", "worker-3").size() == cluster.countFiles("t"));
+    }
+
+    @Test
+    void aLayoutChangeMergesFilesWhoseFirstWorkerIsLost() throws IOException {
+        startCluster();
+        cluster.fetchRows(CREATION.replace("5000", "20000"));
+        cluster.nodes.stopNode("worker-0");
+
+        cluster.fetchRows(ALTERATION);
+
+        assertThat(cluster.fetchRows("SELECT count(*), sum(id)::bigint FROM t")).containsExactly("[20000,200010000]");
+        assertThat(cluster.countFiles("t")).isLessThanOrEqualTo(4);
+    }
+
+    private void startCluster() throws IOException {
+        cluster = new WriteCluster(root, Map.of("node.rack", "a", "storage.restore_delay", "1h"));
+    }
+
+    private void startInSecondRack(String workerId) {
+        Worker worker = new Worker(new NodeOptions(
+                workerId,
+                cluster.nodes.getDirectory(workerId),
+                "127.0.0.1",
+                "127.0.0.1",
+                0,
+                0,
+                null,
+                List.of(cluster.nodes.getNode(TestCluster.COORDINATOR).getRpcAddress()),
+                new Configuration(Map.of(
+                        "node.rack",
+                        "b",
+                        "node.cpu_count",
+                        "2",
+                        "node.memory",
+                        "2GB",
+                        "storage.report_interval",
+                        "200ms"))));
+        secondRack.put(workerId, worker);
+        waitUntil(workerId + " is active", () -> isActive(workerId));
+    }
+
+    private boolean isActive(String workerId) {
+        try {
+            return cluster.fetchRows("SELECT lower(state) FROM system.nodes WHERE node_id = '" + workerId + "'")
+                    .contains("[\"active\"]");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void drainWorker(String workerId) {
+        cluster.startCommand(WorkerAdministration.DRAIN_WORKER, new WorkerChange(workerId))
+                .join();
+    }
+
+    /** A worker reports its free space only every few seconds. */
+    private boolean tryDrainWorker(String workerId) {
+        return cluster.startCommand(WorkerAdministration.DRAIN_WORKER, new WorkerChange(workerId))
+                .handle((_, failure) -> failure == null)
+                .join();
+    }
+
+    private Set<Long> listFileIds(String tableName, String... workerIds) {
+        return cluster.listCopies(tableName, List.of(workerIds)).stream()
+                .map(copy -> copy.file().id())
+                .collect(Collectors.toSet());
+    }
+}
