@@ -1,5 +1,6 @@
 package dev.zaffre.cli.cluster;
 
+import java.util.function.Supplier;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.zaffre.cli.Arguments;
@@ -46,6 +47,7 @@ record ClusterSetup(
     private static final Duration DIVERGENCE_TIMEOUT = Duration.ofSeconds(10);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final int MAX_ATTEMPT_COUNT = 3;
 
     static ClusterSetup create(
             ClusterState cluster, ClusterOptions options, @Nullable ClusterOptions previousOptions, boolean isNew)
@@ -100,7 +102,7 @@ record ClusterSetup(
 
     /** Returns the warnings. */
     List<String> importTables(Path stateDirectory) {
-        return coordinator.importTables(new DirectoryImport.Request(
+        DirectoryImport.Request request = new DirectoryImport.Request(
                 options.dataDirectory(),
                 stateDirectory.toString(),
                 lookupTableNames,
@@ -111,23 +113,38 @@ record ClusterSetup(
                         ? null
                         : new DirectoryImport.PreviousStart(
                                 previousOptions.workerCount(), previousOptions.replicaCount()),
-                options.isPrivate()));
+                options.isPrivate());
+        return repeatRequest(() -> coordinator.importTables(request));
     }
 
     /** Moves the files and the votes off the nodes that {@code options} omits, and returns their ids. */
     List<String> retireSurplusNodes() {
         List<String> coordinatorIds = listSurplusIds(Role.COORDINATOR);
         List<String> workerIds = listSurplusIds(Role.WORKER);
-        var _ = coordinator.requestChange(
-                CatalogAdministration.SET_NON_VOTERS, new NonVoters(Set.copyOf(coordinatorIds)));
+        var _ = repeatRequest(() -> coordinator.requestChange(
+                CatalogAdministration.SET_NON_VOTERS, new NonVoters(Set.copyOf(coordinatorIds))));
         for (String id : workerIds) {
-            while (coordinator
-                    .requestChange(WorkerAdministration.DRAIN_WORKER, new WorkerChange(id))
+            while (repeatRequest(() -> coordinator
+                    .requestChange(WorkerAdministration.DRAIN_WORKER, new WorkerChange(id)))
                     .isConnected()) {
                 Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
             }
         }
         return Stream.concat(coordinatorIds.stream(), workerIds.stream()).toList();
+    }
+
+    /** Sends an idempotent {@code request} again if it met a lost lease, as is likely while the voters of a starting cluster change. */
+    static <T> T repeatRequest(Supplier<T> request) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return request.get();
+            } catch (CompletionException e) {
+                ErrorCode code = ZaffreException.from(e).getCode();
+                if (attempt == MAX_ATTEMPT_COUNT || (code != ErrorCode.BUSY && code != ErrorCode.COMMIT_UNKNOWN)) {
+                    throw e;
+                }
+            }
+        }
     }
 
     private LeaseStatus requestLease(Duration timeout) {
