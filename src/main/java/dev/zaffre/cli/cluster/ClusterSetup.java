@@ -1,6 +1,5 @@
 package dev.zaffre.cli.cluster;
 
-import java.util.function.Supplier;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.zaffre.cli.Arguments;
@@ -26,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -124,8 +124,8 @@ record ClusterSetup(
         var _ = repeatRequest(() -> coordinator.requestChange(
                 CatalogAdministration.SET_NON_VOTERS, new NonVoters(Set.copyOf(coordinatorIds))));
         for (String id : workerIds) {
-            while (repeatRequest(() -> coordinator
-                    .requestChange(WorkerAdministration.DRAIN_WORKER, new WorkerChange(id)))
+            while (repeatRequest(
+                            () -> coordinator.requestChange(WorkerAdministration.DRAIN_WORKER, new WorkerChange(id)))
                     .isConnected()) {
                 Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
             }

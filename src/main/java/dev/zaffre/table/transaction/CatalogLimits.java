@@ -21,7 +21,7 @@ record CatalogLimits(long maxBytes, long maxTemporaryBytes, long maxTemporaryByt
 
     private static final int MAX_ENTRY_LENGTH = 16 << 20;
 
-    /** Changes of existing objects, such as REVOKE, may exceed {@code maxBytes} by this fraction of it. */
+    /** Changes of existing objects, such as REVOKE, may exceed {@code maxBytes} by this fraction of it. So may a restore of them into an empty cluster. */
     private static final int RESERVE_DIVISOR = 16;
 
     private static final int LARGE_GROWTH_BYTES = 256 << 10;
@@ -78,10 +78,17 @@ record CatalogLimits(long maxBytes, long maxTemporaryBytes, long maxTemporaryByt
                 "The tables, views and grants of the cluster",
                 growth.byteCount(),
                 total.byteCount(),
-                growth.objectCount() > 0 ? maxBytes : maxBytes + maxBytes / RESERVE_DIVISOR);
+                growth.objectCount() > 0 && hasRelations(tables.getState())
+                        ? maxBytes
+                        : maxBytes + maxBytes / RESERVE_DIVISOR);
         if (ClusterUpgrade.readVersion(tables.getState()) < ClusterVersions.SECOND) {
             requireVersion10Capacity(growth, total.rootLength());
         }
+    }
+
+    private static boolean hasRelations(CatalogState state) {
+        return !state.getEntries(EntryKind.TABLE).isEmpty()
+                || !state.getEntries(EntryKind.VIEW).isEmpty();
     }
 
     /** A catalog that the earlier release has already made unreadable for itself may get further tables. */
