@@ -9,8 +9,8 @@
 that throws if the table is gone.
 
 **Fix.** Blobs are sent in calls of 256, and moves are committed for 500 tables at a time. The reproduction with 1,500 tables passes. The
-failure beside a dropped table is open.
+move of a table that is gone is skipped, and the next pass finds a renamed one.
 
 **Cost.** A drain of more than 500 tables that fails may have moved some of them.
 
-**Tests.** `CatalogSizeTest.aDrainMovesMoreTablesThanFitOneCommit` and, expected to fail, `ConcurrentDropTest`.
+**Tests.** `CatalogSizeTest.aDrainMovesMoreTablesThanFitOneCommit` and `ConcurrentDropTest`.

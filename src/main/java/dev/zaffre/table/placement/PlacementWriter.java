@@ -23,6 +23,7 @@ import dev.zaffre.table.placement.WorkerAdministration.DrainStatus;
 import dev.zaffre.table.placement.WorkerAdministration.WorkerShare;
 import dev.zaffre.table.transaction.CatalogChange;
 import dev.zaffre.table.transaction.CatalogState;
+import dev.zaffre.table.transaction.CatalogUpdate;
 import dev.zaffre.table.transaction.RevisionCommitter;
 import dev.zaffre.table.write.WorkerCalls;
 import dev.zaffre.transport.Connection;
@@ -425,14 +426,20 @@ public final class PlacementWriter {
 
     /**
      * Commits the moves of a table whose rows change meanwhile. One commit of all tables could conflict forever, whereas this one
-     * competes with an append on equal terms. Returns false if a file was rewritten or reassigned, or its target lost, meanwhile.
+     * competes with an append on equal terms. Returns false if a file was rewritten or reassigned, its target lost,
+     * or the table dropped or renamed meanwhile.
      */
     private boolean commitMoves(String tableName, MovedTable moved) throws IOException {
         Map<Long, Move> movesByFileId = moved.movesByFileId();
         Set<Long> movedIds = new HashSet<>();
         try (CatalogChange change = beginChange.get()) {
-            committer.commitRevision(change, tableName, (tables, latest) -> {
+            committer.commitUpdate(change, tableName, tables -> {
                 movedIds.clear();
+                CatalogUpdate update = new CatalogUpdate(tables.getState());
+                if (tables.findTable(tableName).isEmpty()) {
+                    return update;
+                }
+                TableVersion latest = tables.getReadableTable(tableName);
                 Set<String> drainedIds = tables.getState().drainedWorkerIds();
                 ManifestRevision revision = new ManifestRevision(latest.getIndex());
                 TableProperties properties = latest.getManifest().properties();
@@ -449,7 +456,8 @@ public final class PlacementWriter {
                                         ? moved.manifest().properties()
                                         : properties)
                                 .listBucketWorkers());
-                return revision;
+                committer.addRevision(update, latest.getManifest().schema().name(), revision);
+                return update;
             });
         }
         return movedIds.size() == movesByFileId.size();

@@ -19,11 +19,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConcurrentDropTest {
     @Test
-    @ExpectedToFail("The commit of one table's moves throws if the table is gone")
     void aDrainEndsAlthoughATableIsDroppedWhileItsMovesAreCommitted(@TempDir Path root) {
         try (StorageCluster cluster = new StorageCluster(root)) {
             Path directory = cluster.getDataDirectory().resolve("t");
