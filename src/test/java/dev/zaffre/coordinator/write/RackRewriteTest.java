@@ -17,6 +17,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +55,7 @@ final class RackRewriteTest {
     }
 
     @Test
-    void nothingMovesRowsOutOfAFullRack() throws IOException {
+    void nothingMovesRowsOutOfAFullRack() throws IOException, SQLException {
         startCluster();
         disk = new SmallDisk(root.resolve("mount"), "size=64m");
         Files.createSymbolicLink(
@@ -76,10 +78,14 @@ final class RackRewriteTest {
         for (String sql : List.of(ALTERATION, RENAMING, "DELETE FROM t WHERE id = 7", "UPDATE t SET batch = 1")) {
             QueryRows.assertFailure(ErrorCode.DISK_FULL, () -> cluster.fetchRows(sql));
         }
-        // The background merges the rows of each insert with the earlier files, and u only after t.
+        // The background visits t in the same round as u, or earlier.
         cluster.fetchRows("INSERT INTO t SELECT 6 * id, 1 FROM generate_series(1, 800) s(id)");
-        cluster.fetchRows("INSERT INTO u SELECT id FROM generate_series(1, 800) s(id)");
-        Set<Long> tailIds = listFileIds("u", "worker-0", "worker-1", "worker-2");
+        Set<Long> tailIds;
+        try (Connection session = SqlSessions.connect(cluster.nodes.getUrl())) {
+            SqlSessions.execute(session, "BEGIN; INSERT INTO u SELECT id FROM generate_series(1, 800) s(id)");
+            tailIds = listFileIds("u", "worker-0", "worker-1", "worker-2");
+            SqlSessions.execute(session, "COMMIT");
+        }
         waitUntil(
                 "the tail of u is distributed",
                 () -> !listFileIds("u", "worker-0", "worker-1", "worker-2").containsAll(tailIds));
@@ -105,6 +111,23 @@ final class RackRewriteTest {
         drainWorker("worker-3");
         cluster.fetchRows(ALTERATION);
         assertThat(cluster.fetchRows("SELECT count(*) FROM t")).containsExactly("[4999]");
+    }
+
+    @Test
+    void aMergeWithFilesOfOneRackIsCopiedToTheSecondBeforeItsCommit() throws IOException {
+        startCluster();
+        startInSecondRack("worker-3");
+        cluster.fetchRows(CREATION);
+        secondRack.remove("worker-3").close();
+        for (int id = 1; id <= 3; id++) {
+            cluster.fetchRows("INSERT INTO t VALUES (" + id + ", 1)");
+        }
+        startInSecondRack("worker-3", /* repairRate= */ "1B");
+
+        cluster.fetchRows(ALTERATION);
+
+        WriteCluster.WORKER_IDS.forEach(cluster.nodes::stopNode);
+        assertThat(cluster.fetchRows("SELECT count(*) FROM t WHERE batch = 0")).containsExactly("[5000]");
     }
 
     @Test
@@ -141,6 +164,10 @@ final class RackRewriteTest {
     }
 
     private void startInSecondRack(String workerId) {
+        startInSecondRack(workerId, "8MB");
+    }
+
+    private void startInSecondRack(String workerId, String repairRate) {
         Worker worker = new Worker(new NodeOptions(
                 workerId,
                 cluster.nodes.getDirectory(workerId),
@@ -158,7 +185,9 @@ final class RackRewriteTest {
                         "node.memory",
                         "2GB",
                         "storage.report_interval",
-                        "200ms"))));
+                        "200ms",
+                        "storage.repair_rate",
+                        repairRate))));
         secondRack.put(workerId, worker);
         waitUntil(workerId + " is active", () -> isActive(workerId));
     }

@@ -11,6 +11,7 @@ import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.Append;
 import dev.zaffre.table.load.TableAdministration.Source;
 import dev.zaffre.table.load.TableAdministration.TableChange;
+import dev.zaffre.table.metadata.CoordinatorStorage;
 import dev.zaffre.table.metadata.Split;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.transaction.CatalogFile;
@@ -21,7 +22,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -102,7 +102,7 @@ class RedundancyTest {
                     Files.createDirectories(cluster.getNodeDirectory(WRITER)).resolve("tables"),
                     Files.createDirectory(disk.getPath().resolve("tables")));
             cluster.startNodes(2);
-            cluster.addCoordinator("coordinator-1");
+            CoordinatorStorage second = cluster.addCoordinator("coordinator-1");
             addTable(writeSource(0, 1, 2));
             disk.fillSpace(0);
 
@@ -111,7 +111,9 @@ class RedundancyTest {
                     TableAdministration.APPEND_ROWS,
                     new Append("t", writeSource(1, 8, 2), null, null));
 
-            waitUntil("the files are compacted", () -> Set.copyOf(listFileIds()).size() <= 3);
+            waitUntil(
+                    "the files are compacted",
+                    () -> second.summarizeTables().getFirst().fileCount() <= 3);
             cluster.close();
         }
     }
