@@ -11,4 +11,6 @@ aggregation then break their ties by the same columns, so they also share one so
 Adding a sort to every set-returning call was rejected, because a top-level `unnest` of a large table would have paid for it.
 Equal arrays of several rows in one group still interleave, and a recursive query has no order; SQL promises neither.
 
+[A later fix](collected-elements-carried-their-array.md) replaced the array as the key of its row.
+
 **Test.** The orders in `postgres/arrays-and-json.sql`.

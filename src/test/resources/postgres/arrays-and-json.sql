@@ -112,6 +112,10 @@ SELECT k, array_agg(e) FROM (SELECT k, unnest(ARRAY[100, k, 30]) AS e FROM numbe
 SELECT ARRAY(SELECT unnest(ARRAY[100, k, 30]) FROM numbers WHERE k = 2), ARRAY(SELECT unnest(ARRAY[9, k]) FROM (SELECT k FROM numbers ORDER BY k DESC) t)
 SELECT p, q FROM (SELECT array_agg(k) AS a, array_agg(-v) AS b FROM numbers) t, unnest(a, b) u(p, q)
 SELECT p, q FROM (SELECT array_agg(x ORDER BY y) AS a, array_agg((9 - x) * y ORDER BY y) AS b FROM pairs GROUP BY ROLLUP (y)) t, unnest(a, b) u(p, q)
+SELECT array_agg(e) FROM (SELECT k FROM numbers ORDER BY k DESC) t, unnest(ARRAY[k, 100, 30]) e
+SELECT array_agg(k * 1000 + e) FROM (SELECT k, ARRAY[7, 5] AS a FROM numbers ORDER BY k DESC) t CROSS JOIN unnest(a) e
+SELECT string_agg(e::text, ',') FROM (SELECT k FROM numbers WHERE k IN (1, 2)) t, generate_series(10 * k, 10 * k + 2) e
+SELECT ARRAY(SELECT unnest(ARRAY[9, k]) FROM numbers WHERE k = 1 UNION ALL SELECT 4 UNION ALL SELECT generate_series(3, 1, -1) UNION ALL SELECT unnest('{8,6}'::int[]))
 SELECT cardinality(array_agg(DISTINCT d)) FROM (SELECT (k - 2.5)::float8 * 0 AS d FROM numbers) t
 
 -- The array of ANY and ALL belongs to the enclosing query.

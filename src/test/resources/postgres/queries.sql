@@ -274,4 +274,6 @@ SELECT CAST('2026-01-01 10:00:00.6' AS TIMESTAMP(0) WITHOUT TIME ZONE)::text, ex
 SELECT t::text, count(*) OVER (ORDER BY t RANGE INTERVAL '1 hour' PRECEDING), count(*) OVER (ORDER BY t DESC RANGE BETWEEN '1 day 1 hour' PRECEDING AND '30 minutes' FOLLOWING) FROM (VALUES (TIME '00:10'), ('00:40'), ('09:00'), ('09:30'), ('23:30'), ('24:00'), (NULL)) v(t)
 SELECT to_char(t, 'HH24:MI:SS HH12'), localtime IS NOT NULL FROM (VALUES (TIME '24:00'), ('00:01:02'), ('13:59')) v(t)
 SELECT c, c ~ '[[:punct:]]' FROM (VALUES ('€'), ('¿'), ('—'), ('é'), ('+'), ('a'), (' ')) v(c)
+SELECT regexp_replace(c, '[[:punct:]]', '', 'gi'), substring(c FROM '[[:punct:]]+') FROM (VALUES ('a€+b'), ('é')) v(c)
+SELECT to_char(r, '990.9'), to_char(r, '990.99') FROM (VALUES (0.615::real), (0.45), (0.15), (1.345), (2.675)) v(r)
 SELECT to_char(d, '990'), to_char(d, '990.99'), to_char(d::numeric, '990.99') FROM (VALUES (2.5::float8), (0.125), (2.675), (-3.5), (1.005), (0.1)) v(d)

@@ -20,12 +20,18 @@ final class ClassParser {
     private final PatternReader reader;
     private final SizeBudget budget;
     private final Map<Spelling, CodePointSet> sets = new HashMap<>();
+    private boolean hasUnicodePunctuation;
 
     private record Spelling(String text, boolean ignoresCase, boolean isBracketExpression) {}
 
     ClassParser(PatternReader reader, SizeBudget budget) {
         this.reader = reader;
         this.budget = budget;
+    }
+
+    /** See {@link Regex#markUnicodePunctuation}. */
+    void enableUnicodePunctuation() {
+        hasUnicodePunctuation = true;
     }
 
     /** Parses a bracket expression, an escaped class or a literal. */
@@ -60,7 +66,9 @@ final class ClassParser {
     private CodePointSet parseMember(boolean ignoresCase) {
         MatchResult token = reader.tryRead(POSIX_CLASS);
         if (token != null) {
-            String name = token.group(2);
+            String name = hasUnicodePunctuation && token.group(2).equals("punct")
+                    ? NamedClasses.UNICODE_PUNCTUATION
+                    : token.group(2);
             // PostgreSQL then also matches letters without case.
             boolean isAlphabetic = ignoresCase && (name.equals("upper") || name.equals("lower"));
             return getNamedSet(

@@ -10,6 +10,9 @@ import java.util.regex.PatternSyntaxException;
 
 /** POSIX classes and Unicode properties, from the JDK's Unicode tables. Each is computed at its first use. */
 final class NamedClasses {
+    /** No pattern can spell this name. */
+    static final String UNICODE_PUNCTUATION = "Unicode punctuation";
+
     private static final Map<String, CodePointSet> POSIX_CLASSES = new ConcurrentHashMap<>();
     private static final Map<String, CodePointSet> PROPERTIES = new ConcurrentHashMap<>();
 
@@ -57,7 +60,9 @@ final class NamedClasses {
             case "cntrl" -> getPredicate("ascii").and(Character::isISOControl);
             case "digit" -> getPredicate("ascii").and(Character::isDigit);
             case "xdigit" -> getPredicate("ascii").and(codePoint -> Character.digit(codePoint, 16) >= 0);
-            case "punct" -> getPredicate("graph").and(getPredicate("alnum").negate());
+            case "punct" -> getPredicate("ascii").and(getPredicate(UNICODE_PUNCTUATION));
+            case UNICODE_PUNCTUATION ->
+                getPredicate("graph").and(getPredicate("alnum").negate());
             default -> throw new InvalidRegexException("unknown character class", name);
         };
     }

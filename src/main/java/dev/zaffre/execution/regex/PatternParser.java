@@ -106,6 +106,10 @@ final class PatternParser {
 
     /** Flags without a colon add no term, and apply up to the end of the enclosing group. */
     private void parseGroup(List<Node> terms, int depth) {
+        if (reader.trySkip(Regex.UNICODE_PUNCTUATION_FLAG + ")")) {
+            classes.enableUnicodePunctuation();
+            return;
+        }
         EnumSet<Flag> outerFlags = flags.clone();
         int number = 0;
         MatchResult header = reader.tryRead(FLAGS);

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * when the thread's query is cancelled. It is not thread-safe. journal/regex-engine.md compares it with the libraries.
  */
 public final class Regex {
+    static final String UNICODE_PUNCTUATION_FLAG = "?u";
+
     private static final int MAX_QUOTED_LENGTH = 200;
     private static final long SYNTAX_BYTES_PER_CHARACTER = 24;
 
@@ -43,6 +45,14 @@ public final class Regex {
         } catch (StackOverflowError _) {
             throw createError("it is nested too deeply");
         }
+    }
+
+    /**
+     * Returns {@code pattern} such that {@code [:punct:]} also matches beyond ASCII. Without the mark, the class keeps the meaning that
+     * it has in the plans and the materialized views of cluster version 10.
+     */
+    public static String markUnicodePunctuation(String pattern) {
+        return pattern.contains("punct:]") ? "(" + UNICODE_PUNCTUATION_FLAG + ")" + pattern : pattern;
     }
 
     public int getGroupCount() {

@@ -60,7 +60,7 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
         }
         Source source = bindItem(items.getFirst());
         for (FromItem item : items.subList(1, items.size())) {
-            source = new JoinBinder(this).bindAfterComma(source.removeOrder(), item);
+            source = new JoinBinder(this).bindAfterComma(source, item);
         }
         return source;
     }
@@ -247,7 +247,7 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
                                 context,
                                 new ComputedValues(scope.createChild(Namespace.EMPTY)),
                                 context.createSingleRow())
-                        .bindTableFunction(function, /* isAlone= */ true);
+                        .bindTableFunction(function, List.of(), /* isAlone= */ true);
     }
 
     private QueryResult bindConstantTable(SystemCatalog.ConstantTable table) {

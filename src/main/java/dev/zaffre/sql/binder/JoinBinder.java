@@ -41,7 +41,7 @@ final class JoinBinder {
     }
 
     Source bindJoin(JoinedTable join) {
-        return joinRightSide(from.bindItem(join.left()).removeOrder(), join, Namespace.EMPTY);
+        return joinRightSide(from.bindItem(join.left()), join, Namespace.EMPTY);
     }
 
     /** Returns the product of {@code earlier} and {@code item}. */
@@ -75,8 +75,9 @@ final class JoinBinder {
         }
     }
 
-    /** Binds {@code item}, which may read the columns of {@code left} and {@code earlierNames} if it is lateral. */
-    private Sides bindRightSide(Source left, FromItem item, Namespace earlierNames, boolean isInner) {
+    /** Binds {@code item}, which may read the columns of {@code orderedLeft} and {@code earlierNames} if it is lateral. */
+    private Sides bindRightSide(Source orderedLeft, FromItem item, Namespace earlierNames, boolean isInner) {
+        Source left = orderedLeft.removeOrder();
         Scope scope = isLateral(item) ? from.scope().createChild(left.names(), earlierNames) : from.scope();
         int readCount = scope.getReadCount();
         Source right = new FromBinder(context, scope, from.countedTables())
@@ -95,7 +96,10 @@ final class JoinBinder {
             // Applying the function to each row needs no join.
             right = from.nameTable(
                     new SetCalls(context, new ComputedValues(scope), left.rows())
-                            .bindTableFunction(function, /* isAlone= */ false),
+                            .bindTableFunction(
+                                    function,
+                                    Relations.findOrder(orderedLeft.rows().relation()),
+                                    /* isAlone= */ false),
                     function.call().name().parts().getLast(),
                     function.alias());
             return new Sides(

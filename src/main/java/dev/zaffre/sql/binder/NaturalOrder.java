@@ -15,6 +15,7 @@ import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Relation.Values;
 import dev.zaffre.sql.logical.Relations;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,10 +34,11 @@ record NaturalOrder(Relation relation, List<OrderKey> keys) {
             case Union union -> numberInputs(columns, union);
             case Relation.Unnest unnest -> {
                 NaturalOrder input = findInInput(columns, unnest);
-                // The source keeps the elements of one row together.
                 List<ColumnReference> added =
-                        List.of(unnest.source(), unnest.columns().getFirst());
-                yield new NaturalOrder(input.relation, concatenate(input.keys, OrderKey.listAscending(added)));
+                        concatenate(unnest.rowKeys(), List.of(unnest.columns().getFirst()));
+                yield new NaturalOrder(
+                        input.relation,
+                        concatenate(concatenate(unnest.inputOrder(), input.keys), OrderKey.listAscending(added)));
             }
             case Relation.Sort sort -> {
                 NaturalOrder input = findInInput(columns, sort);
@@ -70,23 +72,34 @@ record NaturalOrder(Relation relation, List<OrderKey> keys) {
                 new Values(concatenate(values.columns(), rowIndex), rows), OrderKey.listAscending(rowIndex));
     }
 
-    /** The keys are the index of the input, and then those of each input, which are NULL in the rows of the others. */
+    /** The keys are the index of the input, and then those of the inputs. The inputs share key columns, so that the rows stay narrow. */
     private static NaturalOrder numberInputs(ColumnRegistry columns, Union union) {
         List<NaturalOrder> orders =
                 union.inputs().stream().map(input -> find(columns, input)).toList();
         List<OrderKey> keys = new ArrayList<>(OrderKey.listAscending(List.of(columns.create(Type.BIGINT))));
-        orders.forEach(order -> order.keys.forEach(key ->
-                keys.add(new OrderKey(columns.create(key.column().type()), key.descending(), key.nullsFirst()))));
+        List<Map<OrderKey, Expression>> valuesByInput = new ArrayList<>();
+        for (NaturalOrder order : orders) {
+            Map<OrderKey, Expression> values = new HashMap<>(Map.of(keys.getFirst(), toLiteral(valuesByInput.size())));
+            int keyIndex = 1;
+            for (OrderKey key : order.keys) {
+                while (keyIndex < keys.size() && !hasSameOrdering(keys.get(keyIndex), key)) {
+                    keyIndex++;
+                }
+                if (keyIndex == keys.size()) {
+                    keys.add(new OrderKey(columns.create(key.column().type()), key.descending(), key.nullsFirst()));
+                }
+                values.put(keys.get(keyIndex++), key.column());
+            }
+            valuesByInput.add(values);
+        }
         List<Relation> inputs = new ArrayList<>();
         List<List<ColumnReference>> inputColumns = new ArrayList<>();
         for (int index = 0; index < orders.size(); index++) {
             Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
-            assignments.put(columns.create(Type.BIGINT), toLiteral(index));
-            for (int otherIndex = 0; otherIndex < orders.size(); otherIndex++) {
-                for (OrderKey key : orders.get(otherIndex).keys) {
-                    Type type = key.column().type();
-                    assignments.put(columns.create(type), otherIndex == index ? key.column() : new Literal(type, null));
-                }
+            for (OrderKey key : keys) {
+                Type type = key.column().type();
+                assignments.put(
+                        columns.create(type), valuesByInput.get(index).getOrDefault(key, new Literal(type, null)));
             }
             inputs.add(new Relation.Extend(orders.get(index).relation, assignments));
             inputColumns.add(concatenate(union.inputColumns().get(index), assignments.keySet()));
@@ -94,5 +107,11 @@ record NaturalOrder(Relation relation, List<OrderKey> keys) {
         List<ColumnReference> outputs =
                 concatenate(union.columns(), keys.stream().map(OrderKey::column).toList());
         return new NaturalOrder(new Union(inputs, outputs, inputColumns), keys);
+    }
+
+    private static boolean hasSameOrdering(OrderKey first, OrderKey second) {
+        return first.column().type().equals(second.column().type())
+                && first.descending() == second.descending()
+                && first.nullsFirst() == second.nullsFirst();
     }
 }

@@ -4,10 +4,12 @@ import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static dev.zaffre.sql.logical.SqlErrors.locateErrors;
 
+import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.ast.FromItem;
 import dev.zaffre.sql.ast.FromItem.TableFunction;
 import dev.zaffre.sql.ast.SqlExpression;
@@ -15,16 +17,20 @@ import dev.zaffre.sql.ast.SqlExpression.FunctionCall;
 import dev.zaffre.sql.ast.Subexpressions;
 import dev.zaffre.sql.function.FunctionBinder;
 import dev.zaffre.sql.function.RowSet;
+import dev.zaffre.sql.logical.IntervalKeys;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** Binds the calls of set-returning functions, in FROM or in a select list. Several calls advance together, and end with the longest. */
 final class SetCalls {
+    private static final int KEY_PREFIX_LENGTH = 12;
+
     /** {@code rows} with the columns of each call in {@code values}, whose rows {@code index} numbers from 1. */
     private record Expansion(Relation rows, List<List<ColumnReference>> values, ColumnReference index) {}
 
@@ -45,9 +51,11 @@ final class SetCalls {
             return input;
         }
         SetCalls setCalls = new SetCalls(context, values, input);
-        Expansion expansion = setCalls.expandSets(calls.stream()
-                .map(call -> setCalls.bindSet(call, setCalls.binder.bindAll(call.arguments())))
-                .toList());
+        Expansion expansion = setCalls.expandSets(
+                List.of(),
+                calls.stream()
+                        .map(call -> setCalls.bindSet(call, setCalls.binder.bindAll(call.arguments())))
+                        .toList());
         for (int index = 0; index < calls.size(); index++) {
             if (expansion.values().get(index).size() > 1) {
                 throw createUnsupportedError(
@@ -61,12 +69,15 @@ final class SetCalls {
     /** Returns a subquery whose only field has the elements of {@code array}, which is a value of the enclosing query. */
     static BoundRelation unnestArray(BindContext context, Expression array) {
         RowSet elements = context.functions.bindSetFunction("unnest", List.of(array));
-        Expansion expansion = expandSets(context, context.createSingleRow().relation(), List.of(elements));
+        Expansion expansion = expandSets(context, context.createSingleRow().relation(), List.of(), List.of(elements));
         return new BoundRelation(expansion.rows(), expansion.values().getFirst());
     }
 
-    /** Returns the input, with the columns of {@code function} as its only fields. With {@code isAlone}, they are in order. */
-    QueryResult bindTableFunction(TableFunction function, boolean isAlone) {
+    /**
+     * Returns the input, which had {@code inputOrder}, with the columns of {@code function} as its only fields. With {@code isAlone},
+     * they are in order.
+     */
+    QueryResult bindTableFunction(TableFunction function, List<OrderKey> inputOrder, boolean isAlone) {
         FunctionCall call = function.call();
         String name = FunctionNames.getName(call);
         List<RowSet> sets;
@@ -90,7 +101,7 @@ final class SetCalls {
         } else {
             sets = List.of(RowSet.ofValue(binder.bind(call)));
         }
-        Expansion expansion = expandSets(sets);
+        Expansion expansion = expandSets(inputOrder, sets);
         List<ColumnReference> fields = new ArrayList<>();
         expansion.values().forEach(fields::addAll);
         List<String> names = new ArrayList<>();
@@ -129,11 +140,12 @@ final class SetCalls {
                 call.position(), () -> context.functions.bindSetFunction(FunctionNames.getName(call), arguments));
     }
 
-    private Expansion expandSets(List<RowSet> sets) {
-        return expandSets(context, binder.getInput(0), sets);
+    private Expansion expandSets(List<OrderKey> inputOrder, List<RowSet> sets) {
+        return expandSets(context, binder.getInput(0), inputOrder, sets);
     }
 
-    private static Expansion expandSets(BindContext context, Relation rows, List<RowSet> sets) {
+    private static Expansion expandSets(
+            BindContext context, Relation rows, List<OrderKey> inputOrder, List<RowSet> sets) {
         boolean isSingle = sets.size() == 1;
         List<RowSet> aligned =
                 isSingle ? sets : sets.stream().map(RowSet::countRows).toList();
@@ -149,13 +161,24 @@ final class SetCalls {
         Expression element = source.type().isArray()
                 ? Scalars.cast(added.getLast(), source.type().getElementType())
                 : index;
-        Relation repeated = new Relation.Unnest(inputs.extend(rows), sourceColumn, added);
+        List<RowSet.Row> results = aligned.stream()
+                .map(set -> set.computeRow().apply(index, element))
+                .toList();
+        BitSet argumentIds = Relations.findIds(List.of(source));
+        results.forEach(row -> argumentIds.or(Relations.findIds(row.values())));
+        List<ColumnReference> rowKeys =
+                context.columns.list(Relations.subtract(argumentIds, Relations.findIds(added))).stream()
+                        .flatMap(argument -> listShortKeys(argument).stream())
+                        .map(inputs::assign)
+                        .toList();
+        Relation repeated = new Relation.Unnest(inputs.extend(rows), sourceColumn, added, inputOrder, rowKeys);
 
         Projection outputs = new Projection(context.columns, repeated);
         List<Expression> conditions = new ArrayList<>();
         List<List<ColumnReference>> columns = new ArrayList<>();
-        for (RowSet set : aligned) {
-            RowSet.Row row = set.computeRow().apply(index, element);
+        for (int setIndex = 0; setIndex < aligned.size(); setIndex++) {
+            RowSet set = aligned.get(setIndex);
+            RowSet.Row row = results.get(setIndex);
             Expression exists = isSingle
                     ? row.condition()
                     : Scalars.and(List.of(context.functions.bindOperator("<=", index, set.source()), row.condition()));
@@ -168,5 +191,19 @@ final class SetCalls {
                 outputs.extend(Relations.filter(repeated, Scalars.toConjuncts(Scalars.or(conditions)))),
                 columns,
                 index);
+    }
+
+    /** Returns sort keys for {@code argument} that each element can carry. Copies of a whole array would take quadratic space. */
+    private static List<Expression> listShortKeys(ColumnReference argument) {
+        if (argument.type().getLayout() != Layout.STRING) {
+            return List.of(IntervalKeys.toKey(argument));
+        }
+        Expression hash = Scalars.call(ScalarFunction.UNIFORM_HASH, Type.DOUBLE, argument);
+        Expression prefix = Scalars.call(
+                ScalarFunction.LEFT,
+                Type.VARCHAR,
+                Scalars.cast(argument, Type.VARCHAR),
+                Scalars.toLiteral(KEY_PREFIX_LENGTH));
+        return List.of(prefix, hash);
     }
 }

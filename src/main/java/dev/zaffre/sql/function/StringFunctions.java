@@ -12,11 +12,13 @@ import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 
 import dev.zaffre.columnar.Type;
+import dev.zaffre.execution.regex.Regex;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.logical.IntervalKeys;
 import dev.zaffre.sql.logical.Types;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The functions of text and bytes. */
@@ -70,12 +72,12 @@ final class StringFunctions {
         functions.define("concat", 1, Functions.ANY_COUNT, arguments -> joinStrings(EMPTY, formatValues(arguments)));
         functions.define("concat_ws", 2, Functions.ANY_COUNT, StringFunctions::bindSeparatedConcatenation);
         functions.define("regexp_extract", 2, 3, arguments -> {
-            Arguments allArguments = arguments.append(toLiteral(0));
-            allArguments.requireConstant(1, VARCHAR, "pattern");
+            Arguments allArguments = bindPattern(arguments.append(toLiteral(0)));
             allArguments.requireConstant(2, BIGINT, "group");
             return allArguments.callCoerced(ScalarFunction.REGEXP_EXTRACT, VARCHAR, VARCHAR, VARCHAR, BIGINT);
         });
-        functions.define("regexp_replace", 3, 4, arguments -> bindRegexReplacement(arguments.append(EMPTY)));
+        functions.define(
+                "regexp_replace", 3, 4, arguments -> bindRegexReplacement(bindPattern(arguments.append(EMPTY))));
         functions.define(
                 "regexp_like", 2, 2, arguments -> callWithPattern(ScalarFunction.REGEXP_LIKE, BOOLEAN, arguments));
     }
@@ -113,8 +115,16 @@ final class StringFunctions {
     }
 
     private static Expression callWithPattern(ScalarFunction function, Type resultType, Arguments arguments) {
-        return call(
-                function, resultType, arguments.coerce(0, VARCHAR), arguments.requireConstant(1, VARCHAR, "pattern"));
+        return bindPattern(arguments).callCoerced(function, resultType, VARCHAR, VARCHAR);
+    }
+
+    /** Returns {@code arguments} with the second one, which must be a constant, as a pattern for {@link Regex}. */
+    private static Arguments bindPattern(Arguments arguments) {
+        List<Expression> values = new ArrayList<>(arguments.values());
+        values.set(
+                1,
+                arguments.bindWithText(1, "pattern", VARCHAR, text -> toLiteral(Regex.markUnicodePunctuation(text))));
+        return new Arguments(arguments.functionName(), values, arguments.coercions());
     }
 
     private static Expression callOnStrings(ScalarFunction function, Type resultType, Arguments arguments) {
@@ -138,7 +148,6 @@ final class StringFunctions {
     }
 
     private static Expression bindRegexReplacement(Arguments arguments) {
-        arguments.requireConstant(1, VARCHAR, "pattern");
         arguments.requireConstant(2, VARCHAR, "replacement");
         String flags = arguments.requireConstant(3, VARCHAR, "last argument").text();
         if (flags != null && !flags.matches("[gi]*")) {

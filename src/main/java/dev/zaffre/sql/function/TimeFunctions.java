@@ -76,7 +76,12 @@ final class TimeFunctions {
                 Expression text = cast(arguments.get(0), VARCHAR);
                 Expression format = arguments.coerce(1, VARCHAR);
                 return Types.isApproximate(arguments.get(0).type())
-                        ? FormatFunctions.callText(TextFunction.FORMAT_NUMBER, VARCHAR, text, format, toLiteral(1))
+                        ? FormatFunctions.callText(
+                                TextFunction.FORMAT_NUMBER,
+                                VARCHAR,
+                                text,
+                                format,
+                                toLiteral(arguments.get(0).type().toString()))
                         : FormatFunctions.callText(TextFunction.FORMAT_NUMBER, VARCHAR, text, format);
             }
             Expression time = arguments.get(0).type().equals(Type.TIME) ? arguments.get(0) : arguments.getTime(0);

@@ -139,8 +139,20 @@ public sealed interface Relation {
         }
     }
 
-    /** Each input row once for each element of {@code source}. It adds the columns of {@link PlanNode.Unnest}. */
-    record Unnest(Relation input, ColumnReference source, List<ColumnReference> columns) implements Relation {}
+    /**
+     * Each input row once for each element of {@code source}. It adds the columns of {@link PlanNode.Unnest}. Only the binder reads
+     * {@code inputOrder} and {@code rowKeys}, for a consumer that needs the elements in order.
+     *
+     * @param inputOrder the ORDER BY that {@code input} had before it was joined with the function
+     * @param rowKeys short columns of {@code input} that differ between rows whose elements differ
+     */
+    record Unnest(
+            Relation input,
+            ColumnReference source,
+            List<ColumnReference> columns,
+            List<OrderKey> inputOrder,
+            List<ColumnReference> rowKeys)
+            implements Relation {}
 
     /** Each input row once for each list of projections. */
     record Expand(Relation input, List<ColumnReference> columns, List<List<Expression>> projectionLists)

@@ -122,7 +122,12 @@ public final class Relations {
             case RandomColumn random ->
                 new RandomColumn(mapper.apply(random.input()), random.column(), random.seed(), random.fields());
             case Relation.Unnest unnest ->
-                new Relation.Unnest(mapper.apply(unnest.input()), unnest.source(), unnest.columns());
+                new Relation.Unnest(
+                        mapper.apply(unnest.input()),
+                        unnest.source(),
+                        unnest.columns(),
+                        unnest.inputOrder(),
+                        unnest.rowKeys());
             case Window window -> window.withInput(mapper.apply(window.input()));
             case Join join -> join.withInputs(mapper.apply(join.left()), mapper.apply(join.right()));
             case Union union ->

@@ -85,7 +85,8 @@ record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
         boolean keepsGroups = lookupKey != null && groupedValues.containsAll(earlyKeys);
         if (lookupKey == null
                 ? !hasFewGroups(join.left(), earlyKeys)
-                : !GroupedLookups.determinesKey(substitute(aggregate.keys(), parts.assignments()), lookupKey, columns)
+                : !GroupedLookups.determinesKey(
+                                substitute(aggregate.keys(), parts.assignments()), join, lookupKey, columns)
                         && !isEagerPlanCheaper(aggregate, join, lookupKey, earlyKeys, keepsGroups)) {
             return null;
         }

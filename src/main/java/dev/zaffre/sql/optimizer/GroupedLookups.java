@@ -3,8 +3,11 @@ package dev.zaffre.sql.optimizer;
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.WindowCall;
 import dev.zaffre.plan.WindowFrame;
@@ -23,8 +26,10 @@ import dev.zaffre.sql.logical.Relation.Window;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Repeatability;
 import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.logical.Types;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Gives all rows of a group the same row of a lookup table, if they are grouped by its key. The store changes during a query, so a
@@ -39,16 +45,59 @@ import java.util.stream.IntStream;
  * each group. Where it could not, a window copies one of the key's looked-up rows to the others.
  */
 record GroupedLookups(ColumnRegistry columns, Repeatability repeatability) {
+    /** With constants, these usually keep different keys apart. Where one does not, sharing a row only costs time. */
+    private static final Set<ScalarFunction> RELABELING_FUNCTIONS = EnumSet.of(
+            ScalarFunction.COALESCE,
+            ScalarFunction.ADD,
+            ScalarFunction.SUBTRACT,
+            ScalarFunction.MULTIPLY,
+            ScalarFunction.NEGATE,
+            ScalarFunction.CONCAT,
+            ScalarFunction.LEFT_PAD,
+            ScalarFunction.RIGHT_PAD,
+            ScalarFunction.MD5);
+
     Relation rewrite(Relation root) {
         return rewrite(root, Set.of());
     }
 
-    /** Returns whether the rows that agree in {@code groupValues} have the same {@code key}. */
-    static boolean determinesKey(Collection<? extends Expression> groupValues, JoinKey key, ColumnRegistry columns) {
-        List<ColumnReference> keyColumns = columns.list(Relations.findIds(List.of(key.left())));
-        return groupValues.contains(key.left())
-                || groupValues.contains(key.right())
-                || (!keyColumns.isEmpty() && groupValues.containsAll(keyColumns));
+    /** Returns whether the rows that agree in {@code groupValues} have the same {@code key} of {@code join}. */
+    static boolean determinesKey(
+            Collection<? extends Expression> groupValues, Join join, JoinKey key, ColumnRegistry columns) {
+        Decomposition probe = Decomposition.of(join.left());
+        Set<Expression> values = findDeterminedValues(
+                concatenate(groupValues, Scalars.substitute(List.copyOf(groupValues), probe.assignments())));
+        return values.contains(key.right())
+                || Stream.of(key.left(), probe.inline(key.left())).anyMatch(probeKey -> {
+                    List<ColumnReference> keyColumns = columns.list(Relations.findIds(List.of(probeKey)));
+                    return values.contains(probeKey) || (!keyColumns.isEmpty() && values.containsAll(keyColumns));
+                });
+    }
+
+    /** Returns {@code groupValues}, and the values that they only relabel, as {@code 'C-' || id} does with {@code id}. */
+    private static Set<Expression> findDeterminedValues(Collection<? extends Expression> groupValues) {
+        Set<Expression> values = new HashSet<>(groupValues);
+        for (Expression value : groupValues) {
+            if (value instanceof Call call && isRelabeling(call)) {
+                List<Expression> variables = call.arguments().stream()
+                        .filter(argument -> !(argument instanceof Literal))
+                        .toList();
+                // Concatenated values are a label that is made of each of them.
+                if (variables.size() == 1 || call.function() == ScalarFunction.CONCAT) {
+                    values.addAll(findDeterminedValues(variables));
+                }
+            }
+        }
+        return values;
+    }
+
+    private static boolean isRelabeling(Call call) {
+        if (call.function() != ScalarFunction.CAST) {
+            return RELABELING_FUNCTIONS.contains(call.function());
+        }
+        Type source = call.arguments().getFirst().type();
+        return Types.isWidening(source, call.type())
+                || (source.isInteger() && call.type().isExactNumeric());
     }
 
     /** The rows of {@code node} are later divided into groups by {@code groupValues}. */
@@ -100,9 +149,10 @@ record GroupedLookups(ColumnRegistry columns, Repeatability repeatability) {
     }
 
     private Relation rewriteJoin(Join join, Set<Expression> groupValues) {
+        Set<Expression> determinedValues = findDeterminedValues(groupValues);
         Set<Expression> equalValues = new HashSet<>(groupValues);
         for (JoinKey key : groupValues.isEmpty() ? List.<JoinKey>of() : JoinKey.list(join)) {
-            if (groupValues.contains(key.left()) || groupValues.contains(key.right())) {
+            if (determinedValues.contains(key.left()) || determinedValues.contains(key.right())) {
                 equalValues.addAll(List.of(key.left(), key.right()));
             }
         }
@@ -110,7 +160,7 @@ record GroupedLookups(ColumnRegistry columns, Repeatability repeatability) {
         JoinKey key = JoinKey.findLookupKey(join.right(), join.conditions());
         if (key == null
                 || (join.kind() != JoinKind.INNER && join.kind() != JoinKind.LEFT)
-                || !determinesKey(groupValues, key, columns)
+                || !determinesKey(groupValues, join, key, columns)
                 || hasOneRowInEachGroup(join.left(), equalValues)) {
             return rewritten;
         }

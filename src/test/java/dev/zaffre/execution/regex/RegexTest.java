@@ -96,6 +96,8 @@ class RegexTest {
             (?i)[[:upper:]][[:lower:]] ; 日本 ; true
             [[:upper:][:lower:]]       ; 日   ; false
             [[:^alpha:]][[:punct:]]    ; 1_   ; true
+            [[:punct:]]                ; €    ; false
+            (?u)[[:punct:]]            ; €    ; true
             [[:alpha:]][:alpha:]       ; xx   ; false
             [^\\W\\d_]+                ; é日  ; true
             [^\\W\\d_]                 ; 7    ; false

@@ -93,6 +93,10 @@ class GroupedLookupTest {
                 "SELECT count(p.id) FROM sales s LEFT JOIN profile p ON p.id = s.id AND score % 2 = 0 GROUP BY s.id HAVING count(score) > 0",
                 "SELECT count(*) FROM sales s JOIN profile p ON p.id = s.id AND score % 2 <= 0 * store GROUP BY s.id",
                 "SELECT count(DISTINCT store) FROM sales JOIN profile USING (id) WHERE score % 2 = 0 GROUP BY id",
+                "SELECT count(*) FROM sales JOIN profile USING (id) WHERE score % 2 = 0 GROUP BY id::text",
+                "SELECT sum(amount + 0 * score)::bigint FROM sales s JOIN profile p ON p.id = s.id WHERE score % 2 = 0 GROUP BY 'C-' || p.id",
+                "SELECT sum(amount + 0 * score)::bigint FROM (SELECT *, id + 1 AS label FROM sales) s JOIN profile USING (id)"
+                        + " WHERE score % 2 = 0 GROUP BY label",
                 "SELECT count(*) OVER (PARTITION BY id) FROM sales JOIN profile USING (id) WHERE score % 2 = 0",
             })
     void aGroupHasAllItsRowsOrNone(String sql) throws IOException {

@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's {@code to_char} of a number, with the patterns 9, 0, the point, the group separator, S, MI and FM. */
 final class NumberFormat {
@@ -17,7 +18,8 @@ final class NumberFormat {
 
     private NumberFormat() {}
 
-    static String formatNumber(String text, String format, boolean isApproximate) {
+    /** {@code approximateType} is REAL or DOUBLE, or null if {@code text} is exact. */
+    static String formatNumber(String text, String format, @Nullable String approximateType) {
         Matcher parts = FORMAT.matcher(format);
         if (!parts.matches()) {
             throw new ZaffreException(
@@ -27,8 +29,8 @@ final class NumberFormat {
         boolean isCompact = parts.group("fill") != null;
         String integerPattern = parts.group("integer").replaceAll("[Gg]", ",");
         String fractionPattern = requireNonNullElse(parts.group("fraction"), "");
-        BigDecimal number = isApproximate
-                ? roundBinaryValue(text, fractionPattern.length())
+        BigDecimal number = approximateType != null
+                ? roundBinaryValue(text, approximateType, fractionPattern.length())
                 : new BigDecimal(text).setScale(fractionPattern.length(), RoundingMode.HALF_UP);
         String digits = number.unscaledValue().abs().toString();
         digits = "0".repeat(Math.max(0, fractionPattern.length() - digits.length())) + digits;
@@ -57,9 +59,10 @@ final class NumberFormat {
     }
 
     /** Rounds as C's printf does. Digits beyond those of the shortest {@code text} are 0. */
-    private static BigDecimal roundBinaryValue(String text, int scale) {
+    private static BigDecimal roundBinaryValue(String text, String type, int scale) {
         BigDecimal shortest = new BigDecimal(text);
-        return (shortest.scale() <= scale ? shortest : new BigDecimal(shortest.doubleValue()))
+        double binaryValue = type.equals("REAL") ? shortest.floatValue() : shortest.doubleValue();
+        return (shortest.scale() <= scale ? shortest : new BigDecimal(binaryValue))
                 .setScale(scale, RoundingMode.HALF_EVEN);
     }
 

@@ -69,7 +69,7 @@ public enum TextFunction {
     QUOTE_LITERAL,
     PARSE_IDENTIFIER,
     HASH_TEXT,
-    /** (number, format [, any value if the number is a REAL or a DOUBLE]). */
+    /** (number, format [, the name of its type if that is REAL or DOUBLE]). */
     FORMAT_NUMBER;
 
     private static final Pattern WHOLE_HOUR_OFFSET = Pattern.compile("(?<=:\\d\\d(\\.\\d{1,6})?)[+-]\\d\\d$");
@@ -139,7 +139,7 @@ public enum TextFunction {
             case PARSE_IDENTIFIER -> formatArray(SqlIdentifiers.parseName(first));
             case HASH_TEXT -> TextHash.hashBytes(first.getBytes(UTF_8));
             case FORMAT_NUMBER ->
-                NumberFormat.formatNumber(first, arguments.get(1), /* isApproximate= */ arguments.size() > 2);
+                NumberFormat.formatNumber(first, arguments.get(1), arguments.size() > 2 ? last : null);
         };
     }
 
