@@ -149,6 +149,11 @@ class ViewBackgroundTest {
         Polling.waitUntil(
                 "one worker has the sales",
                 () -> views.cluster.listCopies("sales", WriteCluster.WORKER_IDS).size() == 1);
+        // The writer's surplus copies would prevent the loss.
+        Polling.waitUntil(
+                "each state file has one copy",
+                () -> views.cluster.listCopies("by_id", WriteCluster.WORKER_IDS).size()
+                        == views.cluster.countFiles("by_id"));
         String version = views.getSummary("by_id").version();
 
         views.cluster.nodes.stopNode(WriteCluster.WORKER_IDS.stream()
