@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
+import dev.zaffre.table.load.DirectoryImport;
 import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.Append;
@@ -26,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,6 +90,30 @@ class LookupTableNameTest {
 
             assertThat(fetchAll(client, sql)).anyMatch(line -> line.contains("Lookup"));
         }
+    }
+
+    @Test
+    void aReplacedImportIsNotReadBeforeTheStoreHasAnswered() throws IOException {
+        String sql = "SELECT score FROM profile WHERE id = 1";
+        Map<String, String> settings = Map.of("lookup.endpoints", "127.0.0.1:" + NodeEndpoints.findFreePort());
+        try (TestCluster cluster = startCluster(List.of(), settings);
+                ZaffreClient client = cluster.createClient()) {
+            importTables(cluster, Set.of("Profile", "scores"));
+
+            assertFailure(ErrorCode.LOOKUP_FAILED, () -> fetchAll(client, sql));
+            assertRefused(cluster, TableAdministration.CHANGE_TABLE, new TableChange(Action.ADD, "scores", source));
+
+            importTables(cluster, Set.of());
+
+            assertThat(fetchCount(client, sql)).isEqualTo(7);
+        }
+    }
+
+    private void importTables(TestCluster cluster, Set<String> lookupTableNames) {
+        callCoordinator(
+                cluster,
+                DirectoryImport.IMPORT_TABLES,
+                new DirectoryImport.Request(directory.resolve("data"), lookupTableNames, List.of("worker-0"), 1));
     }
 
     private TestCluster startCluster(List<String> lookupTables, Map<String, String> settings) {

@@ -24,6 +24,7 @@ import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.transaction.CatalogState;
 import dev.zaffre.table.transaction.EntryKind;
+import dev.zaffre.table.transaction.ImportEntry;
 import dev.zaffre.table.view.ViewCoverage;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -80,7 +81,7 @@ final class ClusterCatalog implements Catalog {
     @Override
     public List<TableSchema> listTables() {
         return addPlainViews(
-                mergeTables(PINNED_TABLES.get().listTables(), lookups.listTables()),
+                mergeTables(omitHiddenTables(PINNED_TABLES.get().listTables()), lookups.listTables()),
                 getState().getEntries(EntryKind.VIEW).keySet());
     }
 
@@ -97,7 +98,7 @@ final class ClusterCatalog implements Catalog {
     @Override
     public List<TableSchema> findTables(String name) {
         List<TableSchema> tables = mergeTables(
-                PINNED_TABLES.get().findTables(name),
+                omitHiddenTables(PINNED_TABLES.get().findTables(name)),
                 lookups.listTables().stream()
                         .filter(table -> table.name().equalsIgnoreCase(name))
                         .toList());
@@ -131,6 +132,15 @@ final class ClusterCatalog implements Catalog {
 
     private static CatalogState getState() {
         return PINNED_TABLES.get().getTables().getState();
+    }
+
+    /** An import that a lookup table has replaced may be outdated, so it is no substitute while the store is unknown. */
+    private List<TableSchema> omitHiddenTables(List<TableSchema> storedTables) {
+        return lookups.isReady()
+                ? storedTables
+                : storedTables.stream()
+                        .filter(table -> !ImportEntry.isLookupTable(getState(), table.name()))
+                        .toList();
     }
 
     private static List<TableSchema> mergeTables(

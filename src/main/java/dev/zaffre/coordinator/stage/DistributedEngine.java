@@ -99,7 +99,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
                         clock::getNanos));
         storage.setVersionPreparer(this::prepareImages);
         new FileOrderService(storage, images).registerHandler(transport);
-        storage.setLookupTables(lookups::hasTable);
+        storage.setLookupTables(lookups::isReady, lookups::hasTable);
         catalog = new ClusterCatalog(
                 lookups, images, membership, storage.getReplicaLocations(), authenticator, systemTables);
         planner = new QueryPlanner(catalog, configuration, configuration.get(BroadcastSettings.MAX_SIZE));

@@ -177,6 +177,7 @@ public final class DirectoryImport {
                 if (state.findEntry(EntryKind.IMPORT, ImportEntry.DATA_DIRECTORY_NAME) == null) {
                     update.putEntry(EntryKind.IMPORT, ImportEntry.DATA_DIRECTORY_NAME, ImportEntry.NONE);
                 }
+                ImportEntry.putLookupTables(update, request.lookupTableNames());
                 if (request.isPrivate()) {
                     removeDefaultGrants(update);
                 }

@@ -29,6 +29,7 @@ import dev.zaffre.table.placement.WorkerReports;
 import dev.zaffre.table.transaction.CatalogChange;
 import dev.zaffre.table.transaction.CommittedChange;
 import dev.zaffre.table.transaction.CoordinatorCatalog;
+import dev.zaffre.table.transaction.ImportEntry;
 import dev.zaffre.table.transaction.NodeCatalog;
 import dev.zaffre.table.transaction.VersionPreparer;
 import dev.zaffre.table.transaction.WriteTransaction;
@@ -46,6 +47,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -169,9 +171,11 @@ public final class CoordinatorStorage implements AutoCloseable {
         return replicaLocations;
     }
 
-    /** Refuses each change except a drop for the names that {@code isLookupTable} accepts. */
-    public void setLookupTables(Predicate<String> isLookupTable) {
-        tableChanges.setLookupTables(isLookupTable);
+    /** Refuses each change except a drop for the names that {@code isLookupTable} accepts, or that it may accept later. */
+    public void setLookupTables(BooleanSupplier isStoreKnown, Predicate<String> isLookupTable) {
+        tableChanges.setLookupTables(name -> (!isStoreKnown.getAsBoolean()
+                        && ImportEntry.isLookupTable(pins.getCurrent().getState(), name))
+                || isLookupTable.test(name));
     }
 
     public void setFailureDetector(Supplier<Set<String>> unresponsiveWorkerIds) {

@@ -80,7 +80,7 @@ public record CatalogAccess(TableSet tables, Map<String, Boolean> isAdministrato
         return entry == null ? List.of() : entry.roleNames();
     }
 
-    /** Returns the import of the same rows that {@code lookupTable} has replaced. Queries read it while the store is unknown. */
+    /** Returns the import that {@code lookupTable} has replaced, whose grants it inherits. */
     Optional<Securable> findHiddenTable(Securable lookupTable) {
         return tables.getState().findTableName(lookupTable.name()).map(Securable::ofRelation);
     }
