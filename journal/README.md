@@ -50,6 +50,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 ## Lookup tables
 
 - [Lookup joins](lookups.md)
+- [One lookup row for each group](one-lookup-row-per-group.md)
 - [One word for a cached lookup row](packed-lookup-cache.md)
 - [The cost of a cached lookup](cheaper-lookup-hit.md)
 - [Invalidating lookup rows by key, and owners of keys](lookup-invalidation.md)
@@ -71,10 +72,12 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Table metadata and replicas at 1,000 workers](table-metadata.md)
 - [Metadata at 60 TB](metadata-at-60-tb.md)
 - [Replica count and racks](racks.md)
+- [Keeping rows in two racks](rack-policy.md)
 - [Verifying files in the background](scrubbing.md)
 - [Writing and changing layouts by partition](layouts-by-partition.md)
 - [Coverage of materialized views](view-coverage.md)
 - [Answering queries from materialized views](view-rewriting.md)
+- [What a view keeps of its creation](view-binding.md)
 
 ## Loads and writes
 
@@ -82,9 +85,13 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Appends, deletions and compaction](appends.md)
 - [Sorting ranges one at a time, and overlapping batches](load-pipeline.md)
 - [The load history](load-history.md)
+- [Source identity](source-identity.md)
+- [Loads convert exactly, or refuse](exact-loads.md)
 - [Loads from S3, Iceberg and Delta Lake, and exports](external-sources.md)
 - [Transactions as operations that are applied again](transactions.md)
 - [UPDATE and DELETE without row ids](updates-without-row-ids.md)
+- [Row ids for UPDATE, DELETE and MERGE](row-ids.md)
+- [Operations keep the objects that their statements saw](bound-operations.md)
 
 ## Results and clients
 
@@ -115,6 +122,8 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Catalog on Raft](catalog.md)
 - [A log of commands instead of a register](catalog-command-log.md)
 - [One writer, explicit founding, and histories that stop](catalog-one-writer.md)
+- [The size of the catalog](catalog-size.md)
+- [Old disks on most voters](old-disks.md)
 - [Leases during an election on slow disks](lease-expiry-notice.md)
 - [Internal transport](transport.md)
 - [Dispatch and shuffles in large clusters](large-clusters.md)
@@ -122,6 +131,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Messages across releases](rolling-upgrades.md)
 - [The cluster version](cluster-version.md)
 - [Backup and restore](backup-and-restore.md)
+- [Backups that can be restored](verified-backups.md)
 
 ## Failures
 
