@@ -33,6 +33,8 @@ class SpanSummary {
 
     record Slice(String operators, String blocker, long queued, long start, long end, long cpuNanos) {}
 
+    record Work(long earlierNanos, long nanos) {}
+
     static final class Attempt {
         final List<Interval> intervals = new ArrayList<>();
         final Map<Integer, List<Slice>> slicesByTask = new HashMap<>();
@@ -47,12 +49,16 @@ class SpanSummary {
     final Map<String, String> names = new HashMap<>();
     final TreeMap<Long, Interval> pausesByEnd = new TreeMap<>();
     final Map<Long, List<Interval>> intervalsBySecond = new TreeMap<>();
+    /** When the execution threads computed, and for each start the nanoseconds that they had computed before. */
+    final List<Interval> workIntervals = new ArrayList<>();
+    final TreeMap<Long, Work> workByStart = new TreeMap<>();
     final StringBuilder output = new StringBuilder();
 
     void main(String[] arguments) throws IOException {
         for (String file : arguments) {
             readRecording(Path.of(file));
         }
+        indexWork();
         attemptsById.forEach(this::summarizeAttempt);
         intervalsBySecond.forEach((second, intervals) ->
                 addRow("second", second * SECOND / 1000, formatStates(intervals, second * SECOND, (second + 1) * SECOND)));
@@ -94,6 +100,9 @@ class SpanSummary {
                 attempt.arrival = Math.min(attempt.arrival, start);
                 attempt.parent += event.getString("detail");
                 attempt.intervals.add(new Interval(State.PREPARATION, start, end));
+                if (phase.equals("creation")) {
+                    workIntervals.add(new Interval(State.CPU, start, end));
+                }
             }
             case "barrier", "store" ->
                 getAttempt(event).intervals.add(new Interval(State.valueOf(phase.toUpperCase(Locale.ROOT)), start, end));
@@ -102,13 +111,35 @@ class SpanSummary {
     }
 
     void addSlice(RecordedEvent event) {
+        long start = event.getLong("startNanos");
+        workIntervals.add(new Interval(State.CPU, start, start + event.getLong("cpuNanos")));
         getAttempt(event).slicesByTask.computeIfAbsent(event.getInt("taskHash"), _ -> new ArrayList<>()).add(new Slice(
                 names.computeIfAbsent(event.getString("operators"), name -> name),
                 names.computeIfAbsent(event.getString("blocker"), name -> name),
                 event.getLong("queuedNanos"),
-                event.getLong("startNanos"),
+                start,
                 event.getLong("endNanos"),
                 event.getLong("cpuNanos")));
+    }
+
+    void indexWork() {
+        workIntervals.sort(Comparator.comparingLong(Interval::start));
+        long totalNanos = 0;
+        long coveredEnd = Long.MIN_VALUE;
+        for (Interval interval : workIntervals) {
+            long start = Math.max(interval.start(), coveredEnd);
+            if (start < interval.end()) {
+                workByStart.put(start, new Work(totalNanos, interval.end() - start));
+                totalNanos += interval.end() - start;
+                coveredEnd = interval.end();
+            }
+        }
+        workIntervals.clear();
+    }
+
+    long countWorkNanosBefore(long time) {
+        var entry = workByStart.floorEntry(time);
+        return entry == null ? 0 : entry.getValue().earlierNanos() + Math.min(entry.getValue().nanos(), time - entry.getKey());
     }
 
     Attempt getAttempt(RecordedEvent event) {
@@ -194,8 +225,11 @@ class SpanSummary {
         };
     }
 
-    /** Returns the microseconds of each state from {@code start} to {@code end}. Time without any state is omitted. */
-    static String formatStates(List<Interval> intervals, long start, long end) {
+    /**
+     * Returns the microseconds of each state from {@code start} to {@code end}. Time without any state is omitted. A queued task
+     * waits for the core, and not for other tasks, while none of them computes.
+     */
+    String formatStates(List<Interval> intervals, long start, long end) {
         record Edge(long time, int stateIndex, int change) {}
         List<Edge> edges = intervals.stream()
                 .filter(interval -> interval.start() < interval.end())
@@ -210,7 +244,11 @@ class SpanSummary {
         for (Edge edge : edges) {
             for (int index = 0; index < openCounts.length; index++) {
                 if (openCounts[index] > 0) {
-                    nanos[index] += edge.time() - time;
+                    long stateNanos = index == State.QUEUE.ordinal()
+                            ? countWorkNanosBefore(edge.time()) - countWorkNanosBefore(time)
+                            : edge.time() - time;
+                    nanos[index] += stateNanos;
+                    nanos[State.PREEMPTED.ordinal()] += edge.time() - time - stateNanos;
                     break;
                 }
             }

@@ -201,10 +201,14 @@ def main():
     def read_recording(name):
         return Recording([path for file_name, path in paths_by_recording[name].items() if file_name.endswith(".json.xz")])
 
-    if "idle" not in paths_by_recording:
-        parser.error("the limits need the recording 'idle', which no DIRECTORY has")
+    for name in ("idle", *(options.recording or [])):
+        if "coordinator-0.json.xz" not in paths_by_recording.get(name, ()):
+            parser.error(f"no DIRECTORY has recordings/{name}/coordinator-0.json.xz")
     idle = read_recording("idle")
     for name in options.recording or [name for name in paths_by_recording if name != "idle"]:
+        if not any(file_name.startswith("worker") for file_name in paths_by_recording[name]):
+            print(f"### {name}\n\nNo DIRECTORY has a worker's summary.\n")
+            continue
         recording = read_recording(name)
         print(f"### {name}\n\n{(recording.end - recording.start) / 1e6:.0f} s, with the summaries of {len(recording.workers)} of {recording.worker_count} workers.\n")
         if recording.complete_end < recording.end:
