@@ -24,15 +24,21 @@ Every byte that the nodes wrote is the same in both, since the two runs are the 
 | Compare host names or addresses | They change when a container restarts, and a test may run on the same machines |
 | Ask the file system which files are copies | Chosen |
 
-The cases differ outside the files' content: in 1, the files of A and B were copied back, and C has its own; in 2, it is the reverse.
-`catalog.origin` holds its own inode number and creation time, which a copy does not keep. A node with copied files, whose group has had
-no quorum since its start, adopts the history of a voter of that group that has its original files and all of the node's commits.
-Every other combination behaves as before, so a wrong marker never discards a commit.
+The cases differ outside the files' content: in 1, C has run on the same files since before D; in 2, on files that were copied from D.
+`catalog.origin` holds its own inode number and creation time, which a copy does not keep, and the first group that named a process on
+these files. A node with copied files, whose group has had no quorum since its start, adopts the history of a voter of that group that has
+all of the node's commits, and has had its files since that group or an earlier one. Every other combination behaves as before.
+
+The first version stored no group, and assumed that A and B have original files in 2. But a started copy becomes an original, and the real
+cluster may have been moved by copying, so [a test's disk replaced its catalog](bugs/test-copy-replaced-moved-cluster.md). Keeping all
+commits is not enough for safety, since a later one can drop a table.
 
 ## What remains
 
 - **Snapshots of whole file systems** keep inode numbers and creation times, so 1 and 2 are again identical. The catalog blocks, and the
   message now says which history is newer, and how to continue with it.
+- **A test on the original disks,** after the cluster has moved to copies, leaves the files of 1. If one of its disks joins the moved nodes
+  before they have had a quorum, the test's history continues. Always blocking would prevent that, and would also block 1.
 - **All voters of an earlier group have old disks, and no later node runs.** The disks and the running processes are those of a restored
   backup of the whole cluster: the earlier catalog has no trace of a node that joined later. One must serve, and the other must not. The
   marker shows that the files are copies in both. Requiring `cluster recover` whenever all voters have copied files would turn the old
@@ -43,4 +49,4 @@ Every other combination behaves as before, so a wrong marker never discards a co
 - **A recovery whose coordinator stops** leaves the voters fenced. They cannot tell it from one that has announced the next epoch in a
   delayed message. If they resumed after a timeout, that epoch would lack their new commits, and would count as having abandoned them.
 
-`CatalogRecoveryTest` has the first two as tests that are expected to fail.
+`CatalogRecoveryTest` has the snapshots and the earlier group as tests that are expected to fail.

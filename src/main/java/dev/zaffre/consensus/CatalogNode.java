@@ -297,7 +297,7 @@ public final class CatalogNode {
                 new GroupUpdate(
                         branch.group().requiresEntries(recipient) ? branch : branch.withoutEntries(),
                         requestsReply,
-                        diskOrigin == DiskOrigin.ORIGINAL));
+                        diskOrigin.firstGroupId()));
     }
 
     private boolean isFromOwnGroup(Envelope envelope) {
@@ -337,11 +337,11 @@ public final class CatalogNode {
                 && !own.isProven()
                 && !own.continues(other)
                 && (other.continues(own) || other.isProven());
-        // The later branch is no stray copy if this disk is the copy, and a voter of its group has continued on its
-        // own.
-        boolean isOldCopy = diskOrigin == DiskOrigin.COPIED
+        // The later branch is no stray copy if a voter has continued it on the files that it had in this disk's group.
+        boolean isOldCopy = diskOrigin.isCopy()
                 && !own.isProven()
-                && update.hasOriginalDisk()
+                && update.diskGroupId() != null
+                && update.diskGroupId().compareTo(own.group().id()) <= 0
                 && listVoterIds().contains(sender.id())
                 && other.includes(own);
         if ((isRecovered

@@ -37,6 +37,9 @@ public final class CatalogService implements AutoCloseable {
         /** Call it before the first write. */
         DiskOrigin readDiskOrigin();
 
+        /** Records that the group {@code groupId} names a process that runs on these files, unless an earlier one has. */
+        void markAsOriginal(GroupId groupId);
+
         /** Describes a catalog in an earlier format, which the first group will replace. */
         @Nullable
         LegacyVersion readLegacyVersion();
@@ -143,6 +146,9 @@ public final class CatalogService implements AutoCloseable {
         public void writeGroup(StoredGroup stored) throws IOException {
             try {
                 file.writeGroup(stored);
+                if (stored.group().voters().contains(node.getSelf())) {
+                    file.markAsOriginal(stored.group().id());
+                }
             } catch (UncheckedIOException e) {
                 throw e.getCause();
             }

@@ -32,12 +32,15 @@ record Envelope(
         }
     }
 
-    /** The sender's {@code branch}. With {@code requestsReply}, a recipient that does not adopt it returns its own.
+    /**
+     * The sender's {@code branch}. With {@code requestsReply}, a recipient that does not adopt it returns its own.
      *
-     * @param hasOriginalDisk see {@link DiskOrigin#ORIGINAL}
+     * @param diskGroupId the sender's {@link DiskOrigin#firstGroupId}
      */
     record GroupUpdate(
-            Branch branch, boolean requestsReply, @Ignorable boolean hasOriginalDisk) implements Body {}
+            Branch branch,
+            boolean requestsReply,
+            @Ignorable @Nullable GroupId diskGroupId) implements Body {}
 
     /** The sender keeps its catalog of an earlier stored format. With {@code hasOwnCommits}, that is later than the migrated one. */
     record GroupRefusal(boolean hasOwnCommits) implements Body {}

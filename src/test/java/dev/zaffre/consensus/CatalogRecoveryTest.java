@@ -264,14 +264,14 @@ class CatalogRecoveryTest {
 
     @Test
     void aMajorityOfCopiedOldDisksCatchesUpWithAnOriginalOne() {
-        restoreOldDisksAfterARestart(DiskOrigin.COPIED, DiskOrigin.ORIGINAL);
+        restoreOldDisksAfterARestart(DiskOrigin.COPIED, createOriginalOrigin());
 
         assertServes(first);
     }
 
     @Test
     void theAdviceForOldDisksKeepsTheNewerCatalog() {
-        restoreOldDisksAfterARestart(DiskOrigin.ORIGINAL, DiskOrigin.ORIGINAL);
+        restoreOldDisksAfterARestart(createOriginalOrigin(), createOriginalOrigin());
 
         assertThat(first.getClient().describeVoters())
                 .contains(
@@ -280,6 +280,19 @@ class CatalogRecoveryTest {
                         "old disks, such as [coordinator-0, coordinator-1, worker-0, worker-1]");
         cluster.listMachines().subList(0, 4).forEach(machine -> machine.restart(null));
         assertAppends(first);
+    }
+
+    @Test
+    void aClusterThatWasMovedByCopyingRefusesOneDiskOfAChangedCopy() {
+        SimulatedCluster copy = startCopy();
+        Machine stray = workers.getLast();
+        GroupId movedId = stray.disk.group().id();
+        cluster.listMachines().forEach(machine -> machine.diskOrigin = DiskOrigin.COPIED);
+        // The start of the copy has created the next group, and has marked its files as original.
+        stray.diskOrigin = DiskOrigin.ofOriginal(
+                new GroupId(movedId.clusterId(), movedId.epoch(), movedId.historyId(), movedId.index() + 1));
+
+        assertStartNeedsDiscard(copy);
     }
 
     @Test
@@ -293,7 +306,7 @@ class CatalogRecoveryTest {
     @ExpectedToFail(
             "Restored file systems are the same disks as those of a cluster that meets one node of a changed copy")
     void aMajorityOfRestoredFileSystemsCatchesUp() {
-        restoreOldDisksAfterARestart(DiskOrigin.ORIGINAL, DiskOrigin.ORIGINAL);
+        restoreOldDisksAfterARestart(createOriginalOrigin(), createOriginalOrigin());
 
         assertServes(first);
     }
@@ -494,6 +507,10 @@ class CatalogRecoveryTest {
         CompletableFuture<Boolean> recovery = coordinator.getClient().recoverCluster(abandonedIds);
         assertThat(history.runUntil(TIMEOUT, recovery::isDone)).isTrue();
         return recovery;
+    }
+
+    private DiskOrigin createOriginalOrigin() {
+        return DiskOrigin.ofOriginal(first.disk.group().id());
     }
 
     /** Restarts all nodes, commits, and restarts them again. All but the last worker then have their earlier disks. */

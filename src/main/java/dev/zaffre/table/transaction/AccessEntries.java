@@ -19,6 +19,13 @@ public final class AccessEntries {
         return entry == null ? null : entry.grants();
     }
 
+    /** Like {@link #findGrants}, for a change that derives other grants from them. Throws DATA_CORRUPT if they are unavailable. */
+    static @Nullable List<Grant> requireGrants(CatalogState state, Securable object) {
+        String name = createName(object);
+        EntryKind.GRANTS.requireAvailable(EntryKind.GRANTS.createKey(name), state.findEntry(EntryKind.GRANTS, name));
+        return findGrants(state, object);
+    }
+
     public static void putGrants(CatalogUpdate update, Securable object, List<Grant> grants) {
         update.putEntry(EntryKind.GRANTS, createName(object), new GrantsEntry(grants));
     }
@@ -28,7 +35,7 @@ public final class AccessEntries {
         putGrants(
                 update,
                 table,
-                requireNonNullElse(findGrants(update.getBase(), table), List.<Grant>of()).stream()
+                requireNonNullElse(requireGrants(update.getBase(), table), List.<Grant>of()).stream()
                         .filter(grant -> !grant.grantee().equals(Grant.PUBLIC))
                         .toList());
     }
@@ -44,7 +51,7 @@ public final class AccessEntries {
 
     /** Lets the grants follow an object that {@code update} renames. */
     public static void moveGrants(CatalogUpdate update, Securable source, Securable target) {
-        List<Grant> grants = findGrants(update.getBase(), source);
+        List<Grant> grants = requireGrants(update.getBase(), source);
         removeGrants(update, source);
         if (grants != null) {
             putGrants(update, target, grants);
@@ -53,7 +60,7 @@ public final class AccessEntries {
 
     /** Lets the grants on a column follow it. Those on an earlier column with {@code newName} end. */
     public static void moveColumnGrants(CatalogUpdate update, Securable table, String oldName, String newName) {
-        List<Grant> grants = findGrants(update.getBase(), table);
+        List<Grant> grants = requireGrants(update.getBase(), table);
         update.requireUnchanged(EntryKind.GRANTS, createName(table));
         if (grants != null) {
             putGrants(

@@ -80,6 +80,7 @@ public final class AccessUpdater {
             }
         });
         base.getEntries(EntryKind.GRANTS).forEach((name, entry) -> {
+            EntryKind.GRANTS.requireAvailable(EntryKind.GRANTS.createKey(name), entry);
             List<Grant> kept = entry.grants().stream()
                     .filter(grant -> !names.contains(grant.grantee()))
                     .toList();
@@ -129,6 +130,9 @@ public final class AccessUpdater {
         }
         Set<Grant> grants = new LinkedHashSet<>(access.listGrants(object));
         if (isRevoke) {
+            // Only a GRANT replaces unavailable grants, since a schema or the database would otherwise never get any
+            // again.
+            var _ = AccessEntries.requireGrants(base, object);
             // As in PostgreSQL, revoking a privilege on a table revokes it on each column too.
             Set<Grant> revoked = Set.copyOf(change.grants());
             grants.removeIf(grant ->

@@ -55,8 +55,8 @@ public final class CatalogFile implements CatalogService.GroupFile {
     /** What this process has last written to the first file. */
     private @Nullable Snapshot lastSnapshot;
 
-    /** A copied disk counts as the original once the node has entered another group than this. */
-    private @Nullable GroupId markedGroupId;
+    /** Whether the {@link OriginMarker} was written for these files. */
+    private boolean isMarkedAsOriginal;
 
     /** The committed version in the snapshot of a log whose later entries are lost. */
     private @Nullable CatalogVersion salvagedVersion;
@@ -117,8 +117,7 @@ public final class CatalogFile implements CatalogService.GroupFile {
         }
         recordChecksum(StorageDirectory.CATALOG_NAME, requireNonNull(bytes));
         StoredGroup stored = snapshot.stored();
-        markedGroupId =
-                readDiskOrigin() == DiskOrigin.UNKNOWN ? null : stored.group().id();
+        isMarkedAsOriginal = readDiskOrigin().firstGroupId() != null;
         requiresLog = stored.log() != null && snapshot.snapshotId() >>> RANDOM_ID_BIT_COUNT == LOG_REQUIRED_TAG;
         if (stored.log() == null || (!requiresLog && !hasFile(StorageDirectory.CATALOG_LOG_NAME))) {
             return stored;
@@ -147,6 +146,14 @@ public final class CatalogFile implements CatalogService.GroupFile {
     @Override
     public DiskOrigin readDiskOrigin() {
         return new OriginMarker(directory).readOrigin();
+    }
+
+    @Override
+    public void markAsOriginal(GroupId groupId) {
+        if (!isMarkedAsOriginal) {
+            isMarkedAsOriginal = true;
+            new OriginMarker(directory).markAsOriginal(groupId);
+        }
     }
 
     public @Nullable LegacyCatalog readLegacyCatalog() {
@@ -219,10 +226,6 @@ public final class CatalogFile implements CatalogService.GroupFile {
             Files.deleteIfExists(directory.resolve(StorageDirectory.CATALOG_LOG_NAME));
         } else {
             writeSnapshot(snapshot, new Log(snapshot.snapshotId(), stored.log().removeSnapshot()), hasDamage);
-            if (!id.equals(markedGroupId)) {
-                new OriginMarker(directory).markAsOriginal();
-                markedGroupId = id;
-            }
         }
         lastSnapshot = snapshot;
     }

@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -119,6 +120,7 @@ public record Definitions(CatalogUpdate update) {
         if (previous == null) {
             var _ = reserveKey(key, /* ifNotExists= */ false);
         } else {
+            EntryKind.VIEW.requireAvailable(EntryKind.VIEW.createKey(key), previous);
             requireCompatibleColumns(key, previous, view);
             if (!Collections.disjoint(collectDependents(List.of(key)), sourceKeys)) {
                 throw createError("View " + RelationName.formatKey(key) + " would depend on itself");
@@ -161,6 +163,9 @@ public record Definitions(CatalogUpdate update) {
                 AccessEntries.removeGrants(update, Securable.ofRelation(key));
             }
         }
+        // Each unavailable view can be dropped while there are others.
+        requireKnownReaders(
+                Sets.filter(droppedKeys, key -> !state.getUnavailableKeys().contains(EntryKind.VIEW.createKey(key))));
         requireSameViews();
         droppedKeys.stream()
                 .filter(key -> state.findEntry(EntryKind.TABLE, key) != null)
@@ -183,6 +188,7 @@ public record Definitions(CatalogUpdate update) {
         if (oldKey.equals(newKey) || !oldKey.equalsIgnoreCase(newKey)) {
             var _ = reserveKey(newKey, /* ifNotExists= */ false);
         }
+        requireKnownReaders(List.of(oldKey));
         advanceRevision(VIEW_GRAPH);
         state.getEntries(EntryKind.VIEW).forEach((key, view) -> {
             if (view.readsRelation(oldKey)) {
@@ -202,6 +208,7 @@ public record Definitions(CatalogUpdate update) {
     /** Throws if any view reads the table {@code key}, because a view names its columns by the text of its query. */
     public void requireRenamableColumns(String key) {
         requireSameViews();
+        requireKnownReaders(List.of(key));
         List<String> viewNames = collectDependents(List.of(key)).stream()
                 .skip(1)
                 .map(RelationName::formatKey)
@@ -217,6 +224,7 @@ public record Definitions(CatalogUpdate update) {
     /** Throws if a view that is not materialized reads the table, which the update is about to drop. */
     void requireNoDependentViews(String key) {
         requireSameViews();
+        requireKnownReaders(List.of(key));
         List<String> dependents = update.getBase().getEntries(EntryKind.VIEW).entrySet().stream()
                 .filter(view ->
                         view.getValue().readsRelation(key) && !update.writesEntry(EntryKind.VIEW, view.getKey()))
@@ -236,6 +244,23 @@ public record Definitions(CatalogUpdate update) {
         return ImmutableSet.copyOf(Traverser.<String>forGraph(
                         key -> Iterables.concat(viewsBySource.get(key), state.listDependentViewNames(key)))
                 .breadthFirst(keys));
+    }
+
+    /** Throws DATA_CORRUPT if a view whose definition is unavailable, and which the update keeps, may read one of the relations {@code keys}. */
+    private void requireKnownReaders(Collection<String> keys) {
+        CatalogState base = update.getBase();
+        for (String entryKey : Iterables.filter(base.getUnavailableKeys(), EntryKind.VIEW::hasKey)) {
+            String viewKey = EntryKind.VIEW.parseEntryName(entryKey);
+            String schemaName = RelationName.parseKey(viewKey).schemaName();
+            // Only the views of its session can read a temporary relation.
+            if (!update.writesEntry(EntryKind.VIEW, viewKey)
+                    && keys.stream()
+                            .map(RelationName::parseKey)
+                            .anyMatch(name ->
+                                    !name.isTemporary() || name.schemaName().equals(schemaName))) {
+                EntryKind.VIEW.requireAvailable(entryKey, base.findEntry(EntryKind.VIEW, viewKey));
+            }
+        }
     }
 
     private void advanceRevision(String name) {

@@ -1,8 +1,8 @@
 package dev.zaffre.table.transaction;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.zaffre.consensus.DiskOrigin;
+import dev.zaffre.consensus.GroupId;
+import dev.zaffre.storage.file.MetadataCodec;
 import dev.zaffre.storage.file.StorageDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,14 +15,17 @@ record OriginMarker(StorageDirectory directory) {
     private static final Logger LOGGER = LoggerFactory.getLogger(OriginMarker.class);
     private static final String NAME = "catalog.origin";
 
+    /** A stored format. */
+    private record Content(String identity, GroupId firstGroupId) {}
+
     DiskOrigin readOrigin() {
-        byte[] bytes = directory.readBytes(NAME);
+        Content content = directory.readRecord(NAME, Content.class);
         try {
-            if (bytes == null || bytes.length == 0) {
+            if (content == null) {
                 return DiskOrigin.UNKNOWN;
             }
-            return new String(bytes, UTF_8).equals(readIdentity(directory.resolve(NAME)))
-                    ? DiskOrigin.ORIGINAL
+            return content.identity().equals(readIdentity(directory.resolve(NAME)))
+                    ? DiskOrigin.ofOriginal(content.firstGroupId())
                     : DiskOrigin.COPIED;
         } catch (IOException e) {
             LOGGER.debug("Cannot read the attributes of {}", NAME, e);
@@ -30,11 +33,11 @@ record OriginMarker(StorageDirectory directory) {
         }
     }
 
-    void markAsOriginal() {
+    void markAsOriginal(GroupId firstGroupId) {
         Path path = directory.resolve(NAME);
         try {
             Files.deleteIfExists(path);
-            Files.writeString(path, readIdentity(Files.createFile(path)));
+            Files.write(path, MetadataCodec.encode(new Content(readIdentity(Files.createFile(path)), firstGroupId)));
         } catch (IOException e) {
             LOGGER.debug("Cannot write {}", path, e);
         }
