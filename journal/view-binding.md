@@ -48,6 +48,9 @@ rows. That, and queries aimed at single rewrites, found three ways around it:
 - Semi-join reduction filtered the reader's own table by the keys of the view's table, with only some of the view's conditions. The
   reader's table then failed exactly for a hidden key. The barrier now stays until that rewrite has run.
 
+Independent testing then found [an aggregate that still failed for a hidden row](bugs/early-aggregation-revealed-hidden-rows.md), and
+[what the barrier cost ordinary readers](bugs/view-barrier-blocked-rewrites.md).
+
 Estimates, statistics and durations still depend on hidden rows, as in PostgreSQL.
 
 ## Cost
@@ -60,5 +63,3 @@ Medians in milliseconds of three rounds, alternating with the previous release, 
 | `INSERT` into a table that a plain view reads | 60 to 69 | 55 to 63 |
 | 5M rows through a view with a join, `amount = 7` | 9.7 to 12.6 | 10.5 to 13.1 |
 | The same with `amount + 1 = 7`, behind the barrier | 17.4 to 19.6 | 18.9 to 21.2 |
-
-Where a barrier stays, no materialized view serves the query through that view, which can cost far more; that was not measured.

@@ -7,7 +7,6 @@ row without a match.
 
 **Fix.** `ViewBarriers`; see [hidden rows](../view-binding.md#hidden-rows).
 
-**Cost.** Such a condition skips no files, and no materialized view serves that query through the view. A scan of 5M rows took 7%
-longer.
+**Cost.** Such a condition skips no files. A scan of 5M rows took 7% longer.
 
 **Test.** `ViewAccessTest.aConditionThatCanFailSeesOnlyTheRowsOfTheView` and `noRewriteOfALargeQueryMakesItFailForAnExcludedRow`.

@@ -92,12 +92,13 @@ public final class Authorizer {
      */
     public boolean canSeeSize(Securable object) {
         ViewDefinition view = rules.findMaterializedView(object);
-        if (view == null) {
-            return true;
-        }
-        Authorizer owner = switchToOwner(object);
+        return view == null || switchToOwner(object).canReadColumns(view);
+    }
+
+    /** Returns whether {@link #requireColumns} would succeed. */
+    public boolean canReadColumns(ViewDefinition view) {
         return view.getColumnsByTable().entrySet().stream()
-                .allMatch(read -> owner.hasColumnPrivilege(
+                .allMatch(read -> hasColumnPrivilege(
                         Privilege.SELECT,
                         Securable.ofRelation(read.getKey()),
                         Collections2.transform(read.getValue(), Column::name)));

@@ -57,7 +57,7 @@ final class AccessChecker {
                             .allMatch(source -> reader.hasPrivilege(Privilege.SELECT, source))
                     ? result
                     : result.withRows(result.rows()
-                            .withRelation(ViewBarriers.addBarrier(result.rows().relation())));
+                            .withRelation(ViewBarriers.addBarrier(result.rows().relation(), columns)));
         } finally {
             authorizer = reader;
         }

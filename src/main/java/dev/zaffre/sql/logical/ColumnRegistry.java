@@ -29,6 +29,7 @@ public final class ColumnRegistry {
     private final Map<ColumnReference, Expression> definitions = new HashMap<>();
     private final Map<ColumnReference, Supplier<ZaffreException>> denials = new HashMap<>();
     private final BitSet partialIds = new BitSet();
+    private final BitSet hiddenIds = new BitSet();
     private final Map<ColumnReference, Integer> modifiers = new HashMap<>();
     private boolean tracksModifiers;
 
@@ -70,6 +71,19 @@ public final class ColumnRegistry {
 
     public boolean isPartial(ColumnReference column) {
         return partialIds.get(column.index());
+    }
+
+    /** Records that a join of a view excludes rows of {@code scan} which the user may not read. */
+    public void markHiddenRows(Relation.Scan scan) {
+        hiddenIds.or(Relations.findOutputs(scan));
+    }
+
+    public boolean hasHiddenRows() {
+        return !hiddenIds.isEmpty();
+    }
+
+    public boolean hasHiddenRows(Relation.Scan scan) {
+        return hiddenIds.intersects(Relations.findOutputs(scan));
     }
 
     /** Returns {@code expression} if it is a column, and otherwise the column that {@code assignments} computes it in. */

@@ -29,12 +29,19 @@ public final class ViewBarriers {
     /** {@link Scalars#canFail} also accepts functions that fail only for extreme values, which a reader can supply with CASE. */
     private static final Set<ScalarFunction> LEAKPROOF_FUNCTIONS = Set.copyOf(Relations.concatenate(
             EnumSet.range(ScalarFunction.AND, ScalarFunction.LEAST),
-            List.of(ScalarFunction.LIKE, ScalarFunction.STARTS_WITH, ScalarFunction.ENDS_WITH)));
+            List.of(
+                    ScalarFunction.LIKE,
+                    ScalarFunction.STARTS_WITH,
+                    ScalarFunction.ENDS_WITH,
+                    ScalarFunction.EXTRACT)));
 
     private ViewBarriers() {}
 
     /** Returns the rows of {@code view} behind a barrier. A lookup table needs its reader's keys, and applies its filters in order. */
-    public static Relation addBarrier(Relation view) {
+    public static Relation addBarrier(Relation view, ColumnRegistry columns) {
+        if (Relations.containsNode(view, Join.class::isInstance)) {
+            markScans(view, columns);
+        }
         Decomposition parts = Decomposition.of(view);
         return parts.base() instanceof Scan scan && (parts.conjuncts().isEmpty() || scan.findLookupKey() != null)
                 ? view
@@ -43,8 +50,8 @@ public final class ViewBarriers {
 
     /** Removes each barrier of a view outside which nothing can leak, because it would only prevent rewrites. */
     public static Relation removeNeedlessBarriers(Relation root) {
-        return Relations.containsNode(root, node -> node instanceof Barrier barrier && barrier.hidesRows())
-                ? removeBarriers(root, root, createLeakproofTest(root))
+        return Relations.containsNode(root, ViewBarriers::hidesRows)
+                ? removeBarriers(root, root, createLeakproofTest(root, _ -> false))
                 : root;
     }
 
@@ -60,10 +67,38 @@ public final class ViewBarriers {
                         && scan.filters().stream().noneMatch(Scalars::canFail));
     }
 
-    /** Returns whether a condition is leakproof, even with the definitions of the columns of {@code relation} in their place. */
-    public static Predicate<Expression> createLeakproofTest(Relation relation) {
+    /**
+     * Removes the leakproof ones from {@code conjuncts}, and returns them for the input of {@code barrier}. A computed column's
+     * definition may make one leakproof, as the comparison of a truncated date is a range of that date.
+     */
+    public static List<Expression> extractLeakproofConjuncts(List<Expression> conjuncts, Barrier barrier) {
+        Predicate<Expression> isLeakproof = createLeakproofTest(barrier.input(), ViewBarriers::hidesRows);
+        Decomposition view = Decomposition.of(barrier.input());
+        Predicate<Expression> isMovable =
+                conjunct -> view.inlineConjuncts(List.of(conjunct)).stream().allMatch(isLeakproof);
+        return view.inlineConjuncts(Relations.extract(conjuncts, isMovable));
+    }
+
+    /** Returns whether {@code value} fails for no row, whatever constants a reader chooses. */
+    public static boolean isLeakproof(Expression value) {
+        return isLeakproof(value, new BitSet());
+    }
+
+    public static boolean hidesRows(Relation node) {
+        return node instanceof Barrier barrier && barrier.hidesRows();
+    }
+
+    private static void markScans(Relation node, ColumnRegistry columns) {
+        if (node instanceof Scan scan) {
+            columns.markHiddenRows(scan);
+        }
+        Relations.listInputs(node).forEach(input -> markScans(input, columns));
+    }
+
+    /** The test takes the definitions of the columns of {@code relation} into account, except those below an {@code isOpaque} node. */
+    private static Predicate<Expression> createLeakproofTest(Relation relation, Predicate<Relation> isOpaque) {
         BitSet leakingIds = new BitSet();
-        collectLeakingColumns(relation, leakingIds);
+        collectLeakingColumns(relation, isOpaque, leakingIds);
         return condition -> isLeakproof(condition, leakingIds);
     }
 
@@ -95,15 +130,18 @@ public final class ViewBarriers {
                         && aggregate.aggregations().values().stream().anyMatch(ViewBarriers::canOverflow));
     }
 
-    private static boolean canOverflow(Aggregation aggregation) {
+    public static boolean canOverflow(Aggregation aggregation) {
         return switch (aggregation.function()) {
             case COUNT_ROWS, COUNT, MIN, MAX, ANY_VALUE -> false;
             default -> requireNonNull(aggregation.argument()).type().getLayout() != Layout.LONG;
         };
     }
 
-    private static void collectLeakingColumns(Relation node, BitSet ids) {
-        Relations.listInputs(node).forEach(input -> collectLeakingColumns(input, ids));
+    private static void collectLeakingColumns(Relation node, Predicate<Relation> isOpaque, BitSet ids) {
+        if (isOpaque.test(node)) {
+            return;
+        }
+        Relations.listInputs(node).forEach(input -> collectLeakingColumns(input, isOpaque, ids));
         if (node instanceof Extend extend) {
             extend.assignments().forEach((column, value) -> {
                 if (!isLeakproof(value, ids)) {

@@ -21,6 +21,7 @@ import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
+import dev.zaffre.sql.logical.ViewBarriers;
 import dev.zaffre.sql.optimizer.CostModel.KeyedRows;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -64,6 +65,13 @@ record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
         BitSet rightIds = Relations.findOutputs(join.right());
         // The early aggregation also sees rows that the join drops, so what it computes must not fail.
         Predicate<Expression> isEarly = value -> !reads(value, rightIds) && !Scalars.canFail(value);
+        // The rows that a view's join drops must not even fail for the extreme values that its reader can choose.
+        if (lookupKey == null ? columns.hasHiddenRows() : columns.hasHiddenRows((Scan) join.right())) {
+            if (aggregate.aggregations().values().stream().anyMatch(ViewBarriers::canOverflow)) {
+                return null;
+            }
+            isEarly = isEarly.and(ViewBarriers::isLeakproof);
+        }
         if (!Relations.listArguments(aggregate).stream().map(parts::inline).allMatch(isEarly)) {
             return null;
         }

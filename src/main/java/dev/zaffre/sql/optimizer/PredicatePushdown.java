@@ -80,7 +80,7 @@ final class PredicatePushdown {
             case Barrier barrier
             when barrier.hidesRows() -> {
                 List<Expression> remaining = new ArrayList<>(conjuncts);
-                List<Expression> leakproof = Relations.extract(remaining, ViewBarriers.createLeakproofTest(barrier));
+                List<Expression> leakproof = ViewBarriers.extractLeakproofConjuncts(remaining, barrier);
                 yield Relations.filter(Relations.mapInputs(barrier, input -> push(input, leakproof)), remaining);
             }
             case Barrier barrier ->
@@ -213,11 +213,13 @@ final class PredicatePushdown {
         List<Expression> onRight = Relations.extract(conditions, conjunct -> readsOnly(conjunct, rightIds));
         onLeft.addAll(ImpliedFilters.restrictDisjunctions(conditions, leftIds));
         onRight.addAll(ImpliedFilters.restrictDisjunctions(conditions, rightIds));
-        return new Join(
+        Join placed = new Join(
                 JoinKind.INNER,
                 push(narrowOuterJoins(join.left(), conditions), onLeft),
                 push(narrowOuterJoins(join.right(), conditions), onRight),
                 conditions);
+        Relation behindBarrier = new LookupViewJoin(columns).rewrite(placed);
+        return behindBarrier == null ? placed : push(behindBarrier, List.of());
     }
 
     /** Pushes into a join that emits each left row, or not, depending on its matches. */

@@ -17,6 +17,7 @@ import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
+import dev.zaffre.sql.logical.ViewBarriers;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -26,7 +27,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Aggregates a union or the NULL-extended side of an outer join before the join, if a view answers that aggregation. An unmatched row of
+ * Aggregates a union, the rows behind a barrier or the NULL-extended side of an outer join before the join, if a view answers that aggregation. An unmatched row of
  * the other side then counts once.
  *
  * @param answer returns the rows of an aggregation from a view; absent if there is none
@@ -55,7 +56,7 @@ record JoinSideAggregation(
                 rewritten = aggregateRightSide(index, join);
                 rewritten = rewritten == null ? aggregateRightSide(index, join.swapSides(JoinKind.FULL)) : rewritten;
             } else if (operand.kind() == JoinKind.INNER
-                    && Decomposition.of(operand.rows()).base() instanceof Union) {
+                    && isAggregatedSeparately(Decomposition.of(operand.rows()).base())) {
                 rewritten = aggregateSide(index, operand.rows(), List.of(), QueryBlock.Operand::createInner);
             }
             if (rewritten != null) {
@@ -63,6 +64,10 @@ record JoinSideAggregation(
             }
         }
         return null;
+    }
+
+    private static boolean isAggregatedSeparately(Relation operand) {
+        return operand instanceof Union || ViewBarriers.hidesRows(operand);
     }
 
     private @Nullable Relation aggregateRightSide(int operandIndex, Join join) {
@@ -120,8 +125,14 @@ record JoinSideAggregation(
         List<QueryBlock.Operand> operands = new ArrayList<>(block.operands());
         operands.subList(operandIndex + 1, operands.size()).forEach(operand -> laterReads.addAll(operand.conditions()));
         List<ColumnReference> keys = columns.list(Relations.intersect(Relations.findIds(laterReads), sideIds));
-        Relation groups =
-                canGroupBy(keys) ? answer.apply(new Aggregate(Relations.extend(side, early), keys, partials)) : null;
+        // Unless a barrier encloses the side, the join may be that of a view, which excludes some of its rows.
+        boolean canLeak = columns.hasHiddenRows()
+                && !ViewBarriers.hidesRows(Decomposition.of(side).base())
+                && (!early.values().stream().allMatch(ViewBarriers::isLeakproof)
+                        || partials.values().stream().anyMatch(ViewBarriers::canOverflow));
+        Relation groups = canGroupBy(keys) && !canLeak
+                ? answer.apply(new Aggregate(Relations.extend(side, early), keys, partials))
+                : null;
         if (groups == null) {
             return null;
         }

@@ -14,12 +14,14 @@ import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Decomposition;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Aggregate;
+import dev.zaffre.sql.logical.Relation.Barrier;
 import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.UniqueKeys;
+import dev.zaffre.sql.logical.ViewBarriers;
 import dev.zaffre.sql.optimizer.AggregationBelowExpand;
 import dev.zaffre.sql.optimizer.CostModel;
 import dev.zaffre.sql.optimizer.Estimator;
@@ -124,6 +126,9 @@ public final class ViewRewriter {
         if (!mayServeUser(view)) {
             return "it reads a table on which the user has no privilege";
         }
+        if (!mayShowSize(view)) {
+            return "it reads a column on which neither its owner nor the user has the SELECT privilege";
+        }
         String reason = reasonsByView.get(view.name());
         return reason != null
                 ? "it " + reason
@@ -184,6 +189,19 @@ public final class ViewRewriter {
         if (input.base() instanceof Union union) {
             return new UnionAggregation(aggregate, input, union, columns, this::answerAggregation).rewrite();
         }
+        if (ViewBarriers.hidesRows(input.base())) {
+            return input.conjuncts().isEmpty()
+                    ? answerBehindBarrier(aggregate)
+                    : new JoinSideAggregation(
+                                    aggregate,
+                                    new QueryBlock(
+                                            List.of(QueryBlock.Operand.createInner(input.base())),
+                                            input.conjuncts(),
+                                            input.assignments()),
+                                    columns,
+                                    this::answerBehindBarrier)
+                            .rewrite();
+        }
         QueryBlock block = QueryBlock.flatten(aggregate.input());
         for (QueryBlock.Operand operand : block.operands()) {
             Relation rows = operand.kind() == JoinKind.INNER && hasViews(operand.rows())
@@ -194,6 +212,14 @@ public final class ViewRewriter {
             }
         }
         return new JoinSideAggregation(aggregate, block, columns, this::answerAggregation).rewrite();
+    }
+
+    /** Moves a barrier above {@code aggregate}, which has no condition between them. The reader's conditions then see only its groups. */
+    private @Nullable Relation answerBehindBarrier(Aggregate aggregate) {
+        Decomposition input = Decomposition.of(aggregate.input());
+        Relation rows = Relations.extend(((Barrier) input.base()).input(), input.assignments());
+        Relation groups = answerAggregation(new Aggregate(rows, aggregate.keys(), aggregate.aggregations()));
+        return groups == null ? null : new Barrier(groups, /* hidesRows= */ true);
     }
 
     private boolean hasUnaggregatedFactTable(Relation node) {
@@ -219,10 +245,17 @@ public final class ViewRewriter {
                         || catalog.getAuthorizer().canSee(Securable.ofTable(table)));
     }
 
+    /** A plan also shows the size of a view, which an owner could define so that it is a value of a revoked column. */
+    private boolean mayShowSize(MaterializedView view) {
+        return catalog.getAuthorizer().canReadColumns(view.definition())
+                || catalog.getAuthorizer().canSeeSize(Securable.ofRelation(view.name()));
+    }
+
     private @Nullable Relation chooseView(Aggregate aggregate, QueryBlock block, QueryBlock.Operand fact) {
         Scan factScan = requireNonNull(fact.findScan());
         List<Candidate> candidates = new ArrayList<>();
-        for (MaterializedView view : Iterables.filter(catalog.listViews(factScan.table()), this::mayServeUser)) {
+        for (MaterializedView view : Iterables.filter(
+                catalog.listViews(factScan.table()), other -> mayServeUser(other) && mayShowSize(other))) {
             switch (matchView(aggregate, block, fact, view)) {
                 case ViewMatch.Rejection(String reason) -> reasonsByView.put(view.name(), reason);
                 case ViewMatch.Rewrite rewrite -> {

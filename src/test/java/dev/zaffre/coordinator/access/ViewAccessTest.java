@@ -73,7 +73,7 @@ final class ViewAccessTest {
                         .toList());
         DuckDb.writeParquet(
                 directory.resolve("data/profile/0.parquet"),
-                "SELECT * FROM (VALUES (1, '7', true), (2, 'secret', false)) v(id, code, is_public)");
+                "SELECT * FROM (VALUES (1, '7', true, 'open'), (2, 'secret', false, 'closed')) v(id, code, is_public, team)");
         cluster = TestCluster.start(
                 directory.resolve("data"),
                 directory.resolve("state"),
@@ -124,9 +124,10 @@ final class ViewAccessTest {
     void noRewriteOfALargeQueryMakesItFailForAnExcludedRow() throws SQLException {
         execute(root, """
                 CREATE TABLE open_groups AS SELECT 1 + g % 4 AS group_id FROM generate_series(1, 40) g;
-                CREATE TABLE events AS SELECT g % 5 AS group_id FROM generate_series(1, 1100000) g;
+                CREATE TABLE events AS SELECT g % 5 AS group_id, CASE WHEN g % 5 > 0 THEN DATE '2026-01-01' END AS day
+                    FROM generate_series(1, 1100000) g;
                 CREATE TABLE items AS SELECT g AS id, g % 5 AS group_id, 3 * g AS price FROM generate_series(1, 2000) g;
-                CREATE VIEW open_events AS SELECT group_id FROM events JOIN open_groups USING (group_id);
+                CREATE VIEW open_events AS SELECT group_id, day FROM events JOIN open_groups USING (group_id);
                 CREATE VIEW open_items AS SELECT id, price FROM items WHERE group_id IN (TABLE open_groups);
                 GRANT SELECT ON open_events, open_items TO bob""");
         execute(
@@ -140,6 +141,13 @@ final class ViewAccessTest {
         assertThat(fetchRows(bob, """
                 SELECT max(CASE WHEN group_id = 0 THEN DATE '5000000-01-01' ELSE DATE '2026-01-01' END::timestamp)
                 FROM open_events""")).containsExactly("2026-01-01 00:00:00");
+        assertThat(fetchRows(
+                        bob,
+                        "SELECT sum(CASE WHEN group_id = 0 THEN 9%s ELSE 0 END) FROM open_events"
+                                .formatted("0".repeat(37))))
+                .containsExactly("0");
+        assertThat(fetchRows(bob, "SELECT max(coalesce(day, DATE '5000000-01-01')::timestamp) FROM open_events"))
+                .containsExactly("2026-01-01 00:00:00");
     }
 
     @Test
@@ -167,6 +175,66 @@ final class ViewAccessTest {
         } finally {
             execute(root, "DROP MATERIALIZED VIEW member_counts");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"JOIN teams USING (team)", "WHERE team IN (TABLE teams) AND id < 9"})
+    void aViewThatJoinsALookupTableTakesItsReadersKeys(String restriction) throws SQLException {
+        execute(root, "CREATE OR REPLACE VIEW joined_profiles AS SELECT id, code FROM profile " + restriction);
+        execute(root, "GRANT SELECT ON joined_profiles TO bob");
+
+        for (String source : List.of(
+                "numbers JOIN joined_profiles ON id = n WHERE code::int > 0",
+                "joined_profiles, numbers WHERE id = n AND code::int > n",
+                "numbers JOIN joined_profiles ON id = n - 1",
+                "joined_profiles CROSS JOIN (SELECT max(n) AS top FROM numbers) t JOIN numbers ON id = n WHERE code::int = top")) {
+            assertThat(fetchRows(bob, "SELECT id FROM " + source)).as(source).containsExactly("1");
+        }
+    }
+
+    @Test
+    void aMaterializedViewServesAReaderWhoseConditionsCanFail() throws SQLException {
+        execute(root, """
+                CREATE TABLE orders AS SELECT DATE '2026-01-01' + g % 60 AS day, 1 + g % 2 AS id, g AS amount
+                    FROM generate_series(1, 6000) g;
+                CREATE MATERIALIZED VIEW order_totals AS SELECT day, id, sum(amount) FROM orders GROUP BY 1, 2;
+                CREATE VIEW open_orders AS SELECT date_trunc('month', day)::date AS month, id, code, amount
+                    FROM orders JOIN accounts USING (id) WHERE team = 'open';
+                GRANT SELECT ON open_orders TO bob""");
+        String monthQuery = "SELECT amount FROM open_orders WHERE month = '2026-02-01'";
+        assertThat(fetchRows(bob, "EXPLAIN " + monthQuery)).asString().contains("day >= '2026-02-01'");
+
+        for (String sql : List.of(
+                "SELECT sum(amount) FROM open_orders WHERE month = '2026-02-01'",
+                "SELECT month, sum(amount) FROM open_orders WHERE code::int > 0 GROUP BY 1 ORDER BY 1",
+                "SELECT code::int FROM open_orders GROUP BY 1 HAVING avg(amount) > 5",
+                "SELECT n, count(*) FROM open_orders JOIN numbers ON n = code::int GROUP BY 1",
+                "SELECT sum(amount) / (SELECT sum(amount) FROM open_orders) FROM open_orders GROUP BY month ORDER BY 1")) {
+            assertThat(fetchRows(bob, "EXPLAIN " + sql))
+                    .as(sql)
+                    .asString()
+                    .contains("Scan order_totals[")
+                    .doesNotContain("Scan orders[");
+            List<String> rows = fetchRows(bob, sql);
+            execute(bob, "SET use_materialized_views = off");
+            assertThat(rows).as(sql).isNotEmpty().isEqualTo(fetchRows(bob, sql));
+            execute(bob, "RESET use_materialized_views");
+        }
+    }
+
+    @Test
+    void noPlanShowsTheSizeOfAMaterializedViewWhoseOwnerLostAColumn() throws SQLException {
+        execute(root, "CREATE TABLE bonuses AS SELECT 1 AS id, 77 AS amount; GRANT SELECT ON bonuses TO bob");
+        execute(bob, """
+                CREATE TABLE probes AS SELECT 1 AS id, g AS number FROM generate_series(1, 500) g;
+                CREATE MATERIALIZED VIEW probe_counts AS
+                    SELECT id, least(number, amount), count(*) FROM probes LEFT JOIN bonuses USING (id) GROUP BY 1, 2""");
+        String sql = "EXPLAIN SELECT id, count(*) FROM probes GROUP BY 1";
+        assertThat(fetchRows(bob, sql)).asString().contains("Scan probe_counts[");
+
+        execute(root, "REVOKE SELECT ON bonuses FROM bob; GRANT SELECT (id) ON bonuses TO bob");
+
+        assertThat(fetchRows(bob, sql)).asString().doesNotContain("Scan probe_counts[");
     }
 
     @Test
