@@ -35,6 +35,6 @@ even if the first returns intact.
 ## Wrong guesses
 
 - Treating every absent worker as one of another rack, as the earlier fix did, made `ALTER TABLE SET` fail after one worker's loss in a cluster
-  whose workers all name the same rack. A coordinator now remembers the racks that it has seen. After its restart it still has to guess.
+  whose workers all name the same rack. A coordinator now remembers the racks that it has seen. It also [stores them](bugs/rewrites-refused-in-short-outage.md) for its restart.
 - An `UPDATE` of every row of a file replaces it by nothing and appends the new versions, so appended files count as outputs of the removed ones.
 - Refusing a drain because the other rack is full is wrong if that rack has a copy already. The move keeps that copy.

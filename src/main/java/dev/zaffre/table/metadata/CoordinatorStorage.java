@@ -22,6 +22,7 @@ import dev.zaffre.table.load.TableAdministration.TableList;
 import dev.zaffre.table.load.TableAdministration.TableSummary;
 import dev.zaffre.table.placement.BlobStore;
 import dev.zaffre.table.placement.PlacementWriter;
+import dev.zaffre.table.placement.RackFile;
 import dev.zaffre.table.placement.RepairThrottle;
 import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.placement.WorkerAdministration;
@@ -78,6 +79,7 @@ public final class CoordinatorStorage implements AutoCloseable {
     private final TableChanges tableChanges;
     private final PlacementWriter placement;
     private final WorkerReports reports;
+    private final RackFile rackFile;
 
     /** Registers handlers, so {@code transport} is not started yet. A new cluster waits for {@code minimumWorkerCount}. */
     public CoordinatorStorage(NodeOptions options, Transport transport, int minimumWorkerCount) {
@@ -95,6 +97,7 @@ public final class CoordinatorStorage implements AutoCloseable {
             throw new ZaffreException(
                     ErrorCode.INVALID_CONFIGURATION, "Cannot use the directory " + options.directory() + ": " + e, e);
         }
+        rackFile = new RackFile(directory, replicaLocations);
         reports = new WorkerReports(
                 catalog, pins, replicaLocations, options.configuration().get(StorageSettings.RESTORE_DELAY));
         reports.registerHandler(transport);
@@ -309,6 +312,7 @@ public final class CoordinatorStorage implements AutoCloseable {
         });
         while (!Thread.currentThread().isInterrupted()) {
             Stopwatch stopwatch = Stopwatch.createStarted();
+            rackFile.storeRacks();
             if (catalog.isMaintenanceCoordinator()) {
                 repairPlacement(placement.selectRepairBatch(throttle));
             }

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /**
  * Decides whether a rewrite, a move or the deletion of a surplus copy would leave rows in one rack that two racks have. A worker
- * without a rack, or an absent one whose rack this process has never seen, shares a rack with no other. Thread-safe.
+ * without a rack, or an absent one whose rack this coordinator has never seen, shares a rack with no other. Thread-safe.
  */
 public record RackPolicy(ReplicaLocations locations, Set<String> drainedIds) {
     /** Returns whether {@code workerIds} are several workers of one rack. */

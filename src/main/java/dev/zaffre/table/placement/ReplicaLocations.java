@@ -2,6 +2,7 @@ package dev.zaffre.table.placement;
 
 import com.google.common.base.Suppliers;
 import com.google.common.base.Ticker;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.zaffre.common.BlockingTasks;
@@ -200,9 +201,27 @@ public final class ReplicaLocations implements TablePins.Listener {
         unresponsiveWorkerIds = detector;
     }
 
-    /** Returns the rack that the worker, which may be absent, has last reported to this process, or else the empty string. */
+    /** Returns the rack that the worker, which may be absent, has last reported to this coordinator, or else the empty string. */
     public String getRack(String workerId) {
         return racksByWorkerId.getOrDefault(workerId, "");
+    }
+
+    /** Omits the workers without a rack. */
+    Map<String, String> copyRacks() {
+        return Map.copyOf(Maps.filterValues(racksByWorkerId, rack -> !rack.isEmpty()));
+    }
+
+    /** A report to this process takes precedence over {@code earlierRacksByWorkerId}. */
+    void addEarlierRacks(Map<String, String> earlierRacksByWorkerId) {
+        earlierRacksByWorkerId.forEach(racksByWorkerId::putIfAbsent);
+    }
+
+    /** Returns whether a worker is unresponsive, or whether one was lost or this process has started within {@code duration}. */
+    public boolean hasRecentOutage(Duration duration) {
+        return !listUnresponsiveWorkerIds().isEmpty()
+                || System.nanoTime() - startNanos < duration.toNanos()
+                || removalNanosByWorkerId.values().stream()
+                        .anyMatch(removalNanos -> System.nanoTime() - removalNanos < duration.toNanos());
     }
 
     public @Nullable Worker findWorker(String workerId) {

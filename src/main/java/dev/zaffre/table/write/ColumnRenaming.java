@@ -32,11 +32,13 @@ import java.util.concurrent.ThreadLocalRandom;
 final class ColumnRenaming {
     private final Map<Long, List<Manifest.Entry>> outputsByFileId = new HashMap<>();
     private final WritePlan.ColumnRenaming plan;
+    private final WriteJob job;
     private final WriteServices services;
     private final FileRewrites fileRewrites;
 
     ColumnRenaming(WritePlan.ColumnRenaming plan, WriteJob job, WriteServices services) {
         this.plan = plan;
+        this.job = job;
         this.services = services;
         fileRewrites = new FileRewrites(job, services);
     }
@@ -48,6 +50,7 @@ final class ColumnRenaming {
         new Definitions(new CatalogUpdate(tables.getState())).requireRenamableColumns(table.name());
         refuseSynchronizedTable(read, blobs);
         var _ = rewriteFiles(tables, table.resolveIn(tables));
+        services.workerCalls().awaitSecondRack(read.entries(), tables.getState().drainedWorkerIds(), job);
         // A new id invalidates the concurrent writes, whose files have the old name.
         long tableId = ThreadLocalRandom.current().nextLong();
         Operation operation = (latest, update) -> {

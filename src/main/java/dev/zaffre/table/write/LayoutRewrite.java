@@ -112,6 +112,7 @@ final class LayoutRewrite {
             List<Manifest.Entry> inputs = findFiles(table, batch);
             long completedRowCount = job.getProgress().completedRowCount();
             List<Manifest.Entry> outputs = writeFiles(write, target.properties(), inputs);
+            services.workerCalls().awaitSecondRack(inputs, tables.getState().drainedWorkerIds(), job);
             if (outputs == null || !commitBatch(change, target.properties(), inputs, outputs)) {
                 job.addCompletedRows(completedRowCount - job.getProgress().completedRowCount());
                 batch.forEach(sweep::addInput);

@@ -171,6 +171,14 @@ public final class WorkerCalls {
                         .placeOutputs(inputs, outputs, changesRows);
     }
 
+    /**
+     * Gives the other racks of {@code inputs} the time of a restart to return, so that {@link #evacuateReplacements} need not refuse
+     * their rewrite. Call it before the commit, whose lock would make the table's other writes wait too.
+     */
+    void awaitSecondRack(List<Manifest.Entry> inputs, Set<String> drainedWorkerIds, WriteJob job) {
+        new RewritePlacement(this, new RackPolicy(replicaLocations, drainedWorkerIds)).awaitSecondRack(inputs, job);
+    }
+
     private void requireLiveCopy(Manifest.Entry entry) {
         if (replicaLocations.getHolders(entry.fileId()).isEmpty()) {
             throw new ZaffreException(

@@ -4,6 +4,8 @@ import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.client.Query;
+import dev.zaffre.client.QueryRequest;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeOptions;
@@ -19,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rack a has the three workers of a {@link WriteCluster}. Rewrites, drains and repairs keep each row in rack b too. */
 @Tag("slow")
@@ -111,6 +116,27 @@ final class RackRewriteTest {
         drainWorker("worker-3");
         cluster.fetchRows(ALTERATION);
         assertThat(cluster.fetchRows("SELECT count(*) FROM t")).containsExactly("[4999]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ALTERATION, RENAMING})
+    void aRewriteWaitsForARestartOfTheSecondRackWithoutDelayingInserts(String sql) throws IOException {
+        startCluster();
+        startInSecondRack("worker-3");
+        cluster.fetchRows(CREATION);
+        secondRack.remove("worker-3").close();
+        Set<Long> inputIds = listFileIds("t", "worker-0", "worker-1", "worker-2");
+
+        try (Query rewrite = cluster.client.submit(QueryRequest.of(sql))) {
+            waitUntil(
+                    "an output is written",
+                    () -> !inputIds.containsAll(listFileIds("t", "worker-0", "worker-1", "worker-2")));
+            cluster.fetchRows("INSERT INTO t VALUES (0, 1)");
+            startInSecondRack("worker-3");
+            QueryRows.appendRemainingPages(rewrite, new ArrayList<>());
+        }
+
+        assertThat(cluster.fetchRows("SELECT count(*) FROM t")).containsExactly("[5001]");
     }
 
     @Test

@@ -13,6 +13,7 @@ import dev.zaffre.table.load.TableAdministration.Source;
 import dev.zaffre.table.load.TableAdministration.TableChange;
 import dev.zaffre.table.metadata.CoordinatorStorage;
 import dev.zaffre.table.metadata.Split;
+import dev.zaffre.table.metadata.TablePins;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.transaction.CatalogFile;
 import dev.zaffre.testing.DuckDb;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -93,6 +95,24 @@ class RedundancyTest {
         waitUntil("the dropped file is deleted", () -> countCopies("worker-3") <= 8);
         cluster.waitUntilCaughtUp("worker-3");
         assertThat(countCopies("worker-3")).isEqualTo(8);
+    }
+
+    @Test
+    void aRestartedCoordinatorKnowsTheRackOfAnAbsentWorker() {
+        cluster.setSetting("node.rack", "a");
+        cluster.startNodes(3);
+        StorageDirectory directory = new StorageDirectory(cluster.getNodeDirectory(WRITER));
+        waitUntil("the racks are stored", () -> {
+            ReplicaLocations locations = new ReplicaLocations(new TablePins());
+            var _ = new RackFile(directory, locations);
+            return locations.copyRacks().size() == 3;
+        });
+        cluster.stopNode("worker-2");
+        cluster.stopNode(WRITER);
+
+        RackPolicy racks = new RackPolicy(cluster.startCoordinator(WRITER).getReplicaLocations(), Set.of());
+
+        assertThat(racks.isConfinedToOneRack(List.of("worker-0", "worker-2"))).isTrue();
     }
 
     @Test
