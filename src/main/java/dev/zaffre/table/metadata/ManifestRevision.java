@@ -119,7 +119,7 @@ public final class ManifestRevision {
                         .toList());
         List<ManifestPart> parts = createParts(appended, merged.getColumns());
         long rowCount = previous.schema().rowCount() - removedRowCount + Manifest.countRows(appended);
-        return new Manifest(
+        Manifest revised = new Manifest(
                 merged.createSchema(ContentHash.compute(UUID.randomUUID().toString()), parts, rowCount),
                 previous.replicaCount(),
                 properties.withDeclaredTypes(listDeclaredNames(merged.getColumns(), parts)),
@@ -127,6 +127,14 @@ public final class ManifestRevision {
                 parts,
                 DurationUnits.mergeUnits(Lists.transform(sources, Manifest::durationUnits)),
                 deletedLineages.isEmpty() ? loadHistory : loadHistory.recordDeletion(deletedLineages));
+        // While a hash key had another type, its rows got other buckets, so those files are not of the resulting
+        // layout.
+        boolean restoresHashedTypes = revised.findHashDistribution() != null
+                && previous.findHashDistribution() == null
+                && properties.layoutId() == previous.properties().layoutId();
+        return restoresHashedTypes
+                ? revised.withProperties(revised.properties().withLayoutId(properties.layoutId() + 1))
+                : revised;
     }
 
     /** Besides the appended files' declared types, text that loses its last value stays text, unlike a column that never had one. */

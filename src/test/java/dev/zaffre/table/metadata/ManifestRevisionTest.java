@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.function.Function;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class ManifestRevisionTest {
     private final Map<String, byte[]> blobs = new HashMap<>();
@@ -91,6 +92,34 @@ class ManifestRevisionTest {
                 .as("a root and the moves, and once a root and four parts")
                 .containsOnly(2, 5)
                 .containsOnlyOnce(5);
+    }
+
+    /** The release of cluster version 10 narrowed a hash key without values to the type of an appended file. */
+    @Test
+    void bucketsOfANarrowerKeyAreIgnoredOnceItHasItsHashedTypeAgain() {
+        Manifest.Entry file = TestManifests.createManifest(1, _ -> List.of("worker-0"))
+                .entries()
+                .getFirst()
+                .withDistribution(new FileDistribution(false, null, 3));
+        TableProperties.Distribution hash =
+                new TableProperties.Distribution(List.of("x"), 8, List.of(Type.DOUBLE), List.of());
+        Manifest narrowed = createManifest(List.of(file)).withProperties(TestManifests.createLayout(null, hash, 1_000));
+        Manifest.Entry fraction = new Manifest.Entry(
+                1,
+                "t/1",
+                1,
+                List.of("worker-0"),
+                List.of(1),
+                Map.of("x", ChunkStatistics.ofConstant(Literal.of(Type.DOUBLE, 0.5))));
+        TableColumn column = new TableColumn("x", Type.DOUBLE, 1, 8, null, null);
+        ManifestRevision revision = new ManifestRevision(new ManifestIndex(narrowed, null));
+
+        revision.appendFiles(Manifest.of(new TableSchema("t", "", List.of(column), 1, null), 1, List.of(fraction)));
+
+        Manifest widened = revision.createManifest();
+        assertThat(widened.findHashDistribution()).isEqualTo(hash);
+        assertThat(widened.properties().getBucket(widened.entries().getFirst().distribution()))
+                .isEqualTo(FileDistribution.NO_BUCKET);
     }
 
     /** Keeps only the new blobs, so that reading another one fails. */
