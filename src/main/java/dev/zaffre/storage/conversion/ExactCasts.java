@@ -7,6 +7,8 @@ import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.columnar.VectorBuilder;
+import dev.zaffre.common.ArrayText;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.TimeZones;
 import dev.zaffre.common.ZaffreException;
@@ -115,20 +117,28 @@ public record ExactCasts(ZoneId zone, MemoryContext memory) {
         return new ZaffreException(ErrorCode.INVALID_VALUE, "The conversion would change a value");
     }
 
-    /** An element is unchanged if the widest type of its family reads the same from the text and from the result. */
     private Vector convertArrays(Vector texts, Type type, int rowCount) {
         Vector result = castValues(texts, type, rowCount);
-        Type widestType = switch (type.getElementType().kind()) {
-            case DECIMAL -> Type.NUMERIC;
-            case REAL -> Type.DOUBLE;
-            case DATE, TIMESTAMP -> Type.TIMESTAMPTZ;
-            default -> null;
-        };
-        if (widestType != null) {
-            Vector expected = castValues(texts, widestType.toArrayType(), rowCount);
+        Type elementType = type.getElementType();
+        if ((isNumber(elementType) && !elementType.isInteger()) || elementType.equals(Type.TIME)) {
+            VectorBuilder elements = new VectorBuilder(Type.VARCHAR, memory);
+            int elementCount = 0;
+            for (int row = 0; row < rowCount; row++) {
+                if (!texts.isNull(row)) {
+                    for (String element : ArrayText.listElements(getText(texts, row))) {
+                        JavaValues.append(elements, element);
+                        elementCount++;
+                    }
+                }
+            }
+            var _ = convertValues(elements.build(), elementType, elementCount);
+        } else if (elementType.equals(Type.DATE) || elementType.equals(Type.TIMESTAMP)) {
+            // The cast drops offsets and times, so the text and the result must have the same instants.
+            Type instantsType = Type.TIMESTAMPTZ.toArrayType();
+            Vector expected = castValues(texts, instantsType, rowCount);
             Vector actual = castValues(
                     new Vector(Type.VARCHAR, result.values(), result.nulls(), result.dictionary()),
-                    widestType.toArrayType(),
+                    instantsType,
                     rowCount);
             requireRows(texts, rowCount, row -> getText(expected, row).equals(getText(actual, row)));
         }

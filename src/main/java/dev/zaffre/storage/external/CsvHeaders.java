@@ -141,6 +141,9 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
         if (knownCount > 0 && (2 * knownCount > names.size() || names.stream().noneMatch(CsvValues::isTyped))) {
             return true;
         }
+        if (hasUnnamedIndex(first, rest)) {
+            return true;
+        }
         List<SampledColumn> columns = sampleColumns(first, rest);
         List<SampledColumn> matchingColumns = columns.stream()
                 .filter(column -> Boolean.FALSE.equals(column.differsInType()))
@@ -187,6 +190,15 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
                     "it may be a row or a second line of the header. Pass the option header=true to load it, or skip_lines="
                             + (second.number() - 1) + " to take the names from it");
         }
+    }
+
+    /** By default, pandas writes the index of each row first, and names every other column. */
+    private static boolean hasUnnamedIndex(Line first, List<Line> rest) {
+        return first.fields().getFirst().isEmpty()
+                && first.countValues() == first.fields().size() - 1
+                && rest.size() > 1
+                && IntStream.range(0, rest.size())
+                        .allMatch(index -> rest.get(index).fields().getFirst().equals(Integer.toString(index)));
     }
 
     private boolean hasTypeDifference(Line first, List<Line> rest) {

@@ -61,12 +61,14 @@ public final class CsvTypes {
      * Throws INVALID_VALUE if two notations would give different values.
      *
      * @param findPreferredType the type that a column keeps unless it would round a number; null to infer one
+     * @param findCurrentType the same for a column with only missing values, such as {@code NA}
      * @param hasOption whether {@code --column} names the type of a column, so that its numbers may have leading zeros
      */
     public CsvTypes(
             List<CsvSummary> files,
             CsvOptions options,
             Function<String, @Nullable Type> findPreferredType,
+            Function<String, @Nullable Type> findCurrentType,
             Predicate<String> hasOption) {
         this.options = options;
         this.hasOption = hasOption;
@@ -80,7 +82,9 @@ public final class CsvTypes {
                     (name, profile) -> profilesByName.merge(name, profile, ValueProfile::merge));
             file.layout().columnNames().forEach(name -> preferredTypes.put(name, null));
         }
-        preferredTypes.replaceAll((name, _) -> findPreferredType.apply(name));
+        preferredTypes.replaceAll((name, _) -> listProfiles(name).stream().anyMatch(ValueProfile::hasValues)
+                ? findPreferredType.apply(name)
+                : findCurrentType.apply(name));
         preferredTypes.forEach((name, type) -> familiesByName.compute(name, (_, _) -> chooseFamily(name, type)));
         preferredTypes.forEach((name, type) -> typesByName.put(name, chooseType(name, type)));
     }

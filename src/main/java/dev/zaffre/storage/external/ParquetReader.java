@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.external.ExternalFile;
 import dev.zaffre.plan.external.FileFormat;
@@ -166,7 +167,12 @@ final class ParquetReader implements AutoCloseable {
         }
         return TableField.ofColumn(parquet.findField(TableField.ofColumn(column))
                 .map(StoredField::column)
-                .map(stored -> new Column(stored.name(), stored.type()))
+                .map(stored -> new Column(
+                        stored.name(),
+                        column.type().equals(Type.TIMESTAMPTZ)
+                                        && parquet.getFooter().hasInstants(stored)
+                                ? Type.TIMESTAMPTZ
+                                : stored.type()))
                 .orElse(column));
     }
 }

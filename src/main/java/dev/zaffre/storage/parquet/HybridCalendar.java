@@ -35,7 +35,7 @@ final class HybridCalendar {
      *
      * @param zone applies to dates, and to 64-bit timestamps that are adjusted to UTC
      */
-    record Usage(@Nullable String zone, @Nullable String int96Zone) {}
+    record Usage(@Nullable String zone, @Nullable String int96Zone, boolean isFromSpark) {}
 
     private HybridCalendar() {}
 
@@ -56,7 +56,8 @@ final class HybridCalendar {
                 isSpark2 || metadata.containsKey(KEY_PREFIX + "legacyDateTime") ? zone : null,
                 isSpark2 || version.startsWith("3.0.") || metadata.containsKey(KEY_PREFIX + "legacyINT96")
                         ? zone
-                        : null);
+                        : null,
+                !version.isEmpty());
     }
 
     /** Converts the first {@code count} dates or timestamps of {@code values} to the proleptic Gregorian calendar. */

@@ -29,6 +29,7 @@ public final class ParquetFooter {
     private final List<RowGroup> rowGroups;
     private final List<StoredField> fields;
     private final Map<String, String> durationUnits;
+    private final boolean isFromSpark;
 
     private ParquetFooter(FileMetaData footer) throws IOException {
         rowGroups = ParquetFile.listRowGroups(footer);
@@ -36,6 +37,7 @@ public final class ParquetFooter {
                 .map(field -> new StoredField(field.name(), field.id(), field.column(), field.leafIndex()))
                 .toList();
         durationUnits = ArrowMetadata.readDurationUnits(footer);
+        isFromSpark = HybridCalendar.readUsage(footer).isFromSpark();
         ParquetFile.requireDistinctNames(Lists.transform(fields, StoredField::name));
     }
 
@@ -51,6 +53,11 @@ public final class ParquetFooter {
     /** Returns by name the unit of each column that was written from an Arrow duration. */
     public Map<String, String> getDurationUnits() {
         return durationUnits;
+    }
+
+    /** Returns whether the TIMESTAMP {@code column} has instants in UTC, which INT96 cannot declare. Spark uses it for nothing else. */
+    public boolean hasInstants(ParquetColumn column) {
+        return isFromSpark && column.format() == ParquetColumn.Format.TIMESTAMP_INT96;
     }
 
     /** Returns the rows of each row group that has any. The other methods count only those groups. */

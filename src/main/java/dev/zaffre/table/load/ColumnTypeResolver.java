@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * if a value needs it. Its methods block.
  */
 public final class ColumnTypeResolver {
+    /** Up to this magnitude, every integer is a REAL. */
+    private static final long MAX_EXACT_REAL = 1L << 24;
+
     private final ImportTarget target;
     private final boolean hasExactCasts;
     private final Map<String, Type> optionTypes;
@@ -67,6 +71,14 @@ public final class ColumnTypeResolver {
                         .orElse(null);
     }
 
+    /** Returns the type of the column {@code name} if the files have no value for it, not even one that could replace a placeholder. */
+    public @Nullable Type findCurrentType(String name) {
+        Type preferred = findPreferredType(name);
+        return preferred != null || !target.isAppend()
+                ? preferred
+                : ColumnNames.findColumn(tableColumns, name).map(Column::type).orElse(null);
+    }
+
     /** Returns the columns that the table will have, in order; an unsupported one has no type. */
     public Map<String, @Nullable Type> resolveTypes(List<FileSchema> files) {
         FileSchema stored = target.isAppend() ? FileSchema.of(requireNonNull(table), " (stored)") : null;
@@ -85,10 +97,22 @@ public final class ColumnTypeResolver {
         return types;
     }
 
-    /** Returns {@code properties} with the types of {@code --column} among {@code columns} as declared ones. */
-    public TableProperties declareTypes(TableProperties properties, List<Column> columns) {
-        return properties.withDeclaredTypes(
-                columns.stream().map(Column::name).filter(this::hasOption).toList());
+    /**
+     * Returns {@code properties} with those of {@code columns} as declared that {@code --column} names, or in which decimal numbers
+     * of {@code files} become REALs: 19.99 would read as 19.989999771118164 if the column later widened to DOUBLE.
+     */
+    public TableProperties declareTypes(
+            TableProperties properties, List<Column> columns, List<FileSchema> files, boolean isCsv) {
+        Map<String, List<FileColumn>> sourcesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        sourcesByName.putAll(SchemaMerger.groupColumns(files));
+        return properties.withDeclaredTypes(columns.stream()
+                .filter(column -> hasOption(column.name())
+                        || (column.type().equals(Type.REAL)
+                                && findDeclaredType(column.name()) == null
+                                && sourcesByName.getOrDefault(column.name(), List.of()).stream()
+                                        .anyMatch(file -> (isCsv || !hasOnlyReals(file)) && file.hasValues())))
+                .map(Column::name)
+                .toList());
     }
 
     /** Returns a sentence for each difference between the table's columns and the result of {@link #resolveTypes}. */
@@ -135,9 +159,7 @@ public final class ColumnTypeResolver {
 
     private @Nullable Type widenType(FileColumn stored, Column column, List<FileColumn> files) {
         List<FileColumn> widerFiles = files.stream()
-                .filter(file -> !isLossless(file, column.type())
-                        && !(isVerifiable(file, column.type()) && file.convertsExactly(column.type()))
-                        && file.hasValues())
+                .filter(file -> !isLossless(file, column.type()) && !fitsType(file, column.type()) && file.hasValues())
                 .toList();
         try {
             return SchemaMerger.mergeTypesOfValues(
@@ -228,6 +250,15 @@ public final class ColumnTypeResolver {
         return distribution != null
                 && distribution.usesHash()
                 && distribution.columns().contains(column.name());
+    }
+
+    /** A REAL has only the digits of a DOUBLE such as 19.99, and not its value. */
+    private boolean fitsType(FileColumn file, Type type) {
+        return isVerifiable(file, type) && (type.equals(Type.REAL) ? hasOnlyReals(file) : file.convertsExactly(type));
+    }
+
+    private static boolean hasOnlyReals(FileColumn file) {
+        return Type.REAL.equals(file.type()) || SchemaMerger.hasOnlyIntegersUpTo(file, MAX_EXACT_REAL);
     }
 
     private boolean isVerifiable(FileColumn file, Type type) {

@@ -184,7 +184,8 @@ public final class SchemaMerger {
                 .anyMatch(column -> column.type() != null && column.type().getLayout() == Layout.DOUBLE);
         Map<@Nullable Type, FileColumn> columnsByType = new LinkedHashMap<>();
         columns.forEach(column -> columnsByType.putIfAbsent(
-                hasFloatingPoint && hasOnlyExactDoubles(column) ? Type.DOUBLE : column.type(), column));
+                hasFloatingPoint && hasOnlyIntegersUpTo(column, MAX_EXACT_DOUBLE) ? Type.DOUBLE : column.type(),
+                column));
         Type merged = columnsByType.keySet().iterator().next();
         for (Map.Entry<@Nullable Type, FileColumn> first : columnsByType.entrySet()) {
             columnsByType.forEach((type, column) -> {
@@ -201,16 +202,16 @@ public final class SchemaMerger {
         return merged;
     }
 
-    private static boolean hasOnlyExactDoubles(FileColumn column) {
+    static boolean hasOnlyIntegersUpTo(FileColumn column, long maxMagnitude) {
         if (column.type() == null || !column.type().isInteger()) {
             return false;
         }
         ChunkStatistics statistics = column.statistics().get();
         return !statistics.mayHaveValues()
                 || (statistics.minimum() != null
-                        && Long.parseLong(statistics.minimum()) >= -MAX_EXACT_DOUBLE
+                        && Long.parseLong(statistics.minimum()) >= -maxMagnitude
                         && statistics.maximum() != null
-                        && Long.parseLong(statistics.maximum()) <= MAX_EXACT_DOUBLE);
+                        && Long.parseLong(statistics.maximum()) <= maxMagnitude);
     }
 
     /** Returns the narrowest type with every value of both, if there is one. Of two timestamp types it is {@code left}. */

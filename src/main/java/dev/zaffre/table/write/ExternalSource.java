@@ -79,7 +79,11 @@ final class ExternalSource implements OpenSource {
         csvTypes = csvFiles.isEmpty() || target.fields() != null
                 ? null
                 : new CsvTypes(
-                        csvFiles, target.options().getCsvOptions(), resolver::findPreferredType, resolver::hasOption);
+                        csvFiles,
+                        target.options().getCsvOptions(),
+                        resolver::findPreferredType,
+                        resolver::findCurrentType,
+                        resolver::hasOption);
         if (csvTypes != null
                 && !target.isAppend()
                 && files.stream()
@@ -111,6 +115,10 @@ final class ExternalSource implements OpenSource {
                         column -> computeBounds(group.getValue(), column),
                         (column, type) -> convertsExactly(group.getValue(), new Column(column.name(), type))))
                 .toList();
+    }
+
+    boolean isCsv() {
+        return csvTypes != null;
     }
 
     @Override

@@ -113,7 +113,8 @@ record SourceLoader(WriteJob job, WriteServices services) implements SourceWrite
                 .toList()));
 
         WriteTarget placed = services.placeBuckets(createTarget(request, columns, workerCount));
-        WriteTarget target = placed.withProperties(resolver.declareTypes(placed.properties(), columns));
+        boolean isCsv = sources.getFirst() instanceof ExternalSource external && external.isCsv();
+        WriteTarget target = placed.withProperties(resolver.declareTypes(placed.properties(), columns, schemas, isCsv));
         RowFilter rows = RowFilter.keepAllRows(columns).enforceConstraints(target);
         if (predicate != null) {
             rows = rows.requireRows(

@@ -121,6 +121,39 @@ class ColumnTypeResolverTest {
     }
 
     @Test
+    void aDoubleWidensARealColumnBeforeItIsRounded() {
+        cluster.addTable(table, writeParquet("SELECT 1.5::REAL AS price"));
+
+        cluster.appendFiles(table, writeParquet("SELECT 19.99::DOUBLE AS price"));
+        cluster.appendFiles(table, writeParquet("SELECT 1234567.89::DOUBLE AS price"));
+
+        assertThat(cluster.fetchRows("SELECT price FROM " + table + " ORDER BY 1"))
+                .containsExactly("[1.5]", "[19.99]", "[1234567.89]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRealColumnWithDecimalNumbersNeverWidens(boolean isCsv) throws IOException {
+        cluster.addTable(table, writeParquet("SELECT 1.5::REAL AS price"));
+        cluster.appendFiles(table, isCsv ? writeCsv("price\n19.99\n") : writeParquet("SELECT 19.99 AS price"));
+
+        assertThatThrownBy(() -> cluster.appendFiles(table, writeCsv("price\n1234567.89\n")))
+                .hasMessageContaining("'1234567.89' of column price is not a REAL");
+        assertThat(cluster.fetchRows("SELECT price::TEXT FROM " + table + " ORDER BY 1"))
+                .containsExactly("[\"1.5\"]", "[\"19.99\"]");
+    }
+
+    @Test
+    void missingValuesDoNotMakeTextOfAColumnOfNulls() throws IOException {
+        cluster.addTable(table, writeParquet("SELECT 1 AS id, NULL::DOUBLE AS refund"));
+
+        cluster.appendFiles(table, writeCsv("id,refund\n2,NA\n"));
+
+        assertThat(cluster.describeTable(table)).containsExactly("id INTEGER", "refund DOUBLE");
+        assertThat(cluster.fetchRows("SELECT count(refund) FROM " + table)).containsExactly("[0]");
+    }
+
+    @Test
     void filesThatConflictWithEachOtherMayFitTheTable() {
         cluster.fetchRows("CREATE TABLE " + table + " (price numeric(6,2), month smallint)");
         Path directory = root.resolve(table);

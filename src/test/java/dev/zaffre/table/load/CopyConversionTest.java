@@ -21,6 +21,7 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 @EnabledIf(S3Server.IS_INSTALLED)
@@ -54,6 +55,9 @@ class CopyConversionTest {
             time         | csv         | 08:30+02         | a: line 1: the value '08:30+02' of column v
             dec(6,2)[]   | csv         | {1.799}          | a: line 1: the value '{1.799}' of column v
             timestamp[]  | csv         | {2026-01-02T03:04+02} | a: line 1: the value '{2026-01-02T03:04+02}' of column v
+            float8[]     | csv         | {9007199254740993} | a: line 1: the value '{9007199254740993}' of column v
+            numeric[]    | csv         | {1.00000000000000000000000000000000000001} | a: line 1: the value '{1.000
+            time[]       | csv         | {08:30+02}       | a: line 1: the value '{08:30+02}' of column v
             bytea        | csv         | AP8=             | a: line 1: the value of column v may be Base64
             """)
     void aLineThatWouldBeLostOrChangedIsRefused(String type, String format, String line, String expectedMessage) {
@@ -94,6 +98,39 @@ class CopyConversionTest {
 
         assertThat(cluster.fetchRows("SELECT month, at FROM " + table + " ORDER BY 1"))
                 .containsExactly("[\"01\",\"2026-01-01T11:00:00Z\"]", "[\"02\",\"2026-01-01T20:00:00Z\"]");
+    }
+
+    @Test
+    void theInstantsOfSparkDoNotDependOnTheZoneOfTheSession() throws IOException, SQLException {
+        cluster.fetchRows("CREATE TABLE " + table + " (a TIMESTAMPTZ)");
+        Path file = Path.of("src/test/resources/parquet/apache/int96_from_spark.parquet");
+        server.getStore().writeObject(prefix + "/a.parquet", Files.readAllBytes(file));
+
+        try (Connection session = SqlSessions.connect(cluster.nodes.getUrl())) {
+            SqlSessions.execute(session, "SET TIME ZONE 'Asia/Tokyo'");
+            SqlSessions.execute(session, "COPY %s FROM '%s'".formatted(table, prefix));
+        }
+
+        assertThat(cluster.fetchRows("SELECT a FROM " + table)).contains("[\"2024-01-01T20:34:56.123456Z\"]");
+    }
+
+    @Test
+    @ExpectedToFail("COPY FROM STDIN has the casts of PostgreSQL, which take Base64 for the bytes themselves")
+    void theBytesOfACsvResultAreNotStoredAsTheirBase64() throws IOException, SQLException {
+        cluster.fetchRows("CREATE TABLE " + table + " (v BYTEA)");
+
+        try (Connection session = SqlSessions.connect(cluster.nodes.getUrl())) {
+            session.unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn(
+                            "COPY " + table + " FROM STDIN (FORMAT csv)",
+                            new ByteArrayInputStream("AP8=\n".getBytes(UTF_8)));
+        } catch (SQLException refusal) {
+            assertThat(refusal.getMessage()).contains("Base64");
+        }
+
+        assertThat(cluster.fetchRows("SELECT count(*) FROM " + table + " WHERE v <> x'00ff'"))
+                .containsExactly("[0]");
     }
 
     private byte[] writeParquet(String relativePath, String query) throws IOException {

@@ -2,6 +2,7 @@ package dev.zaffre.table.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.primitives.Bytes;
 import dev.zaffre.table.load.TableAdministration.Action;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CsvLoadTest {
     private static final AtomicInteger TABLE_COUNT = new AtomicInteger();
@@ -212,6 +214,37 @@ class CsvLoadTest {
         assertThat(cluster.describeTable(table).getFirst())
                 .isEqualTo(text.substring(0, text.indexOf(',')) + " VARCHAR");
         assertThat(cluster.fetchRows("SELECT count(*) FROM " + table)).containsExactly("[2]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {",0,1\n0,0.5,0.25\n1,0.75,0.125\n", ",fruit\n0,apple\n1,pear\n"})
+    void aHeaderIsRecognizedByTheUnnamedIndexOfPandas(String text) throws IOException {
+        cluster.addTable(table, writeFile("a.csv", text));
+
+        assertThat(cluster.fetchRows("SELECT _c0 FROM " + table + " ORDER BY 1"))
+                .containsExactly("[0]", "[1]");
+    }
+
+    @Test
+    @ExpectedToFail("A first row of only text is taken for a header if it has a usual name of a column")
+    void aFirstRowThatResemblesAHeaderIsLoadedOrRefused() throws IOException {
+        Path file = writeFile("a.csv", "Acme,Customer\nBolt,Supplier\nCorp,Partner\n");
+
+        Throwable refusal = catchThrowable(() -> cluster.addTable(table, file));
+
+        if (refusal == null) {
+            assertThat(cluster.fetchRows("SELECT count(*) FROM " + table)).containsExactly("[3]");
+        } else {
+            assertThat(refusal).hasMessageContaining("it may be a header or a row");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("A line of only delimiters is skipped like the padding of a spreadsheet")
+    void aRowOfOnlyNullsIsLoaded() throws IOException {
+        cluster.addTable(table, writeFile("a.csv", "id,name\n1,Al\n,\n2,Bo\n"));
+
+        assertThat(cluster.fetchRows("SELECT count(*) FROM " + table)).containsExactly("[3]");
     }
 
     @Test

@@ -118,7 +118,12 @@ class ExactLoadTest {
                     .as(description)
                     .hasMessageContainingAll(file.getFileName() + (isCsv ? ": line " : ": row "), "of column v");
         }
-        if (command != Command.ADD && (fits || refusal != null || command != Command.APPEND_TO_INFERRED)) {
+        if (command == Command.APPEND_TO_INFERRED
+                && !isCsv
+                && fileType.name().equals("DOUBLE")
+                && tableType.name().equals("REAL")) {
+            assertThat(cluster.describeTable(table)).as(description).endsWith("v DOUBLE");
+        } else if (command != Command.ADD && (fits || refusal != null || command != Command.APPEND_TO_INFERRED)) {
             assertThat(cluster.describeTable(table)).as(description).endsWith("v " + tableType.name());
         }
         List<Object> expectedValues = new ArrayList<>(storedValues);
