@@ -16,7 +16,10 @@ CREATE TABLE computed AS SELECT 0::numeric AS a, id::numeric AS b, 0.0 AS c, pri
 CREATE TABLE grouped AS SELECT price, code, sum(price) AS a, max(price) AS b, sum(id::bigint) AS c, max(code) AS d FROM source GROUP BY 1, 2 ORDER BY a
 CREATE TABLE nested AS WITH q AS (SELECT DISTINCT price, twice, code FROM reader) SELECT * FROM q JOIN (SELECT 1.5 AS a, 1::numeric(3, 1) AS b) s ON true
 CREATE TABLE united AS SELECT price AS a, price AS b, code AS c, code AS d FROM source UNION SELECT price, 1.25, code, other FROM source
+CREATE TABLE merged AS SELECT price, code, other FROM source JOIN (SELECT 1.25::numeric(6, 3) AS price, 'abc'::varchar(4) AS code, other FROM source) s USING (price, code, other)
 CREATE TABLE listed AS VALUES (1.5), (2.25)
+CREATE TABLE wide AS SELECT ARRAY[1.50::numeric(38, 2), NULL] AS a
+SELECT a[1]::float8, a[2] FROM wide
 CREATE TABLE lists AS SELECT array_agg(price) AS a, prices FROM source GROUP BY prices
 SELECT table_name, column_name, is_nullable, numeric_precision, numeric_scale, character_maximum_length FROM information_schema.columns WHERE table_schema = 'declared' AND table_name <> 'reader'
 INSERT INTO computed (a, b, c, d, e, f, g, price, h) VALUES (12.75, 2.5, 0.25, 1.125, 1.125, 1.125, 1.125, 1.125, 1.25)
@@ -37,5 +40,6 @@ CREATE TABLE kpi AS SELECT 2 AS amount
 SET search_path = public, declared
 UPDATE kpi SET amount = 5
 SELECT a.amount, b.amount FROM public."Kpi" a, declared.kpi b
+SELECT name, nspname FROM unnest(ARRAY['kpi', 'KPI', '"kpi"', '"Kpi"']) name JOIN pg_class c ON c.oid = to_regclass(name) JOIN pg_namespace n ON n.oid = relnamespace
 DROP TABLE "Kpi"
 DROP SCHEMA declared CASCADE

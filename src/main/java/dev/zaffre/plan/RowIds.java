@@ -2,6 +2,8 @@ package dev.zaffre.plan;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import java.util.List;
 
 /**
@@ -17,6 +19,18 @@ public final class RowIds {
     public static final List<Column> COLUMNS = List.of(FILE_ID, ROW_INDEX);
 
     private RowIds() {}
+
+    /** Throws if a scan could confuse a column of {@code table} with one of {@link #COLUMNS}. */
+    public static void refuseReservedNames(TableSchema table) {
+        for (Column reserved : COLUMNS) {
+            if (table.columns().stream().anyMatch(column -> column.name().equalsIgnoreCase(reserved.name()))) {
+                throw new ZaffreException(
+                        ErrorCode.INVALID_REQUEST,
+                        "The column name of U+001F followed by '%s' is reserved; rename the column"
+                                .formatted(reserved.name().substring(1)));
+            }
+        }
+    }
 
     /** Returns {@link #COLUMNS} with their estimates for {@code table}. */
     public static List<TableSchema.TableColumn> describeColumns(TableSchema table) {

@@ -9,6 +9,9 @@ import dev.zaffre.plan.PlanningBudget;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.access.AccessRules;
+import dev.zaffre.plan.access.Authorizer;
+import dev.zaffre.plan.access.Principal;
 import dev.zaffre.sql.ast.FromItem.NamedTable;
 import dev.zaffre.sql.ast.Identifier;
 import dev.zaffre.sql.ast.Position;
@@ -28,7 +31,17 @@ import java.util.function.Supplier;
 /** Plans the condition of a {@code table} command on the rows of one stored table. SQL statements do not use it. */
 public final class PredicatePlanner {
     /** It knows only {@code tables}, so it refuses to describe the database instead of giving a partial answer. */
-    private record SchemaCatalog(List<TableSchema> tables) implements Catalog {
+    private record SchemaCatalog(List<TableSchema> tables) implements Catalog, AccessRules {
+        @Override
+        public Authorizer getAuthorizer() {
+            return new Authorizer(Authorizer.createUnrestricted().getPrincipal(), this);
+        }
+
+        @Override
+        public Principal getPrincipal(String name) {
+            throw createRefusal();
+        }
+
         @Override
         public List<TableSchema> findTables(String name) {
             return tables.stream()

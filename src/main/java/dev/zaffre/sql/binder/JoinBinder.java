@@ -238,6 +238,7 @@ final class JoinBinder {
         Type ownType = preserved.value.type();
         Type commonType = functions.findCommonType(sides);
         if (commonType.kind() == ownType.kind()) {
+            context.columns.addMergedValue(preserved.value, kind == FromItem.JoinKind.RIGHT ? left.value : right.value);
             return preserved;
         }
         // With scale 0, an integer keeps its range and its text.

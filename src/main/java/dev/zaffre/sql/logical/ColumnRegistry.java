@@ -2,6 +2,8 @@ package dev.zaffre.sql.logical;
 
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ZaffreException;
@@ -31,6 +33,7 @@ public final class ColumnRegistry {
     private final BitSet partialIds = new BitSet();
     private final BitSet hiddenIds = new BitSet();
     private final Map<ColumnReference, Integer> modifiers = new HashMap<>();
+    private final ListMultimap<Expression, Expression> mergedValues = ArrayListMultimap.create();
     private boolean tracksModifiers;
 
     /** Returns the name and type of {@code column}, or throws UNSUPPORTED if it has no SQL type. */
@@ -148,6 +151,15 @@ public final class ColumnRegistry {
 
     public @Nullable Integer findModifier(ColumnReference column) {
         return modifiers.get(column);
+    }
+
+    /** Records that a join with USING has made {@code preserved} stand for {@code other} too. */
+    public void addMergedValue(Expression preserved, Expression other) {
+        mergedValues.put(preserved, other);
+    }
+
+    public List<Expression> listMergedValues(Expression preserved) {
+        return mergedValues.get(preserved);
     }
 
     /** Records that the rest of the statement may not name {@code column}. */

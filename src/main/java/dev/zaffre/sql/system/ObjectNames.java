@@ -16,6 +16,7 @@ import dev.zaffre.sql.system.CatalogObjects.CatalogRelation;
 import dev.zaffre.storage.postgres.PostgresType;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -31,12 +32,18 @@ final class ObjectNames {
     private final Map<Integer, String> namesByOid = new HashMap<>();
     private final Map<String, Integer> oidsByLowerCaseName = new HashMap<>();
 
+    /** The names with a capital letter, which only a quoted name matches exactly. */
+    private final Map<String, Integer> oidsByQuotedName = new HashMap<>();
+
     ObjectNames(String typeName, CatalogObjects objects) {
         this.typeName = typeName;
         type = requireNonNull(Type.OID_ALIASES.get(typeName));
         switch (typeName) {
             case "regclass" -> {
-                objects.listSearchedRelations()
+                // A name in lower case wins over its other spellings in the search path.
+                objects.listSearchedRelations().stream()
+                        .sorted(Comparator.comparing(
+                                relation -> hasCapitalLetter(relation.name().simpleName())))
                         .forEach(relation -> addObject(
                                 relation.oid(), quoteName(relation.name().simpleName())));
                 objects.listRelations().forEach(relation -> addRelation(relation, objects.getDatabaseName()));
@@ -75,8 +82,9 @@ final class ObjectNames {
     Expression findOid(Expression name) {
         Expression unquoted = Scalars.call(
                 ScalarFunction.REPLACE, Type.VARCHAR, name, Scalars.toLiteral("\""), Scalars.toLiteral(""));
+        Expression oid = findValue(Scalars.call(ScalarFunction.LOWER, Type.VARCHAR, unquoted), oidsByLowerCaseName);
         return Scalars.cast(
-                findValue(Scalars.call(ScalarFunction.LOWER, Type.VARCHAR, unquoted), oidsByLowerCaseName), type);
+                oidsByQuotedName.isEmpty() ? oid : Scalars.coalesce(findValue(name, oidsByQuotedName), oid), type);
     }
 
     /** Casts a name, or an OID or its digits, to this type. It fails for an unknown name. */
@@ -116,6 +124,13 @@ final class ObjectNames {
         for (String name : names) {
             namesByOid.putIfAbsent(oid, name);
             oidsByLowerCaseName.putIfAbsent(name.replace("\"", "").toLowerCase(Locale.ROOT), oid);
+            if (hasCapitalLetter(name)) {
+                oidsByQuotedName.putIfAbsent(name, oid);
+            }
         }
+    }
+
+    private static boolean hasCapitalLetter(String name) {
+        return !name.equals(name.toLowerCase(Locale.ROOT));
     }
 }

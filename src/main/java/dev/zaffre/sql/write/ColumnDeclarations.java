@@ -67,7 +67,7 @@ record ColumnDeclarations(Catalog catalog, ColumnRegistry columns) {
             return value;
         }
         Expression converted = Scalars.cast(value, column.type());
-        return type.isArray() || type.precision() <= NUMERIC_DIGIT_COUNT
+        return getScalarType(type).precision() <= NUMERIC_DIGIT_COUNT
                 ? converted
                 : Scalars.createCase(
                         createPredicate(ScalarFunction.NOT_EQUAL, Scalars.cast(converted, type), value),
@@ -81,6 +81,14 @@ record ColumnDeclarations(Catalog catalog, ColumnRegistry columns) {
 
     /** Returns the declared precision or length of {@code value}, or 0 if it has none. */
     private int findModifier(Expression value) {
+        int modifier = findOwnModifier(value);
+        return columns.listMergedValues(value).stream()
+                        .allMatch(other -> other.type().equals(value.type()) && findOwnModifier(other) == modifier)
+                ? modifier
+                : 0;
+    }
+
+    private int findOwnModifier(Expression value) {
         if (value instanceof Expression.Call call && call.function() == ScalarFunction.COALESCE) {
             // It defines a column of a set operation, or one that a full join merges.
             List<Integer> modifiers =

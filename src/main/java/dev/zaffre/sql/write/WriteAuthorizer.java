@@ -61,7 +61,12 @@ record WriteAuthorizer(TableResolver resolver, Authorizer authorizer) {
                             requireColumns(Privilege.UPDATE, merge.table().name(), clause.columnNames());
                         case DELETE ->
                             requirePrivilege(Privilege.DELETE, merge.table().name());
-                        case DO_NOTHING -> {}
+                        case DO_NOTHING ->
+                            authorizer.requireColumnPrivilege(
+                                    Privilege.SELECT,
+                                    Securable.ofTable(
+                                            resolver.resolveTable(merge.table().name())),
+                                    List.of());
                     }
                 });
             case WriteStatement.Truncate truncate ->

@@ -1,7 +1,5 @@
 package dev.zaffre.table.transaction;
 
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Iterables;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.table.metadata.TableSet;
@@ -38,10 +36,8 @@ public record BoundOperation(Operation operation, CatalogState planned) implemen
     }
 
     private void requireSameObjects(CatalogState latest, CatalogUpdate update) {
-        RelationIdentities.read(
-                        planned,
-                        ImmutableSet.copyOf(Iterables.concat(
-                                listNames(EntryKind.TABLE, latest, update), listNames(EntryKind.VIEW, latest, update))))
+        // Tables and views share their names.
+        RelationIdentities.read(planned, listNames(List.of(EntryKind.TABLE, EntryKind.VIEW), latest, update))
                 .requireSame(latest, update);
         requireSameEntries(EntryKind.SCHEMA, "Schema", latest, update, schema -> schema);
         // The entry of a user has only its memberships.
@@ -55,7 +51,7 @@ public record BoundOperation(Operation operation, CatalogState planned) implemen
             CatalogState latest,
             CatalogUpdate update,
             Function<T, @Nullable Object> getIdentity) {
-        for (String name : listNames(kind, latest, update)) {
+        for (String name : listNames(List.of(kind), latest, update)) {
             if (!Optional.ofNullable(planned.findEntry(kind, name))
                     .map(getIdentity)
                     .equals(Optional.ofNullable(latest.findEntry(kind, name)).map(getIdentity))) {
@@ -67,11 +63,14 @@ public record BoundOperation(Operation operation, CatalogState planned) implemen
         }
     }
 
-    /** Returns each spelling that a dependency of {@code update} has in either state. */
-    private Set<String> listNames(EntryKind<?> kind, CatalogState latest, CatalogUpdate update) {
+    /** Returns the names of the dependencies of {@code update}, with each spelling that they have in either state. */
+    private Set<String> listNames(List<EntryKind<?>> kinds, CatalogState latest, CatalogUpdate update) {
         Set<String> names = new HashSet<>();
-        for (String name : update.listDependencies(kind)) {
-            List.of(planned, latest).forEach(state -> names.addAll(state.findNames(kind, name)));
+        kinds.forEach(kind -> names.addAll(update.listDependencies(kind)));
+        for (String name : List.copyOf(names)) {
+            for (EntryKind<?> kind : kinds) {
+                List.of(planned, latest).forEach(state -> names.addAll(state.findNames(kind, name)));
+            }
         }
         return names;
     }

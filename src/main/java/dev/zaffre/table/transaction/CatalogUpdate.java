@@ -9,6 +9,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.consensus.CatalogCommand;
 import dev.zaffre.plan.RelationName;
+import dev.zaffre.plan.RowIds;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.access.Securable;
 import dev.zaffre.storage.file.ContentHash;
@@ -85,12 +86,14 @@ public final class CatalogUpdate {
     public void createTable(String tableName, long tableId, Manifest manifest) throws IOException {
         requireUnchanged(EntryKind.VIEW, tableName);
         refuseView(base, tableName);
+        RowIds.refuseReservedNames(manifest.schema());
         putManifest(tableName, tableId, manifest);
         recordCommand(tableName);
     }
 
     /** Publishes the next version of an existing table. */
     public void putTable(String tableName, Manifest manifest) throws IOException {
+        RowIds.refuseReservedNames(manifest.schema());
         moveTable(tableName, manifest);
         recordCommand(tableName);
     }

@@ -421,6 +421,14 @@ class GrantsTest {
         runAs("root", "DROP TABLE probe, pay", "REVOKE CREATE ON SCHEMA public FROM bob");
     }
 
+    @Test
+    void aMergeThatDoesNothingNeedsSelect() throws IOException {
+        String sql = "MERGE INTO staff USING (SELECT 1) s ON true WHEN MATCHED THEN DO NOTHING";
+
+        assertDenied("bob", sql);
+        assertThat(runAs("ann", sql)).containsExactly("[0]");
+    }
+
     private static void assertDenied(String user, String sql) {
         QueryRows.assertFailure(ErrorCode.PERMISSION_DENIED, () -> runAs(user, sql));
     }

@@ -74,6 +74,7 @@ final class BoundObjectsTest {
             DROP ROLE readers                        | DROP ROLE readers; CREATE ROLE readers
             DROP SCHEMA marts                        | DROP SCHEMA marts; CREATE SCHEMA marts
             DROP SCHEMA marts CASCADE                | CREATE TABLE marts.t AS SELECT 1 AS a
+            DROP VIEW IF EXISTS reader               | CREATE VIEW reader AS TABLE t
             DROP TABLE t CASCADE                     | CREATE VIEW reader AS TABLE t
             """)
     void aCommitReachesNoObjectThatItsStatementHasNotSeen(String own, String concurrent) throws SQLException {

@@ -84,6 +84,18 @@ final class RowDecisionTest {
     }
 
     @Test
+    void theDeleteCommandSeesPrivileges() throws SQLException {
+        execute(session, "CREATE ROLE guest; CREATE TABLE t AS TABLE one");
+
+        var _ = cluster.startCommand(
+                        TableAdministration.DELETE_ROWS,
+                        new TableAdministration.Deletion("t", "has_database_privilege('guest', 'zaffre', 'CREATE')"))
+                .join();
+
+        assertThat(fetchRows(session, "TABLE t")).containsExactly("1");
+    }
+
+    @Test
     void theDeleteCommandSeesViewsAndSchemas() throws SQLException {
         execute(session, """
                 CREATE VIEW reader AS TABLE one;

@@ -127,6 +127,9 @@ final class SqlWriteTest {
             CREATE TABLE other (at time(0))                                      | UNSUPPORTED
             CREATE TABLE other (at timestamp(0)[])                               | UNSUPPORTED
             CREATE TABLE other AS SELECT 1234567890123456789012345678901234567   | ARITHMETIC_ERROR
+            CREATE TABLE other AS SELECT ARRAY[12345678901234567890123456789012345] | ARITHMETIC_ERROR
+            CREATE TABLE other ("\037file_id" bigint)                            | INVALID_REQUEST
+            ALTER TABLE guarded ADD "\037row_index" bigint                       | INVALID_REQUEST
             DROP TABLE guarded, absent                                           | INVALID_SQL
             """)
     void aFailedStatementChangesNothingAndLeavesNoFiles(String sql, ErrorCode expectedCode) throws IOException {
