@@ -72,6 +72,9 @@ final class CatalogPublisher {
     /** Large commits conflict with each other, and several in one batch would make it too long. */
     private final Lock largeCommitLock = new ReentrantLock(true);
 
+    /** The log accepts one of the simultaneous attempts that share a limit, so without a queue a commit could lose every round. */
+    private final Map<String, Lock> locksByLimitName = new ConcurrentHashMap<>();
+
     /** The changes that may have been committed, although the tables of this coordinator do not show them. */
     private final Set<Long> undecidedChangeIds = ConcurrentHashMap.newKeySet();
 
@@ -134,14 +137,18 @@ final class CatalogPublisher {
             return createConflict();
         }
         CatalogUsage growth = update.getValuesByKey().isEmpty() ? CatalogUsage.NONE : prepareCommit(tables, update);
-        if (!CatalogLimits.isLarge(update, growth)) {
-            return commitPrepared(changeId, update, growth, checkPrecondition);
+        List<Lock> locks = new ArrayList<>();
+        for (String name : update.listLimitNames()) {
+            locks.add(locksByLimitName.computeIfAbsent(name, _ -> new ReentrantLock(true)));
         }
-        largeCommitLock.lock();
+        if (CatalogLimits.isLarge(update, growth)) {
+            locks.add(largeCommitLock);
+        }
+        locks.forEach(Lock::lock);
         try {
             return commitPrepared(changeId, update, growth, checkPrecondition);
         } finally {
-            largeCommitLock.unlock();
+            locks.forEach(Lock::unlock);
         }
     }
 

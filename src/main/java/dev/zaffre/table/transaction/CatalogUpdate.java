@@ -219,6 +219,10 @@ public final class CatalogUpdate {
                 limitsByName.values().forEach(limit -> limit.requireCapacity(baseTables, result.get(), latest));
     }
 
+    List<String> listLimitNames() {
+        return limitsByName.keySet().stream().sorted().toList();
+    }
+
     void checkLimits(TableSet latest) {
         limitCheck.accept(latest);
     }
