@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The version of the cluster in its catalog, and {@code cluster finalize}, which raises it. See {@link ClusterVersions}. */
 public final class ClusterUpgrade {
@@ -39,7 +40,15 @@ public final class ClusterUpgrade {
 
     /** Returns the version whose formats the cluster may store. */
     public static int readVersion(CatalogState state) {
-        VersionEntry entry = state.findEntry(EntryKind.CLUSTER, ENTRY_NAME);
+        return readVersion(state.findEntry(EntryKind.CLUSTER, ENTRY_NAME));
+    }
+
+    /** Returns the version whose formats {@code update} may store, which it may have raised itself. */
+    public static int readVersion(CatalogUpdate update) {
+        return readVersion(update.findEntry(EntryKind.CLUSTER, ENTRY_NAME));
+    }
+
+    private static int readVersion(@Nullable VersionEntry entry) {
         return entry == null ? ClusterVersions.FIRST : entry.version();
     }
 

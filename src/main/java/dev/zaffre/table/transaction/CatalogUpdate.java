@@ -270,7 +270,7 @@ public final class CatalogUpdate {
         CatalogLimits.requireStorableEntry(key, json);
         StoredEntry entry = value == null ? null : StoredEntry.parseJson(kind, json);
         entryBlobsByKey.remove(key);
-        if (entry != null && entry.isInlineBulk() && ClusterUpgrade.readVersion(base) >= ClusterVersions.SECOND) {
+        if (entry != null && entry.isInlineBulk() && ClusterUpgrade.readVersion(this) >= ClusterVersions.SECOND) {
             byte[] blob = entry.encodeBlob();
             entryBlobsByKey.put(key, blob);
             entry = entry.withBlob(blob);
@@ -360,11 +360,15 @@ public final class CatalogUpdate {
     }
 
     /** Returns the entry as this update leaves it. */
-    private @Nullable TableEntry findTable(String tableName) {
-        Optional<StoredEntry> written = entriesByKey.get(EntryKind.TABLE.createKey(tableName));
+    public <T extends Record> @Nullable T findEntry(EntryKind<T> kind, String name) {
+        Optional<StoredEntry> written = entriesByKey.get(kind.createKey(name));
         return written == null
-                ? base.findEntry(EntryKind.TABLE, tableName)
-                : (TableEntry) written.map(StoredEntry::value).orElse(null);
+                ? base.findEntry(kind, name)
+                : kind.valueClass().cast(written.map(StoredEntry::value).orElse(null));
+    }
+
+    private @Nullable TableEntry findTable(String tableName) {
+        return findEntry(EntryKind.TABLE, tableName);
     }
 
     /** Visits every table, because the definition of the view may be unreadable. */

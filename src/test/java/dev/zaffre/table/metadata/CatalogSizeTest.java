@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Preconditions;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -86,6 +87,36 @@ class CatalogSizeTest {
         finalizeCluster();
         commitUpdate(update -> putViews(update, "v", 2, 23));
         assertHasViews("v", 23);
+    }
+
+    @Test
+    void finalizingStoresTheViewsThatItBindsInBlobs() throws IOException {
+        commitUpdate(update ->
+                update.putEntry(EntryKind.CLUSTER, "version", new ClusterUpgrade.VersionEntry(ClusterVersions.FIRST)));
+        PlainView.ViewColumn column = new PlainView.ViewColumn("c".repeat(VIEW_LENGTH), "c", Type.BIGINT);
+        commitUpdate(update -> {
+            update.putEntry(
+                    EntryKind.VIEW,
+                    "wide",
+                    new PlainView("ann", "SELECT 1", List.of(column), new ViewBinding(Map.of())));
+            for (int index = 0; index < 18; index++) {
+                update.putEntry(
+                        EntryKind.VIEW,
+                        "v" + index,
+                        new PlainView("ann", "SELECT 1 FROM wide", List.of(), new ViewBinding(Map.of("wide", "wide"))));
+            }
+        });
+
+        finalizeCluster();
+
+        assertThat(getTables()
+                        .getState()
+                        .findEntry(EntryKind.VIEW, "v17")
+                        .binding()
+                        .columnsByName()
+                        .keySet())
+                .containsExactly("wide");
+        assertThat(measureLoggedLength()).isLessThan(10_000);
     }
 
     @Test
