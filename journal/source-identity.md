@@ -11,8 +11,8 @@ with a load, and an append that cannot tell refuses.
 
 | case | options | choice |
 | --- | --- | --- |
-| Other content at a loaded path | Load it; replace the earlier rows; refuse | Refuse. It may be a correction, a grown file or the next day's, and the table does not know which rows are the earlier ones |
-| A Parquet object with another ETag | Hash every object; compare the footer; compare the last 64 KB | The last 64 KB, which the first request has anyway. Hashing would download everything twice, and small files with equal bounds have equal footers |
+| Other content at a loaded path | Load it; replace the earlier rows; refuse | Refuse. It may be a correction, a grown file or the next day's, and the table does not know which rows are the earlier ones. `--new-files-only` refuses it too, because [skipping lost rows](bugs/append-skipped-files-that-it-never-loaded.md) |
+| A Parquet object with another ETag | Hash every object; compare the footer; compare the last 64 KB | The last 64 KB, which the first request has anyway, but at least the footer and 32 KB before it. Hashing would download everything twice, and small files with equal bounds have equal footers. 64 KB alone were a wrong guess: they may hold only the schema |
 | A deleted file | Always skip; always refuse; refuse beside loaded files | The last, because deleting a day and appending its directory again is the usual reload. A source of deleted and new files alone still counts as one |
 | A renamed partition directory | Store each rename; match values under other names | The latter, which also covers earlier renames. It misses two columns that swap their names |
 | A new request id without a new file | Refuse; change nothing; append all files | Unchanged: it appends all, with a warning. The id is the option that says "this is no repeat", and a job that polls has `--new-files-only` |

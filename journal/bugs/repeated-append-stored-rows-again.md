@@ -5,7 +5,7 @@
 | symptom | cause | fix |
 | --- | --- | --- |
 | An Iceberg or Delta source was appended twice with a final slash, through a link, by its next metadata file, or with `--new-files-only` and a new id | The source was the text of `--data`, and an id omitted the check | A source is its table id and its resolved location, and its files have keys relative to it |
-| A changed file, or an object with a new ETag, was added to its earlier rows | The history was indexed by content alone | An index by path, and one by the last 64 KB, make it ambiguous |
+| A changed file, or an object with a new ETag, was added to its earlier rows | The history was indexed by content alone | An index by path, and one by the last bytes, make it ambiguous |
 | A directory's append restored the rows of a deleted file | A deleted file counted as new | It is ambiguous beside loaded files, and `--new-files-only` skips it |
 | After `RENAME COLUMN`, renamed partition directories were loaded again | Partition values matched only under the same name | A value also matches under a name that the other side lacks |
 

@@ -53,8 +53,8 @@ public final class ParquetObject implements AutoCloseable {
             copy.copyRanges(List.of(
                     new ByteRange(Math.max(0, size - ParquetFile.TAIL_SIZE), Math.min(size, ParquetFile.TAIL_SIZE))));
             copy.assumeBytes(0, Arrays.copyOf(MAGIC, (int) Math.min(size, MAGIC.length)));
-            long footerOffset = copy.parseFile(ParquetFile::findFooterOffset);
-            copy.copyRanges(List.of(new ByteRange(footerOffset, size - footerOffset)));
+            long tailOffset = copy.parseFile(ParquetFile::findTailOffset);
+            copy.copyRanges(List.of(new ByteRange(tailOffset, size - tailOffset)));
             footer = copy.parseFile(ParquetFooter::parse);
         } catch (IOException | RuntimeException e) {
             copy.close();

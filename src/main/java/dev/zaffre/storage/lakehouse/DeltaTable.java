@@ -104,7 +104,7 @@ final class DeltaTable {
                     .toList();
             String tableId = snapshot.getMetadata().getId();
             return new SourceSnapshot(
-                    new SourceIdentity(tableId, Locations.parseLocation(snapshot.getPath())),
+                    new SourceIdentity(tableId, Locations.parseLocation(snapshot.getPath()), List.of()),
                     id -> id.endsWith("@" + tableId),
                     // A table that is created again repeats the versions.
                     snapshot.getVersion() + "@" + tableId,

@@ -41,8 +41,9 @@ record IcebergMetadata(String location, TableMetadata metadata) {
         }
     }
 
-    static boolean isMetadataFile(String location) {
-        return location.matches("(?s).*" + SUFFIX);
+    /** Returns whether {@code name} is that of a numbered metadata file, unlike {@code orders.metadata.json}. */
+    static boolean isVersionFile(String name) {
+        return FILE_NAME.matcher(name).matches();
     }
 
     /**
@@ -50,7 +51,7 @@ record IcebergMetadata(String location, TableMetadata metadata) {
      * Throws INVALID_REQUEST if another file of the table may be the current one.
      */
     static Optional<IcebergMetadata> findCurrentFile(ObjectStore store, String location) {
-        if (isMetadataFile(location)) {
+        if (location.matches("(?s).*" + SUFFIX)) {
             return Optional.of(readFile(store, location));
         }
         String directory = Locations.resolvePath(location, "metadata/");

@@ -90,9 +90,14 @@ final class IcebergTable {
     private SourceSnapshot describeSnapshot() {
         String root =
                 files.actualRoot().isEmpty() ? Locations.normalizeLocation(metadata.location()) : files.actualRoot();
+        List<String> metadataLocations = Stream.concat(
+                        Stream.ofNullable(metadata.metadataFileLocation()),
+                        metadata.previousFiles().stream().map(TableMetadata.MetadataLogEntry::file))
+                .map(file -> Locations.resolvePath(root, "metadata/" + Locations.getFileName(file)))
+                .toList();
         return new SourceSnapshot(
                 // Format version 1 needs no UUID.
-                new SourceIdentity(requireNonNullElse(metadata.uuid(), ""), root),
+                new SourceIdentity(requireNonNullElse(metadata.uuid(), ""), root, metadataLocations),
                 id -> metadata.snapshots().stream()
                         .anyMatch(snapshot -> id.equals(Long.toString(snapshot.snapshotId()))),
                 metadata.currentSnapshot() == null

@@ -85,7 +85,7 @@ public record Lakehouses(ObjectStores store) {
         try {
             return store.hasObjects(directory + DELTA_LOG)
                     || store.hasObjects(directory + HUDI_DIRECTORY)
-                    || store.getS3().hasChildObject(directory + "metadata", IcebergMetadata::isMetadataFile);
+                    || store.getS3().hasChildObject(directory + "metadata", IcebergMetadata::isVersionFile);
         } catch (ZaffreException e) {
             if (e.getCode() == ErrorCode.INVALID_REQUEST) {
                 return false;

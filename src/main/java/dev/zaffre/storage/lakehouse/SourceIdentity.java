@@ -11,8 +11,9 @@ import java.util.List;
  *
  * @param tableId from its metadata; a copy keeps it, and a table that is created again has another. It may be empty
  * @param root its directory, as the locations of its files start
+ * @param metadataLocations the current and the earlier Iceberg metadata files, by which a command may have named it
  */
-public record SourceIdentity(String tableId, String root) {
+public record SourceIdentity(String tableId, String root, List<String> metadataLocations) {
     /** Returns the text by which the table knows the file at {@code location}, which is equal in a copy and through a link. */
     public String getFileName(String location) {
         return location.startsWith(Locations.resolvePath(root, ""))

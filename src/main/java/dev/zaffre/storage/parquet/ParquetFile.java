@@ -229,12 +229,16 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, Map<St
         return splits;
     }
 
+    /** Returns the offset from which {@code file} has {@link #TAIL_SIZE} bytes or more: its footer, and half as many bytes before that. */
+    public static long findTailOffset(MemorySegment file) throws IOException {
+        return Math.max(0, Math.min(file.byteSize() - TAIL_SIZE, findFooterOffset(file) - TAIL_SIZE / 2));
+    }
+
     /**
-     * Returns a hash of the size of {@code file} and of its last {@link #TAIL_SIZE} bytes. Those have the sizes and the bounds of its
-     * chunks, so files with the same hash are almost certainly identical. Tables store it.
+     * Returns a hash of the size of {@code file} and of its bytes from {@link #findTailOffset} on. Those have the sizes and the bounds of
+     * all its chunks, and its last values, so files with the same hash are probably identical. Tables store it.
      */
-    public static String hashTail(MemorySegment file) {
-        MemorySegment tail = file.asSlice(Math.max(0, file.byteSize() - TAIL_SIZE));
-        return file.byteSize() + " " + ContentHash.compute(tail.toArray(ValueLayout.JAVA_BYTE));
+    public static String hashTail(MemorySegment file) throws IOException {
+        return file.byteSize() + " " + ContentHash.compute(file.asSlice(findTailOffset(file)).toArray(ValueLayout.JAVA_BYTE));
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -85,8 +86,8 @@ final class AppendPlanner {
             List<DescribedFile> files = source.describeFiles(source.listFiles());
             return new Plan(FileSelection.of(files), 0, 0, hashArguments(listDistinctFiles(Map.of(), files)));
         }
-        LoadedFiles history = new LoadedFiles(table, blobs);
-        Map<ListedFile, Long> unchanged = history.findUnchangedFiles(source.listFiles(), source.computeEarlierKeys());
+        LoadedFiles history = readHistory(table);
+        Map<ListedFile, Long> unchanged = history.findUnchangedFiles(source.listFiles());
         List<DescribedFile> files = source.describeFiles(source.listFiles().stream()
                 .filter(file -> !unchanged.containsKey(file))
                 .toList());
@@ -95,7 +96,7 @@ final class AppendPlanner {
         List<NamedRows> allFiles = listDistinctFiles(unchanged, files);
         boolean isRewritten =
                 isRewrittenSnapshot(table, allFiles.size() - countFiles(statuses, FileStatus.New.class::isInstance));
-        statuses.putAll(history.classifySimilarFiles(selectFiles(statuses, AppendPlanner::isAbsent)));
+        statuses.putAll(history.classifySimilarFiles(Maps.filterValues(statuses, AppendPlanner::isAbsent)));
         // Earlier releases loaded only plain Parquet files from the machines of the nodes.
         if (Iterables.all(files, file -> file.file().external() == null)) {
             statuses.putAll(earlierLoads.classifyFiles(table, selectFiles(statuses, AppendPlanner::isAbsent)));
@@ -126,7 +127,7 @@ final class AppendPlanner {
         refuseFiles(
                 statuses,
                 status -> status instanceof FileStatus.Unverified(String reason) ? reason : null,
-                "To load such a file, append it by its own path with a new --request-id. Otherwise remove it from the source, because --new-files-only does not skip it");
+                "To load such a file, append it by its own path with a new --request-id, or with --replace-where if it corrects rows. Otherwise remove it from the source, because --new-files-only does not skip it");
         if (request.loadsOnlyNewFiles()) {
             return selectFiles(statuses, FileStatus.New.class::isInstance);
         }
@@ -163,9 +164,14 @@ final class AppendPlanner {
         return LoadedFiles.replaceFiles(next, next.files().addItems(snapshots, blobs));
     }
 
+    private LoadedFiles readHistory(Manifest table) {
+        return new LoadedFiles(table, source.computeEarlierKeys(), blobs);
+    }
+
+    /** An empty table may load any snapshot, unless its deleted rows must stay deleted. */
     private boolean isRewrittenSnapshot(Manifest table, int knownFileCount) throws IOException {
         return source.findSnapshot().isPresent()
-                && table.schema().rowCount() > 0
+                && (table.schema().rowCount() > 0 || request.loadsOnlyNewFiles())
                 && LoadedSnapshot.hasOtherFiles(
                         table, source.findSnapshot().get(), describeSnapshotSource(), knownFileCount, blobs);
     }
@@ -227,7 +233,7 @@ final class AppendPlanner {
                 || distinctFiles.size() == earlier.sources().streamNumbers().count();
         return command.predicateHash().equals(earlier.command().predicateHash())
                 && (hashArguments(distinctFiles).equals(earlier.argumentsHash())
-                        || (isComplete && new LoadedFiles(table, blobs).areAllAmong(files, earlier.sources())));
+                        || (isComplete && readHistory(table).areAllAmong(files, earlier.sources())));
     }
 
     /** Throws if {@code findReason} returns one for any file. */

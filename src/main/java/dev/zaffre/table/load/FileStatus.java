@@ -14,6 +14,6 @@ public sealed interface FileStatus {
     /** Loading it may duplicate rows, and skipping it may lose some. In a message, {@code reason} follows the file's path. */
     record Ambiguous(String reason) implements FileStatus {}
 
-    /** Like {@link Ambiguous}, but nothing shows that it was ever loaded, so {@code --new-files-only} does not skip it. */
+    /** Like {@link Ambiguous}, but nothing shows that its content was ever loaded, so {@code --new-files-only} does not skip it. */
     record Unverified(String reason) implements FileStatus {}
 }

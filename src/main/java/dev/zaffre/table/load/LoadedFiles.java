@@ -2,13 +2,14 @@ package dev.zaffre.table.load;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multisets;
+import com.google.common.collect.SetMultimap;
 import dev.zaffre.storage.file.Partitions;
 import dev.zaffre.table.load.SourceStates.State;
 import dev.zaffre.table.metadata.BlobTrie;
@@ -60,9 +61,12 @@ final class LoadedFiles {
     private final BlobTrie trie;
     private final SimilarFiles similarFiles;
     private final SourceStates states;
+    private final Map<ListedFile, String> earlierKeys;
     private final BlobReader blobs;
 
-    LoadedFiles(Manifest table, BlobReader blobs) {
+    /** @param earlierKeys see {@link LoadSource#computeEarlierKeys}; each is both the status hash and the content hash of a load */
+    LoadedFiles(Manifest table, Map<ListedFile, String> earlierKeys, BlobReader blobs) {
+        this.earlierKeys = earlierKeys;
         this.blobs = blobs;
         trie = table.loadHistory().files();
         similarFiles = new SimilarFiles(table.loadHistory(), blobs);
@@ -127,13 +131,8 @@ final class LoadedFiles {
                 load -> consumer.accept(load.realPath(), load.number()));
     }
 
-    /**
-     * Returns the {@link DescribedFile#hashRows} of those {@code files} that are unchanged since a load, and have all their rows.
-     *
-     * @param earlierKeys see {@link LoadSource#computeEarlierKeys}
-     */
-    Map<ListedFile, Long> findUnchangedFiles(List<ListedFile> files, Map<ListedFile, String> earlierKeys)
-            throws IOException {
+    /** Returns the {@link DescribedFile#hashRows} of those {@code files} that are unchanged since a load, and have all their rows. */
+    Map<ListedFile, Long> findUnchangedFiles(List<ListedFile> files) throws IOException {
         Function<ListedFile, Stream<String>> streamKeys =
                 file -> Stream.of(file.statusHash(), earlierKeys.get(file)).filter(Objects::nonNull);
         ListMultimap<String, UnchangedFile> loads =
@@ -169,12 +168,17 @@ final class LoadedFiles {
         return statuses;
     }
 
-    /** Returns the status of those {@code files} that may repeat a load with another content hash. Classify the whole source first. */
-    Map<DescribedFile, FileStatus> classifySimilarFiles(List<DescribedFile> files) throws IOException {
+    /**
+     * Returns the status of those {@code files} that may repeat a load with another content hash. Classify the whole source first.
+     *
+     * @param files those that are {@link FileStatus.New} or {@link FileStatus.Deleted} by their content
+     */
+    Map<DescribedFile, FileStatus> classifySimilarFiles(Map<DescribedFile, FileStatus> files) throws IOException {
         List<DescribedFile> filesWithRows =
-                files.stream().filter(file -> file.content().rowCount() > 0).toList();
+                files.keySet().stream().filter(file -> file.content().rowCount() > 0).toList();
         Map<DescribedFile, FileStatus> statuses = new HashMap<>();
-        similarFiles.findByTail(filesWithRows).forEach((file, number) -> {
+        ListMultimap<DescribedFile, Long> copies = similarFiles.findByTail(filesWithRows);
+        copies.forEach((file, number) -> {
             if (getState(number) == State.DELETED) {
                 statuses.putIfAbsent(file, new FileStatus.Deleted());
             } else {
@@ -187,10 +191,9 @@ final class LoadedFiles {
         similarFiles.findByPath(filesWithRows).forEach((file, number) -> {
             // Several workers may have different files at one path.
             if (!listedNumbers.contains(number) && getState(number) != State.DELETED) {
-                statuses.put(
-                        file,
-                        new FileStatus.Ambiguous(
-                                "was changed or uploaded again since it was loaded, and the table has its earlier rows"));
+                String reason = "was changed or uploaded again since it was loaded, and the table has its earlier rows";
+                boolean hasKnownContent = copies.containsKey(file) || files.get(file) instanceof FileStatus.Deleted;
+                statuses.put(file, hasKnownContent ? new FileStatus.Ambiguous(reason) : new FileStatus.Unverified(reason));
             }
         });
         return statuses;
@@ -239,13 +242,16 @@ final class LoadedFiles {
 
     private ListMultimap<MatchKey, LoadedFile> findLoads(List<DescribedFile> files) throws IOException {
         ListMultimap<MatchKey, LoadedFile> loads = ArrayListMultimap.create();
-        BY_CONTENT
-                .findValues(trie, Lists.transform(files, LoadedFiles::getContentKey), blobs)
-                .forEach((key, load) -> Stream.of(
-                                load.realPath(),
-                                load.linkedPath(),
-                                HashMultiset.create(load.partitionValues().values()))
-                        .forEach(attribute -> loads.put(new MatchKey(key, attribute), load)));
+        SetMultimap<String, String> currentKeys = HashMultimap.create();
+        files.forEach(file -> Stream.of(file.content().hash(), earlierKeys.get(file.file()))
+                .filter(Objects::nonNull)
+                .forEach(hash -> currentKeys.put(getContentKey(file, hash), getContentKey(file))));
+        BY_CONTENT.findValues(trie, currentKeys.keySet(), blobs).forEach((storedKey, load) -> {
+            for (String key : currentKeys.get(storedKey)) {
+                Stream.of(load.realPath(), load.linkedPath(), HashMultiset.create(load.partitionValues().values()))
+                        .forEach(attribute -> loads.put(new MatchKey(key, attribute), load));
+            }
+        });
         return loads;
     }
 
@@ -264,7 +270,7 @@ final class LoadedFiles {
     }
 
     /** Returns whether {@code values} has each of {@code others}: under its name or, if it lacks that, under a name that they lack. */
-    private static boolean hasAllValues(Map<String, @Nullable String> values, Map<String, @Nullable String> others) {
+    static boolean hasAllValues(Map<String, @Nullable String> values, Map<String, @Nullable String> others) {
         MapDifference<String, @Nullable String> difference = Maps.difference(values, others);
         return difference.entriesDiffering().isEmpty()
                 && Multisets.containsOccurrences(
@@ -272,9 +278,12 @@ final class LoadedFiles {
                         HashMultiset.create(difference.entriesOnlyOnRight().values()));
     }
 
-    /** All files without rows of one writer are identical, and a copy of one duplicates nothing. */
     private static String getContentKey(DescribedFile file) {
-        return file.content().hash()
-                + (file.content().rowCount() == 0 ? file.file().realPath() : "");
+        return getContentKey(file, file.content().hash());
+    }
+
+    /** All files without rows of one writer are identical, and a copy of one duplicates nothing. */
+    private static String getContentKey(DescribedFile file, String contentHash) {
+        return contentHash + (file.content().rowCount() == 0 ? file.file().realPath() : "");
     }
 }

@@ -1,5 +1,6 @@
 package dev.zaffre.table.load;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,7 +29,7 @@ final class SimilarFiles {
     private static final HistoryIndex<Long> BY_PATH = new HistoryIndex<>("path", Long.class);
 
     /** By {@link #getTailKey}. */
-    private static final HistoryIndex<Long> BY_TAIL = new HistoryIndex<>("tail", Long.class);
+    private static final HistoryIndex<TailLoad> BY_TAIL = new HistoryIndex<>("tail values", TailLoad.class);
 
     /**
      * By {@link LoadHistory#sourceCount}, the number below which {@link #BY_PATH} has all sources. The release of cluster version 10
@@ -37,6 +39,20 @@ final class SimilarFiles {
 
     /** Bounds the earlier sources that one commit adds to {@link #BY_PATH}, and so its heap and its blobs. */
     static final int BACKFILL_SOURCE_COUNT = 100_000;
+
+    /** @param hasByteHash whether its content hash is that of its bytes, and not of an ETag */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    private record TailLoad(long number, boolean hasByteHash, Map<String, @Nullable String> partitionValues) {
+        static TailLoad create(long number, DescribedFile file) {
+            return new TailLoad(number, file.file().external() == null, file.getPartitionValues());
+        }
+
+        /** Two hashes of all bytes are conclusive, so the tails of such files do not count. */
+        boolean matchesFile(DescribedFile file) {
+            return !(hasByteHash && file.file().external() == null)
+                    && LoadedFiles.hasAllValues(file.getPartitionValues(), partitionValues);
+        }
+    }
 
     private final LoadHistory history;
     private final BlobReader blobs;
@@ -59,7 +75,7 @@ final class SimilarFiles {
                         .distinct()
                         .forEach(path -> items.add(BY_PATH.createItem(path, number)));
                 Stream.ofNullable(getTailKey(copies.getFirst()))
-                        .forEach(key -> items.add(BY_TAIL.createItem(key, number)));
+                        .forEach(key -> items.add(BY_TAIL.createItem(key, TailLoad.create(number, copies.getFirst()))));
             }
         }
         items.add(INDEXED_COUNTS.createItem(
@@ -85,7 +101,7 @@ final class SimilarFiles {
 
     /** Returns the loads with the {@link DescribedFile.Content#tailHash} and the partition values of each of {@code files}. */
     ListMultimap<DescribedFile, Long> findByTail(Collection<DescribedFile> files) throws IOException {
-        ListMultimap<String, Long> numbers = BY_TAIL.findValues(
+        ListMultimap<String, TailLoad> candidates = BY_TAIL.findValues(
                 history.files(),
                 files.stream()
                         .map(SimilarFiles::getTailKey)
@@ -93,7 +109,10 @@ final class SimilarFiles {
                         .toList(),
                 blobs);
         ListMultimap<DescribedFile, Long> loads = ArrayListMultimap.create();
-        files.forEach(file -> Stream.ofNullable(getTailKey(file)).forEach(key -> loads.putAll(file, numbers.get(key))));
+        files.forEach(file -> Stream.ofNullable(getTailKey(file))
+                .flatMap(key -> candidates.get(key).stream())
+                .filter(load -> load.matchesFile(file))
+                .forEach(load -> loads.put(file, load.number())));
         return loads;
     }
 
@@ -124,7 +143,8 @@ final class SimilarFiles {
                 .reduce(0L, Math::max);
     }
 
+    /** It has no column names, because columns and directories are renamed. */
     private static @Nullable String getTailKey(DescribedFile file) {
-        return file.content().tailHash() == null ? null : file.content().tailHash() + file.getPartitionValues();
+        return file.content().tailHash() == null ? null : file.content().tailHash() + file.getPartitionValues().values().stream().map(String::valueOf).sorted().toList();
     }
 }

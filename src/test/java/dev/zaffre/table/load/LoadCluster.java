@@ -84,6 +84,12 @@ final class LoadCluster implements AutoCloseable {
                 new Append(tableName, createSource(location, Map.of(), SourceOptions.NONE), null, null));
     }
 
+    RowCounts appendNewFiles(String tableName, Object location) {
+        return runCommand(
+                TableAdministration.APPEND_ROWS,
+                new Append(tableName, createSource(location, Map.of(), SourceOptions.NONE), null, null, true, false));
+    }
+
     SyncResult syncTable(String tableName, Long intervalMillis) {
         return runCommand(TableAdministration.SYNC_TABLE, new Sync(tableName, intervalMillis));
     }

@@ -1,5 +1,7 @@
 package dev.zaffre.table.load;
 
+import com.google.common.collect.Maps;
+
 import dev.zaffre.storage.file.ContentHash;
 import dev.zaffre.table.metadata.LoadHistory;
 import dev.zaffre.table.metadata.Manifest;
@@ -61,11 +63,11 @@ public final class LoadHistoryBenchmark {
     }
 
     private void appendFiles(List<DescribedFile> files) throws IOException {
-        LoadedFiles loaded = new LoadedFiles(Manifest.ofFailure("sales", "").withLoadHistory(history), this::readBlob);
+        LoadedFiles loaded = new LoadedFiles(Manifest.ofFailure("sales", "").withLoadHistory(history), Map.of(), this::readBlob);
         var _ = loaded.findUnchangedFiles(
-                files.stream().map(DescribedFile::file).toList(), Map.of());
+                files.stream().map(DescribedFile::file).toList());
         var _ = loaded.classifyFiles(files);
-        var _ = loaded.classifySimilarFiles(files);
+        var _ = loaded.classifySimilarFiles(Maps.toMap(files, _ -> new FileStatus.New()));
         LoadHistory next = LoadedFiles.recordLoad(history, FileSelection.of(files), List.of(), this::readBlob);
         next.getNewBlobs().values().forEach(blob -> writtenBytes += blob.length);
         blobs.putAll(next.getNewBlobs());

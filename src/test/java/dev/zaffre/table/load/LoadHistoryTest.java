@@ -68,7 +68,8 @@ class LoadHistoryTest {
         table.writeIds("base/b.parquet", 3, 4);
         assertThatThrownBy(() -> table.appendFiles("base"))
                 .hasMessageContainingAll("base/b.parquet was changed", "--request-id", "--new-files-only");
-        assertThat(table.appendNewFiles("base", null).isRepeat()).isTrue();
+        assertThatThrownBy(() -> table.appendNewFiles("base", null)).hasMessageContaining("base/b.parquet was changed");
+        assertThatThrownBy(() -> table.appendNewFiles("base", "id")).hasMessageContaining("base/b.parquet was changed");
         assertThat(table.appendFiles("base", null, "id")).isEqualTo(new RowCounts(1, 0, false, 1, 1));
         assertThat(table.appendFiles("base").isRepeat()).isTrue();
         assertThat(table.readIds()).containsExactly(0L, 1L, 2L, 3L);

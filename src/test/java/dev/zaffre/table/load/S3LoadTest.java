@@ -9,6 +9,7 @@ import dev.zaffre.storage.object.FaultyProxy.Fault;
 import dev.zaffre.storage.object.Locations;
 import dev.zaffre.storage.object.S3Server;
 import dev.zaffre.storage.object.S3Upload;
+import dev.zaffre.testing.DuckDb;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.RowCounts;
 import dev.zaffre.testing.QueryRows;
@@ -106,6 +107,55 @@ class S3LoadTest {
         for (Object copy : List.of(prefix + "/copy.parquet", file)) {
             assertThatThrownBy(() -> cluster.appendFiles(table, copy)).hasMessageContaining("is probably a copy");
         }
+        assertThat(cluster.appendNewFiles(table, prefix).isRepeat()).isTrue();
+    }
+
+    @Test
+    void aCopyWithAnotherEntityTagIsAmbiguousUnderAnotherPartitionColumn() throws Exception {
+        Path file = writeRows("SELECT 1 AS id");
+        server.uploadFiles(file, prefix + "/old/day=1/a.parquet");
+        cluster.addTable(table, prefix + "/old");
+        cluster.fetchRows("ALTER TABLE " + table + " RENAME day TO sale_day");
+
+        uploadInParts(file, prefix + "/new/sale_day=1/a.parquet");
+
+        assertThatThrownBy(() -> cluster.appendFiles(table, prefix + "/new")).hasMessageContaining("probably a copy");
+    }
+
+    @Test
+    void objectsWhoseFootersDifferOnlyBeforeTheLast64KilobytesAreNoCopies() throws Exception {
+        for (int id = 1; id <= 2; id++) {
+            Path file = root.resolve(table + id + ".parquet");
+            DuckDb.writeParquet(file, "SELECT " + id + " AS id", "KV_METADATA {schema: '" + "x".repeat(70_000) + "'}");
+            server.uploadFiles(file, prefix + "/" + id + "/a.parquet");
+        }
+        cluster.addTable(table, prefix + "/1");
+
+        assertThat(cluster.appendNewFiles(table, prefix).appendedRowCount()).isEqualTo(1);
+    }
+
+    @Test
+    void localFilesWithEqualTailsAreNoCopies() {
+        Path directory = root.resolve(table);
+        for (int index = 1; index <= 2; index++) {
+            DuckDb.writeParquet(
+                    directory.resolve(index + ".parquet"),
+                    "SELECT CASE range WHEN 1 THEN " + index + " ELSE range * 3 END AS id FROM range(20000)",
+                    "COMPRESSION uncompressed");
+        }
+        cluster.addTable(table, directory.resolve("1.parquet"));
+
+        assertThat(cluster.appendNewFiles(table, directory).appendedRowCount()).isEqualTo(20_000);
+    }
+
+    @Test
+    void aMetadataFileWithoutAVersionMarksNoIcebergTable() throws Exception {
+        uploadRows("orders/a.parquet", "SELECT 1 AS id");
+        server.getStore().writeObject(prefix + "/metadata/orders.metadata.json", new byte[1]);
+
+        cluster.addTable(table, prefix + "/orders");
+
+        assertThat(cluster.fetchRows("SELECT id FROM " + table)).containsExactly("[1]");
     }
 
     @Test

@@ -13,6 +13,11 @@ import dev.zaffre.storage.lakehouse.Lakehouses;
 import dev.zaffre.storage.object.ObjectStores;
 import dev.zaffre.table.load.TableAdministration.Append;
 import dev.zaffre.table.load.TableAdministration.RowCounts;
+import dev.zaffre.storage.lakehouse.SourceSnapshot;
+import dev.zaffre.table.metadata.BlobTrie;
+import dev.zaffre.table.metadata.LoadHistory;
+import dev.zaffre.table.metadata.Manifest;
+import dev.zaffre.table.metadata.ManifestCodec.BlobReader;
 import dev.zaffre.testing.DuckDb;
 import java.io.IOException;
 import java.io.InputStream;
@@ -126,6 +131,37 @@ class SnapshotSourceTest {
         publishIcebergTable(writer);
 
         assertHasNewFile();
+    }
+
+    @Test
+    void aCompactionRestoresDeletedRowsOnlyIfAllFilesCount() throws IOException {
+        commitDelta(0, describeDeltaTable("first", "id"), addDeltaFile("a", "SELECT 1 AS id", 0));
+        cluster.fetchRows("CREATE TABLE " + table + " (id INTEGER)");
+        cluster.appendFiles(table, source);
+        cluster.fetchRows("DELETE FROM " + table + " WHERE id = 1");
+        commitDelta(1, removeDeltaFile("a"), addDeltaFile("b", "SELECT 1 AS id", 0));
+
+        assertThatThrownBy(() -> cluster.appendNewFiles(table, source)).hasMessageContaining("may repeat those rows");
+        assertThat(cluster.appendFiles(table, source).appendedRowCount()).isEqualTo(1);
+    }
+
+    @Test
+    void aSnapshotThatWasRecordedOnlyByAnEarlierMetadataFileIsFound() throws IOException {
+        Table writer = createIcebergTable("SELECT 1 AS id", "id");
+        String name = ((HasTableOperations) writer).operations().current().metadataFileLocation();
+        writer.updateProperties().set("comment", "sales").commit();
+        publishIcebergTable(writer);
+        BlobReader blobs = _ -> {
+            throw new IOException("the history has only new blobs");
+        };
+        BlobTrie files = BlobTrie.EMPTY.addItems(
+                List.of(new HistoryIndex<>("snapshot", LoadedSnapshot.class).createItem(name, new LoadedSnapshot(1))), blobs);
+        Manifest manifest = Manifest.ofFailure(table, "").withLoadHistory(LoadedFiles.replaceFiles(LoadHistory.EMPTY, files));
+        SourceSnapshot snapshot = new Lakehouses(new ObjectStores(new Configuration(Map.of())))
+                .findSnapshot(source.toString())
+                .orElseThrow();
+
+        assertThat(LoadedSnapshot.hasOtherFiles(manifest, snapshot, source.toString(), 0, blobs)).isTrue();
     }
 
     @Test

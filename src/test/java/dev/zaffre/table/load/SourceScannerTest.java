@@ -169,6 +169,19 @@ class SourceScannerTest {
     }
 
     @Test
+    void aDeletedFileAndItsRequestAreFoundByAnEarlierKey() throws IOException {
+        DescribedFile file = describeFile(listFiles("", Instant.now()).getFirst());
+        DescribedFile earlier = new DescribedFile(file.file(), new DescribedFile.Content(1, "key", 1, List.of("id"), null, null));
+        LoadHistory loaded = LoadedFiles.recordLoad(LoadHistory.EMPTY, FileSelection.of(List.of(earlier)), List.of(), NO_BLOBS);
+        LoadHistory deleted = new LoadHistory(1, Lineage.of(0), loaded.files(), BlobTrie.EMPTY, List.of(), null);
+
+        LoadedFiles history = new LoadedFiles(createTable(deleted), Map.of(file.file(), "key"), NO_BLOBS);
+
+        assertThat(history.classifyFiles(List.of(file))).containsExactly(new FileStatus.Deleted());
+        assertThat(history.areAllAmong(List.of(file), Lineage.of(0))).isTrue();
+    }
+
+    @Test
     void aFileThatChangesAfterItsDescriptionIsRefused() {
         SourceLocation location =
                 describeFile(listFiles("", Instant.now()).getFirst()).toLocation();
@@ -190,8 +203,8 @@ class SourceScannerTest {
     }
 
     private Set<ListedFile> findUnchangedFiles(LoadHistory history) throws IOException {
-        return new LoadedFiles(createTable(history), NO_BLOBS)
-                .findUnchangedFiles(waitForStatusHashes(), Map.of())
+        return new LoadedFiles(createTable(history), Map.of(), NO_BLOBS)
+                .findUnchangedFiles(waitForStatusHashes())
                 .keySet();
     }
 
