@@ -11,7 +11,8 @@
 
 The same test found that any `metadata/*.metadata.json` above an S3 prefix refused its load. Only a numbered file now marks an Iceberg table.
 
-**Cost.** An append of an Iceberg table searches the history for each file of the metadata log, by default up to 100. Not measured.
+**Cost.** With one partition column, the history takes 270 bytes a file instead of 244 (`LoadHistoryBenchmark`, 200,000 files). An append of an
+Iceberg table searches the history for each file of the metadata log, by default up to 100. That was not timed.
 
 **Tests.** `SourceScannerTest.aDeletedFileAndItsRequestAreFoundByAnEarlierKey`; `SnapshotSourceTest.aCompactionRestoresDeletedRowsOnlyIfAllFilesCount`
 and `aSnapshotThatWasRecordedOnlyByAnEarlierMetadataFileIsFound`; `S3LoadTest.aCopyWithAnotherEntityTagIsAmbiguousUnderAnotherPartitionColumn` and

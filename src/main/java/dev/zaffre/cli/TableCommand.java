@@ -140,8 +140,7 @@ final class TableCommand {
 
         @Option(
                 names = "--new-files-only",
-                description =
-                        "Skip every file that the table has, or may have, loaded, also if its rows were deleted.")
+                description = "Skip every file that the table has, or may have, loaded, also if its rows were deleted.")
         boolean loadsOnlyNewFiles;
 
         @Option(names = "--allow-column-changes", description = "Accept files that both lack and add columns.")

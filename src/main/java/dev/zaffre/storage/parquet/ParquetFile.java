@@ -239,6 +239,7 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, Map<St
      * all its chunks, and its last values, so files with the same hash are probably identical. Tables store it.
      */
     public static String hashTail(MemorySegment file) throws IOException {
-        return file.byteSize() + " " + ContentHash.compute(file.asSlice(findTailOffset(file)).toArray(ValueLayout.JAVA_BYTE));
+        return file.byteSize() + " "
+                + ContentHash.compute(file.asSlice(findTailOffset(file)).toArray(ValueLayout.JAVA_BYTE));
     }
 }

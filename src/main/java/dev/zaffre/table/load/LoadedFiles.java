@@ -174,8 +174,9 @@ final class LoadedFiles {
      * @param files those that are {@link FileStatus.New} or {@link FileStatus.Deleted} by their content
      */
     Map<DescribedFile, FileStatus> classifySimilarFiles(Map<DescribedFile, FileStatus> files) throws IOException {
-        List<DescribedFile> filesWithRows =
-                files.keySet().stream().filter(file -> file.content().rowCount() > 0).toList();
+        List<DescribedFile> filesWithRows = files.keySet().stream()
+                .filter(file -> file.content().rowCount() > 0)
+                .toList();
         Map<DescribedFile, FileStatus> statuses = new HashMap<>();
         ListMultimap<DescribedFile, Long> copies = similarFiles.findByTail(filesWithRows);
         copies.forEach((file, number) -> {
@@ -193,7 +194,8 @@ final class LoadedFiles {
             if (!listedNumbers.contains(number) && getState(number) != State.DELETED) {
                 String reason = "was changed or uploaded again since it was loaded, and the table has its earlier rows";
                 boolean hasKnownContent = copies.containsKey(file) || files.get(file) instanceof FileStatus.Deleted;
-                statuses.put(file, hasKnownContent ? new FileStatus.Ambiguous(reason) : new FileStatus.Unverified(reason));
+                statuses.put(
+                        file, hasKnownContent ? new FileStatus.Ambiguous(reason) : new FileStatus.Unverified(reason));
             }
         });
         return statuses;
@@ -248,7 +250,10 @@ final class LoadedFiles {
                 .forEach(hash -> currentKeys.put(getContentKey(file, hash), getContentKey(file))));
         BY_CONTENT.findValues(trie, currentKeys.keySet(), blobs).forEach((storedKey, load) -> {
             for (String key : currentKeys.get(storedKey)) {
-                Stream.of(load.realPath(), load.linkedPath(), HashMultiset.create(load.partitionValues().values()))
+                Stream.of(
+                                load.realPath(),
+                                load.linkedPath(),
+                                HashMultiset.create(load.partitionValues().values()))
                         .forEach(attribute -> loads.put(new MatchKey(key, attribute), load));
             }
         });

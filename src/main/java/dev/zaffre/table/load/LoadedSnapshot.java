@@ -29,7 +29,8 @@ record LoadedSnapshot(int fileCount) {
             Manifest table, SourceSnapshot snapshot, String sourceName, int knownFileCount, BlobReader blobs)
             throws IOException {
         // The release of cluster version 10 recorded only the name, and for a synchronized table only its state.
-        List<String> keys = Stream.concat(streamKeys(snapshot, sourceName), snapshot.table().metadataLocations().stream())
+        List<String> keys = Stream.concat(
+                        streamKeys(snapshot, sourceName), snapshot.table().metadataLocations().stream())
                 .map(CharMatcher.is('/')::trimTrailingFrom)
                 .flatMap(key -> Stream.of(key, key + "/"))
                 .toList();

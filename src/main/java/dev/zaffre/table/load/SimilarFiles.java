@@ -145,6 +145,12 @@ final class SimilarFiles {
 
     /** It has no column names, because columns and directories are renamed. */
     private static @Nullable String getTailKey(DescribedFile file) {
-        return file.content().tailHash() == null ? null : file.content().tailHash() + file.getPartitionValues().values().stream().map(String::valueOf).sorted().toList();
+        return file.content().tailHash() == null
+                ? null
+                : file.content().tailHash()
+                        + file.getPartitionValues().values().stream()
+                                .map(String::valueOf)
+                                .sorted()
+                                .toList();
     }
 }

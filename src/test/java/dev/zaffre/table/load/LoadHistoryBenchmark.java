@@ -1,7 +1,6 @@
 package dev.zaffre.table.load;
 
 import com.google.common.collect.Maps;
-
 import dev.zaffre.storage.file.ContentHash;
 import dev.zaffre.table.metadata.LoadHistory;
 import dev.zaffre.table.metadata.Manifest;
@@ -63,7 +62,8 @@ public final class LoadHistoryBenchmark {
     }
 
     private void appendFiles(List<DescribedFile> files) throws IOException {
-        LoadedFiles loaded = new LoadedFiles(Manifest.ofFailure("sales", "").withLoadHistory(history), Map.of(), this::readBlob);
+        LoadedFiles loaded =
+                new LoadedFiles(Manifest.ofFailure("sales", "").withLoadHistory(history), Map.of(), this::readBlob);
         var _ = loaded.findUnchangedFiles(
                 files.stream().map(DescribedFile::file).toList());
         var _ = loaded.classifyFiles(files);

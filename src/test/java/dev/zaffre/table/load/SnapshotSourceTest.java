@@ -10,10 +10,10 @@ import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Json;
 import dev.zaffre.storage.file.ContentHash;
 import dev.zaffre.storage.lakehouse.Lakehouses;
+import dev.zaffre.storage.lakehouse.SourceSnapshot;
 import dev.zaffre.storage.object.ObjectStores;
 import dev.zaffre.table.load.TableAdministration.Append;
 import dev.zaffre.table.load.TableAdministration.RowCounts;
-import dev.zaffre.storage.lakehouse.SourceSnapshot;
 import dev.zaffre.table.metadata.BlobTrie;
 import dev.zaffre.table.metadata.LoadHistory;
 import dev.zaffre.table.metadata.Manifest;
@@ -155,13 +155,16 @@ class SnapshotSourceTest {
             throw new IOException("the history has only new blobs");
         };
         BlobTrie files = BlobTrie.EMPTY.addItems(
-                List.of(new HistoryIndex<>("snapshot", LoadedSnapshot.class).createItem(name, new LoadedSnapshot(1))), blobs);
-        Manifest manifest = Manifest.ofFailure(table, "").withLoadHistory(LoadedFiles.replaceFiles(LoadHistory.EMPTY, files));
+                List.of(new HistoryIndex<>("snapshot", LoadedSnapshot.class).createItem(name, new LoadedSnapshot(1))),
+                blobs);
+        Manifest manifest =
+                Manifest.ofFailure(table, "").withLoadHistory(LoadedFiles.replaceFiles(LoadHistory.EMPTY, files));
         SourceSnapshot snapshot = new Lakehouses(new ObjectStores(new Configuration(Map.of())))
                 .findSnapshot(source.toString())
                 .orElseThrow();
 
-        assertThat(LoadedSnapshot.hasOtherFiles(manifest, snapshot, source.toString(), 0, blobs)).isTrue();
+        assertThat(LoadedSnapshot.hasOtherFiles(manifest, snapshot, source.toString(), 0, blobs))
+                .isTrue();
     }
 
     @Test

@@ -171,8 +171,10 @@ class SourceScannerTest {
     @Test
     void aDeletedFileAndItsRequestAreFoundByAnEarlierKey() throws IOException {
         DescribedFile file = describeFile(listFiles("", Instant.now()).getFirst());
-        DescribedFile earlier = new DescribedFile(file.file(), new DescribedFile.Content(1, "key", 1, List.of("id"), null, null));
-        LoadHistory loaded = LoadedFiles.recordLoad(LoadHistory.EMPTY, FileSelection.of(List.of(earlier)), List.of(), NO_BLOBS);
+        DescribedFile earlier =
+                new DescribedFile(file.file(), new DescribedFile.Content(1, "key", 1, List.of("id"), null, null));
+        LoadHistory loaded =
+                LoadedFiles.recordLoad(LoadHistory.EMPTY, FileSelection.of(List.of(earlier)), List.of(), NO_BLOBS);
         LoadHistory deleted = new LoadHistory(1, Lineage.of(0), loaded.files(), BlobTrie.EMPTY, List.of(), null);
 
         LoadedFiles history = new LoadedFiles(createTable(deleted), Map.of(file.file(), "key"), NO_BLOBS);
