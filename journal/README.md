@@ -164,6 +164,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [100 machines, with segments and hedging](hundred-machines.md)
 - [30 machines at a tenth of the real density](thirty-machines.md)
 - [300 machines at the real density](dense-test.md)
+- [Where the time goes on separate machines](time-breakdown.md)
 - [Soaks](soak.md)
 
 ## Tests and audits
@@ -171,6 +172,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Test suite time](test-suite.md)
 - [The differential test](differential-test.md)
 - [Comparison with PostgreSQL](postgres-comparison.md)
+- [Interleaved transactions against PostgreSQL](interleaved-writes-test.md)
 - [Fuzzing the parsers](fuzzing.md)
 - [What the code assumes about its libraries](library-assumptions.md)
 - [Code review](code-review.md)

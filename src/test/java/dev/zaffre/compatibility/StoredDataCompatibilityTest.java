@@ -37,11 +37,15 @@ class StoredDataCompatibilityTest {
                 DATE '2026-01-01' + id % 3 AS day, NULLIF(id % 5, 0) = 1 AS flag
             FROM (SELECT 100 * a.d + 10 * b.d + c.d AS id FROM digits a, digits b, digits c) AS numbers""",
             "CREATE MATERIALIZED VIEW totals AS SELECT label, count(*) AS fact_count, sum(amount) AS total FROM facts GROUP BY 1",
+            "CREATE VIEW small_digits AS SELECT * FROM digits WHERE d < 5",
+            "ALTER TABLE digits ADD COLUMN name text",
             "CREATE ROLE analysts",
             "GRANT SELECT (id, label) ON facts TO analysts");
     private static final List<String> QUERIES = List.of(
             "SELECT * FROM facts WHERE id % 20 = 3 ORDER BY id",
-            "SELECT * FROM facts WHERE id = 77", "SELECT * FROM totals ORDER BY 1");
+            "SELECT * FROM facts WHERE id = 77",
+            "SELECT * FROM totals ORDER BY 1",
+            "SELECT column_name FROM information_schema.columns WHERE table_name = 'small_digits'");
 
     @TempDir
     Path directory;
