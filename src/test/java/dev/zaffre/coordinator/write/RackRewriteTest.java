@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rack a has the three workers of a {@link WriteCluster}. Rewrites, drains and repairs keep each row in rack b too. */
 @Tag("slow")
@@ -62,11 +63,7 @@ final class RackRewriteTest {
     @Test
     void nothingMovesRowsOutOfAFullRack() throws IOException, SQLException {
         startCluster();
-        disk = new SmallDisk(root.resolve("mount"), "size=64m");
-        Files.createSymbolicLink(
-                cluster.nodes.getDirectory("worker-3").resolve("tables"),
-                Files.createDirectory(disk.getPath().resolve("tables")));
-        startInSecondRack("worker-3");
+        startOnSmallDisk("worker-3");
         startInSecondRack("worker-4");
         cluster.fetchRows(CREATION);
         cluster.fetchRows(
@@ -99,6 +96,17 @@ final class RackRewriteTest {
         assertThat(listFileIds("t", "worker-3")).isEqualTo(fileIds);
         List.of("worker-1", "worker-2").forEach(cluster.nodes::stopNode);
         assertThat(cluster.fetchRows("SELECT count(*) FROM t WHERE batch = 0")).containsExactly("[5000]");
+    }
+
+    @Test
+    @ExpectedToFail("The full rack cannot keep the input files in place of the rewritten ones")
+    void oneFullDiskFailsNoRowChange() throws IOException {
+        startCluster();
+        startOnSmallDisk("worker-3");
+        cluster.fetchRows(CREATION);
+        disk.fillSpace(1 << 20);
+
+        assertThat(cluster.fetchRows("DELETE FROM t WHERE id = 7")).containsExactly("[1]");
     }
 
     @Test
@@ -187,6 +195,14 @@ final class RackRewriteTest {
 
     private void startCluster() throws IOException {
         cluster = new WriteCluster(root, Map.of("node.rack", "a", "storage.restore_delay", "1h"));
+    }
+
+    private void startOnSmallDisk(String workerId) throws IOException {
+        disk = new SmallDisk(root.resolve("mount"), "size=64m");
+        Files.createSymbolicLink(
+                cluster.nodes.getDirectory(workerId).resolve("tables"),
+                Files.createDirectory(disk.getPath().resolve("tables")));
+        startInSecondRack(workerId);
     }
 
     private void startInSecondRack(String workerId) {
