@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.CharMatcher;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.sql.parser.Parser;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,6 +37,9 @@ public final class Shell {
     /** True from a BEGIN to its COMMIT or ROLLBACK, which an interactive shell reads as scripts of their own. */
     private boolean isInRefusedTransaction;
 
+    /** True after a refused SET of the current script. Without that setting, a write could change other tables or rows. */
+    private boolean hasRefusedSetting;
+
     private volatile boolean isCancelled;
 
     public Shell(StatementRunner runner, Destination destination) {
@@ -46,6 +50,7 @@ public final class Shell {
     /** Runs each statement of {@code input}, also after a failed one, until {@code exit}, a cancellation or a refused BEGIN. */
     public void runScript(BufferedReader input) throws IOException {
         isCancelled = false;
+        hasRefusedSetting = false;
         StatementSplitter splitter = new StatementSplitter();
         String text;
         while (!hasExited && (text = readTerminatedLine(input)) != null) {
@@ -164,7 +169,10 @@ public final class Shell {
             return;
         }
         try {
-            if (exportFile == null) {
+            if (hasRefusedSetting && Parser.startsWriteStatement(statement.text())) {
+                isCancelled = true;
+                reportError("The rest of the script is skipped, because it would write without a refused setting");
+            } else if (exportFile == null) {
                 runner.runStatement(statement.text(), destination);
                 if (commitsEachResult) {
                     destination.commitOutput();
@@ -175,6 +183,7 @@ public final class Shell {
         } catch (ZaffreException e) {
             String hint = e.getCode() == ErrorCode.UNAUTHENTICATED ? " (use --token-file or ZAFFRE_TOKEN)" : "";
             reportError(e.getCode() + ": " + statement.locateError(e.getMessage()) + hint);
+            hasRefusedSetting |= isSetting;
             if (isSetting && e.getCode().isRetryable()) {
                 skipAfterSetting();
             }

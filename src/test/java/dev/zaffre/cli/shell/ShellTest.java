@@ -201,6 +201,14 @@ class ShellTest {
     }
 
     @Test
+    void aRefusedSettingEndsTheScriptBeforeItsNextWrite() throws IOException {
+        runScript(OutputFormat.TABLE, "SET LOCAL search_path = staging; empty; DELETE FROM sales; rows");
+
+        assertThat(output).hasToString("id | name\n---+-----\n(0 rows)\n");
+        assertThat(errorOutput.toString()).contains("it would write without a refused setting");
+    }
+
+    @Test
     void anExportWaitsForTheStatementAfterALongSetting(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("rows.json");
 

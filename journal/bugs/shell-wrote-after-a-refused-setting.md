@@ -1,0 +1,12 @@
+# The shell emptied another schema's table after a refused `SET search_path`
+
+**Found by** independent testing of the clients (model-run). `SET search_path = staging; DELETE FROM s` printed an error, and then
+emptied `public.s`.
+
+**Cause.** Only a `SET` that could not be checked ended the script. HTTP refuses every setting but two.
+
+**Fix.** After a refused `SET`, a script ends before its next write. Its queries still run.
+
+**Cost.** A script that writes must not contain settings that the shell refuses, even harmless ones.
+
+**Test.** `ShellTest.aRefusedSettingEndsTheScriptBeforeItsNextWrite`.
