@@ -4,10 +4,12 @@ import static dev.zaffre.testing.QueryRows.assertFailure;
 import static dev.zaffre.testing.QueryRows.fetchAll;
 import static dev.zaffre.testing.QueryRows.fetchCount;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
+import dev.zaffre.coordinator.write.SqlSessions;
 import dev.zaffre.table.load.DirectoryImport;
 import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.load.TableAdministration.Action;
@@ -24,6 +26,8 @@ import dev.zaffre.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -93,7 +97,7 @@ class LookupTableNameTest {
     }
 
     @Test
-    void aReplacedImportIsNotReadBeforeTheStoreHasAnswered() throws IOException {
+    void aReplacedImportIsNotReadBeforeTheStoreHasAnswered() throws IOException, SQLException {
         String sql = "SELECT score FROM profile WHERE id = 1";
         Map<String, String> settings = Map.of("lookup.endpoints", "127.0.0.1:" + NodeEndpoints.findFreePort());
         try (TestCluster cluster = startCluster(List.of(), settings);
@@ -102,6 +106,13 @@ class LookupTableNameTest {
 
             assertFailure(ErrorCode.LOOKUP_FAILED, () -> fetchAll(client, sql));
             assertRefused(cluster, TableAdministration.CHANGE_TABLE, new TableChange(Action.ADD, "scores", source));
+            try (Connection session = SqlSessions.connect(cluster.getUrl())) {
+                SqlSessions.execute(session, "CREATE SCHEMA archive; CREATE TABLE archive.profile (id int, score int)");
+                SqlSessions.execute(session, "SET search_path = public, archive");
+                for (String statement : List.of(sql, "DROP TABLE profile")) {
+                    assertThatThrownBy(() -> SqlSessions.execute(session, statement)).hasMessageContaining("LOOKUP_FAILED");
+                }
+            }
 
             importTables(cluster, Set.of());
 

@@ -97,8 +97,14 @@ final class ClusterCatalog implements Catalog {
 
     @Override
     public List<TableSchema> findTables(String name) {
+        // Without this error, the name would denote a replaced import, or a table in a later schema of the search path.
+        if (!lookups.isReady() && ImportEntry.isLookupTable(getState(), name)) {
+            throw new ZaffreException(
+                    ErrorCode.LOOKUP_FAILED,
+                    "Table '" + name + "' is in the lookup store, which has not answered since the coordinator started");
+        }
         List<TableSchema> tables = mergeTables(
-                omitHiddenTables(PINNED_TABLES.get().findTables(name)),
+                PINNED_TABLES.get().findTables(name),
                 lookups.listTables().stream()
                         .filter(table -> table.name().equalsIgnoreCase(name))
                         .toList());
