@@ -112,6 +112,23 @@ class PreparedStatementChangeTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"DELETE FROM items WHERE id = ?", "INSERT INTO items VALUES (?)"})
+    void flightRefusesAValueThatWasTruncatedForAFormerType(String sql) throws SQLException {
+        replaceTable("SELECT 9007199254740993::bigint AS id");
+        try (Connection connection = DriverManager.getConnection(
+                        cluster.getFlightUrl().replace("grpc:", "jdbc:arrow-flight-sql:") + "?useEncryption=false");
+                PreparedStatement write = connection.prepareStatement(sql)) {
+            replaceTable("SELECT 1::bigint AS id");
+            write.setLong(1, 1);
+            assertThat(write.executeUpdate()).isOne();
+
+            replaceTable("SELECT 1::decimal(10,2) AS id");
+            write.setDouble(1, 1.75);
+            assertThatThrownBy(write::executeUpdate).hasStackTraceContaining("prepare the statement again");
+        }
+    }
+
     private static void replaceTable(String query) {
         Path directory = sourceDirectory.resolve(String.valueOf(versionCount++));
         DuckDb.writeParquet(directory.resolve("0.parquet"), query);

@@ -56,6 +56,25 @@ record ParameterChecks(String sql, Function<SqlStatement, StatementDescription> 
         }
     }
 
+    /** Throws INVALID_VALUE if a parameter of {@code indexes}, which the client has converted to an integer, now accepts fractions. */
+    void checkIntegerValues(List<Integer> indexes) {
+        if (indexes.isEmpty()) {
+            return;
+        }
+        List<ParameterDescription> parameters = describer.apply(new SqlStatement(sql)).parameters();
+        for (int index = 0; index < parameters.size(); index++) {
+            ParameterDescription parameter = parameters.get(index);
+            if (indexes.contains(index)
+                    && !parameter.type().isInteger()
+                    && !parameter.suggestedType().type().isInteger()) {
+                throw new ZaffreException(
+                        ErrorCode.INVALID_VALUE,
+                        "Parameter " + (index + 1) + " was sent as an integer, which may have truncated it, but its"
+                                + " type is now " + parameter.type() + "; prepare the statement again");
+            }
+        }
+    }
+
     static ZaffreException createRoundingError(int index, String consequence) {
         return new ZaffreException(
                 ErrorCode.INVALID_VALUE,

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ParameterFields {
     private static final String CONVERSION_KEY = "zaffre:conversion";
+    /** Marks an integer field, for which a driver truncates fractions. */
+    private static final String INTEGER_KEY = "zaffre:integer";
+
     private static final String DATE_OR_INTEGER = "DATE_OR_INTEGER";
 
     private ParameterFields() {}
@@ -67,11 +70,22 @@ final class ParameterFields {
                 && Conversion.DIVIDED.name().equals(readConversion(field));
     }
 
+    /** Returns whether the client has converted {@code value} to a suggested integer type. */
+    static boolean isConvertedInteger(org.apache.arrow.flatbuf.Field field, @Nullable Object value) {
+        return value != null
+                && field.customMetadataLength() == 1
+                && INTEGER_KEY.equals(field.customMetadata(0).key());
+    }
+
     private static @Nullable String readConversion(org.apache.arrow.flatbuf.Field field) {
         return field.customMetadataLength() == 1
                         && CONVERSION_KEY.equals(field.customMetadata(0).key())
                 ? field.customMetadata(0).value()
                 : null;
+    }
+
+    private static Field createField(String name, Type type, Map<String, String> metadata) {
+        return new Field(name, new FieldType(true, ArrowSchemas.toArrowType(type), null, metadata), List.of());
     }
 
     private static Field describeParameter(String name, SuggestedType parameter, boolean mayBeJdbc) {
@@ -81,11 +95,13 @@ final class ParameterFields {
         }
         boolean isAmbiguous = mayBeJdbc && parameter.isDateOrInteger();
         if (isAmbiguous || parameter.conversion() != Conversion.NONE) {
-            Map<String, String> metadata = Map.of(
-                    CONVERSION_KEY,
-                    isAmbiguous ? DATE_OR_INTEGER : parameter.conversion().name());
-            return new Field(
-                    name, new FieldType(true, ArrowSchemas.toArrowType(parameter.type()), null, metadata), List.of());
+            return createField(
+                    name,
+                    parameter.type(),
+                    Map.of(CONVERSION_KEY, isAmbiguous ? DATE_OR_INTEGER : parameter.conversion().name()));
+        }
+        if (parameter.type().isInteger()) {
+            return createField(name, parameter.type(), Map.of(INTEGER_KEY, "true"));
         }
         // The JDBC driver sends the fields of a local time, which the session's zone makes an instant.
         return parameter.type().equals(Type.TIMESTAMP)

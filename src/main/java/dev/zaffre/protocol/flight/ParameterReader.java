@@ -22,6 +22,7 @@ final class ParameterReader {
     private final List<@Nullable Object> values = new ArrayList<>();
     private final Set<Integer> roundedIndexes = new HashSet<>();
     private final Set<Integer> dividedIndexes = new HashSet<>();
+    private final List<Integer> integerIndexes = new ArrayList<>();
     private @Nullable Schema schema;
     private long rowCount;
 
@@ -62,6 +63,11 @@ final class ParameterReader {
         return roundedIndexes;
     }
 
+    /** Returns the indexes of the values that {@link ParameterFields#isConvertedInteger} holds for. */
+    List<Integer> getIntegerIndexes() {
+        return integerIndexes;
+    }
+
     private void readBatch(RecordBatch batch, ByteBuffer body) {
         Schema fields = requireNonNull(schema, "a batch precedes the schema");
         rowCount += Math.clamp(batch.length(), 0, Integer.MAX_VALUE);
@@ -80,6 +86,9 @@ final class ParameterReader {
                 values.add(ParameterFields.restoreValue(field, value));
                 if (ParameterFields.isRoundedComparand(field, value)) {
                     roundedIndexes.add(index);
+                }
+                if (ParameterFields.isConvertedInteger(field, value)) {
+                    integerIndexes.add(index);
                 }
                 if (ParameterFields.isDividedWholeNumber(field, value)) {
                     dividedIndexes.add(index);

@@ -73,6 +73,7 @@ final class ParameterUpload implements StreamObserver<FlightData> {
                 throw new ZaffreException(ErrorCode.INVALID_REQUEST, "The DoPut call has no message");
             }
             SqlStatement statement = SqlStatement.create(sql, reader.getValues());
+            producer.createChecks(sql, CallSessions.getCurrentContext()).checkIntegerValues(reader.getIntegerIndexes());
             ByteString handle =
                     StatementHandles.encodeHandle(statement, reader.getRoundedIndexes(), reader.getDividedIndexes());
             ByteString result = isUpdate

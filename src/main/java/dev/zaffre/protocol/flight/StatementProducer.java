@@ -215,7 +215,7 @@ final class StatementProducer extends MetadataProducer {
                 describeStatement(new SqlStatement(sql), context).columns()));
     }
 
-    private ParameterChecks createChecks(String sql, CallContext context) {
+    ParameterChecks createChecks(String sql, CallContext context) {
         return new ParameterChecks(sql, statement -> describeStatement(statement, context));
     }
 
