@@ -34,7 +34,9 @@ public final class Query implements AutoCloseable {
 
     private final boolean isDurable;
     private final Duration reconnectTimeout;
+    private final boolean mayWrite;
     private volatile boolean isClosed;
+    private volatile boolean hasFetchedLastPage;
 
     Query(
             HttpConnections connections,
@@ -45,6 +47,7 @@ public final class Query implements AutoCloseable {
         this.connections = connections;
         this.reconnectTimeout = reconnectTimeout;
         isDurable = request.durable();
+        mayWrite = !request.canRepeat();
         coordinatorUrl = endpoint.resolve("/");
         id = response.path("query_id").asText();
         url = endpoint + "/" + id;
@@ -89,9 +92,34 @@ public final class Query implements AutoCloseable {
 
     /**
      * Returns the page, or nothing if it is not complete within the request's wait. It also waits for an unreachable coordinator
-     * to restart, unless the caller can simply submit again: at offset 0 of a result that is not durable.
+     * to restart, unless the caller can simply submit again: at offset 0 of a result that is not durable. The lost result
+     * of a write is COMMIT_UNKNOWN.
      */
     public <T> Optional<Page<T>> tryFetchPage(FetchRequest request, PageDecoder<T> decoder) throws IOException {
+        try {
+            Optional<Page<T>> page = requestPageWithReconnects(request, decoder);
+            if (page.filter(Page::isEndOfResults).isPresent()) {
+                hasFetchedLastPage = true;
+            }
+            return page;
+        } catch (IOException | ZaffreException e) {
+            if (mayWrite && !isStatementError(e)) {
+                throw ZaffreClient.createUnknownCommitError(e);
+            }
+            throw e;
+        }
+    }
+
+    /** Returns false unless {@code failure} comes from a coordinator that has found the query. */
+    private static boolean isStatementError(Exception failure) {
+        return failure instanceof ZaffreException error
+                && !(error instanceof GatewayException)
+                && error.getCode() != ErrorCode.QUERY_NOT_FOUND
+                && error.getCode() != ErrorCode.UNAUTHENTICATED;
+    }
+
+    private <T> Optional<Page<T>> requestPageWithReconnects(FetchRequest request, PageDecoder<T> decoder)
+            throws IOException {
         Stopwatch outage = Stopwatch.createUnstarted();
         while (true) {
             try {
@@ -131,20 +159,28 @@ public final class Query implements AutoCloseable {
                 status.path("durable").asBoolean());
     }
 
+    /** After the last page, a failure is ignored: it would hide that the statement has succeeded, and the query expires. */
     @Override
     public void close() throws IOException {
         isClosed = true;
         try {
             connections.sendWithRetries(new HttpDelete(url), ClassicHttpResponse::getCode);
+        } catch (IOException e) {
+            if (!hasFetchedLastPage) {
+                throw e;
+            }
         } catch (ZaffreException e) {
             // An earlier attempt, another thread or the idle timeout may have removed the query.
-            if (e.getCode() != ErrorCode.QUERY_NOT_FOUND && e.getCode() != ErrorCode.QUERY_EXPIRED) {
+            if (!hasFetchedLastPage && e.getCode() != ErrorCode.QUERY_NOT_FOUND && e.getCode() != ErrorCode.QUERY_EXPIRED) {
                 throw e;
             }
         }
     }
 
     private void waitBeforeReconnect(Stopwatch outage, IOException failure) throws IOException {
+        if (isClosed && mayWrite) {
+            throw failure;
+        }
         if (isClosed) {
             throw new ZaffreException(ErrorCode.CANCELLED, "The query was cancelled by its client");
         }

@@ -85,7 +85,8 @@ public final class ResultReader<T> implements AutoCloseable {
             throw new IllegalStateException("The last page has been read");
         }
         while (true) {
-            if (isClosed) {
+            // Only the coordinator knows whether the cancellation of a write has preceded its commit.
+            if (isClosed && request.canRepeat()) {
                 query.close();
                 throw new ZaffreException(ErrorCode.CANCELLED, "The query was cancelled by its client");
             }
@@ -102,18 +103,11 @@ public final class ResultReader<T> implements AutoCloseable {
         }
     }
 
-    /** Cancels the query and frees its spool. A waiting {@link #readPage} throws CANCELLED. */
+    /** Cancels the query and frees its spool. A waiting {@link #readPage} throws CANCELLED, or COMMIT_UNKNOWN for a write. */
     @Override
     public void close() throws IOException {
         isClosed = true;
-        try {
-            query.close();
-        } catch (IOException e) {
-            // The caller has every row, and the idle timeout frees the query.
-            if (!isAtEnd) {
-                throw e;
-            }
-        }
+        query.close();
     }
 
     private void startFetches() {
@@ -146,11 +140,7 @@ public final class ResultReader<T> implements AutoCloseable {
             parallelism = 1;
             adaptsPageSize = false;
             pageRowCount = Math.max(1, pageRowCount / 4);
-        } else if (!request.canRepeat() && (isLoss(failure) || failure instanceof GatewayException)) {
-            throw hasCode(failure, ErrorCode.WORKER_LOST)
-                    ? ZaffreException.from(failure)
-                    : ZaffreClient.createUnknownCommitError(failure);
-        } else if (readRowCount == 0 && !isClosed && submissionCount < MAX_SUBMISSION_COUNT && isLoss(failure)) {
+        } else if (request.canRepeat() && readRowCount == 0 && !isClosed && submissionCount < MAX_SUBMISSION_COUNT && isLoss(failure)) {
             submissionCount++;
             abandonQuery(query);
             query = client.submit(request);
