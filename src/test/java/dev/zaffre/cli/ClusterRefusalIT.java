@@ -62,6 +62,10 @@ class ClusterRefusalIT {
         softly.assertThat(ZaffreCommand.run("cluster", "restart-node", "coordinator-0", "--state-dir", stateDirectory)
                         .errorOutput())
                 .contains("ZAFFRE_SECRET is not set");
+        softly.assertThat(ZaffreCommand.run(
+                                "cluster", "start", "--data", dataDirectory, "--port=0", "--state-dir", stateDirectory)
+                        .errorOutput())
+                .contains("ZAFFRE_SECRET is not set");
         softly.assertAll();
     }
 

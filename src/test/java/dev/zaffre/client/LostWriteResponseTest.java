@@ -65,7 +65,8 @@ class LostWriteResponseTest {
                 client -> assertFailure(
                         ErrorCode.COMMIT_UNKNOWN,
                         () -> client.submit(WRITE)
-                                .fetchPage(new FetchRequest(0, 1, 0, FetchRequest.MAXIMUM_WAIT), new JsonRowsDecoder())));
+                                .fetchPage(
+                                        new FetchRequest(0, 1, 0, FetchRequest.MAXIMUM_WAIT), new JsonRowsDecoder())));
     }
 
     @Test

@@ -110,7 +110,8 @@ class LookupTableNameTest {
                 SqlSessions.execute(session, "CREATE SCHEMA archive; CREATE TABLE archive.profile (id int, score int)");
                 SqlSessions.execute(session, "SET search_path = public, archive");
                 for (String statement : List.of(sql, "DROP TABLE profile")) {
-                    assertThatThrownBy(() -> SqlSessions.execute(session, statement)).hasMessageContaining("LOOKUP_FAILED");
+                    assertThatThrownBy(() -> SqlSessions.execute(session, statement))
+                            .hasMessageContaining("LOOKUP_FAILED");
                 }
             }
 

@@ -171,7 +171,9 @@ public final class Query implements AutoCloseable {
             }
         } catch (ZaffreException e) {
             // An earlier attempt, another thread or the idle timeout may have removed the query.
-            if (!hasFetchedLastPage && e.getCode() != ErrorCode.QUERY_NOT_FOUND && e.getCode() != ErrorCode.QUERY_EXPIRED) {
+            if (!hasFetchedLastPage
+                    && e.getCode() != ErrorCode.QUERY_NOT_FOUND
+                    && e.getCode() != ErrorCode.QUERY_EXPIRED) {
                 throw e;
             }
         }

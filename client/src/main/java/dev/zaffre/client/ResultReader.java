@@ -140,7 +140,11 @@ public final class ResultReader<T> implements AutoCloseable {
             parallelism = 1;
             adaptsPageSize = false;
             pageRowCount = Math.max(1, pageRowCount / 4);
-        } else if (request.canRepeat() && readRowCount == 0 && !isClosed && submissionCount < MAX_SUBMISSION_COUNT && isLoss(failure)) {
+        } else if (request.canRepeat()
+                && readRowCount == 0
+                && !isClosed
+                && submissionCount < MAX_SUBMISSION_COUNT
+                && isLoss(failure)) {
             submissionCount++;
             abandonQuery(query);
             query = client.submit(request);

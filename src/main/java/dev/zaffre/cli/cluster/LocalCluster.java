@@ -69,6 +69,7 @@ public final class LocalCluster {
             ClusterSetup setup;
             try (FileChannel _ = lockState()) {
                 requireStopped();
+                requireSecret();
                 setup = prepareCluster(options);
                 cluster = setup.cluster();
                 NodeLauncher launcher =
@@ -128,9 +129,7 @@ public final class LocalCluster {
                     new CatalogFile(new StorageDirectory(Path.of(node.directory()))).archiveFile();
                 }
             }
-            if (System.getenv(SECRET_VARIABLE) == null) {
-                Files.deleteIfExists(getSecretMarkerFile());
-            } else {
+            if (System.getenv(SECRET_VARIABLE) != null) {
                 MoreFiles.touch(getSecretMarkerFile());
             }
             ClusterSetup setup = ClusterSetup.create(
@@ -168,7 +167,7 @@ public final class LocalCluster {
             throw new ZaffreException(
                     ErrorCode.INVALID_CONFIGURATION,
                     "The cluster in " + stateDirectory + " was started with a secret, but " + SECRET_VARIABLE
-                            + " is not set");
+                            + " is not set. To start it without one, stop it and delete " + getSecretMarkerFile());
         }
     }
 

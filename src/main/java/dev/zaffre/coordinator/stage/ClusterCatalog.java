@@ -101,7 +101,8 @@ final class ClusterCatalog implements Catalog {
         if (!lookups.isReady() && ImportEntry.isLookupTable(getState(), name)) {
             throw new ZaffreException(
                     ErrorCode.LOOKUP_FAILED,
-                    "Table '" + name + "' is in the lookup store, which has not answered since the coordinator started");
+                    "Table '" + name
+                            + "' is in the lookup store, which has not answered since the coordinator started");
         }
         List<TableSchema> tables = mergeTables(
                 PINNED_TABLES.get().findTables(name),

@@ -61,7 +61,8 @@ record ParameterChecks(String sql, Function<SqlStatement, StatementDescription> 
         if (indexes.isEmpty()) {
             return;
         }
-        List<ParameterDescription> parameters = describer.apply(new SqlStatement(sql)).parameters();
+        List<ParameterDescription> parameters =
+                describer.apply(new SqlStatement(sql)).parameters();
         for (int index = 0; index < parameters.size(); index++) {
             ParameterDescription parameter = parameters.get(index);
             if (indexes.contains(index)

@@ -98,7 +98,11 @@ final class ParameterFields {
             return createField(
                     name,
                     parameter.type(),
-                    Map.of(CONVERSION_KEY, isAmbiguous ? DATE_OR_INTEGER : parameter.conversion().name()));
+                    Map.of(
+                            CONVERSION_KEY,
+                            isAmbiguous
+                                    ? DATE_OR_INTEGER
+                                    : parameter.conversion().name()));
         }
         if (parameter.type().isInteger()) {
             return createField(name, parameter.type(), Map.of(INTEGER_KEY, "true"));
