@@ -47,7 +47,8 @@ with a load average of about 45, so differences below 10% are noise. The new bui
 | The same, appended with BIGINT for an INTEGER column | 2.7 | 2.6 | 4.3 | 4.7 |
 | CSV, 1,000 rows | 1.2 | 1.2 | 0.3 | 0.3 |
 
-Each long double is parsed and printed in both passes, to see that no digit is lost.
+Each long double is parsed and printed in both passes, to see that no digit is lost. An independent test (model-run) saw 1.1 to 1.8
+times the former time on its own files, in single runs on the same busy machine. That has not been repeated on an idle one.
 
 Of 73 respellings of one CSV file, `table add` gave the clean file's rows for 43 before and after, an append to a declared table for
 45 and 47, and `COPY`, which infers nothing, for 27 and 28. No file that loaded before was refused.
