@@ -2,23 +2,20 @@ package dev.zaffre.lookup;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.zaffre.columnar.Batch;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.CopyProtocol.Copy;
 import dev.zaffre.lookup.CopyProtocol.CopyRows;
+import dev.zaffre.lookup.CopyProtocol.Entries;
 import dev.zaffre.lookup.CopyProtocol.Position;
-import dev.zaffre.lookup.change.Frames;
-import dev.zaffre.lookup.source.Projection;
-import dev.zaffre.lookup.table.RowBlock;
-import dev.zaffre.lookup.table.RowHeader;
 import dev.zaffre.lookup.table.ScanPosition;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.transport.Priority;
+import dev.zaffre.transport.Response;
 import dev.zaffre.transport.TransportException;
+import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +37,9 @@ final class CacheCopier {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(CacheCopier.class);
     private static final long POLL_INTERVAL_MILLIS = 250;
+    /** While a parent gains many keys, each level of the tree delays them by at most this. */
+    private static final long BACKLOG_POLL_INTERVAL_MILLIS = 25;
+
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
 
     /** Without a miss or a follower for this long, new rows are not worth copying. */
@@ -47,10 +47,6 @@ final class CacheCopier {
 
     private static final int MIN_BACKLOG_KEY_COUNT = 16_384;
 
-    /** Queues that have sent many keys in vain resume after the shorter time if the copy has no backlog, and else after the longer. */
-    private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** An ancestor, or with {@code isOwner}, an owner from which this worker collects. */
@@ -58,11 +54,13 @@ final class CacheCopier {
 
     private static final class Source {
         final SourceId id;
+        final EntryDecoder decoder;
 
         @Nullable
         Position position;
 
         boolean isInFlight;
+        boolean hasTimer;
 
         /** Whether the last call got no response. */
         boolean isLost;
@@ -72,8 +70,9 @@ final class CacheCopier {
         /** The rows of the last response, or at least {@link #MIN_BACKLOG_KEY_COUNT} if more are on their way. */
         int backlogCount;
 
-        Source(SourceId id) {
+        Source(SourceId id, RowCache cache) {
             this.id = id;
+            decoder = new EntryDecoder(cache);
         }
 
         boolean isScanning() {
@@ -82,9 +81,7 @@ final class CacheCopier {
 
         void recordCopy(Copy copy) {
             position = copy.position();
-            OwnerProtocol.Rows rows = copy.rows();
-            backlogCount =
-                    copy.hasMore() || copy.isBehind() ? MIN_BACKLOG_KEY_COUNT : rows == null ? 0 : rows.hitCount();
+            backlogCount = copy.hasMore() || copy.isBehind() ? MIN_BACKLOG_KEY_COUNT : copy.getRowCount();
         }
 
         void recordOutcome(@Nullable Throwable failure) {
@@ -113,7 +110,6 @@ final class CacheCopier {
     private volatile boolean hasStarted;
     private volatile boolean isFilling;
     private volatile boolean isBehind;
-    private long resumptionNanos = System.nanoTime();
 
     CacheCopier(CacheResources resources, RowCache cache) {
         this.resources = resources;
@@ -137,7 +133,7 @@ final class CacheCopier {
         return hasStarted;
     }
 
-    /** Returns whether the rows that the owners gain will arrive here. While it does, {@link KeyRouter#resumeRequests} is called. */
+    /** Returns whether the rows that the owners gain will arrive here. */
     boolean isFilling() {
         return isFilling;
     }
@@ -165,7 +161,6 @@ final class CacheCopier {
             isFilling = false;
             isBehind = false;
             isPolling.set(false);
-            cache.getRouter().resumeRequests();
             return;
         }
         var _ = resources.copyExecutor().schedule(this::pollSources, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -178,11 +173,10 @@ final class CacheCopier {
         if (isCollector) {
             requestedKeys.fetchRows();
         }
-        updateBacklog(nowNanos);
+        updateBacklog();
     }
 
-    private void updateBacklog(long nowNanos) {
-        boolean wasFilling = isFilling;
+    private void updateBacklog() {
         isFilling = requireNonNull(cache.getFeed()).isAvailable()
                 && cache.getPackedCache().hasRoom();
         isBehind = isFilling
@@ -190,10 +184,6 @@ final class CacheCopier {
                                 .mapToInt(source -> source.backlogCount)
                                 .sum()
                         >= MIN_BACKLOG_KEY_COUNT;
-        if (wasFilling != isFilling || nowNanos - resumptionNanos >= (isBehind ? MAX_PAUSE_NANOS : MIN_PAUSE_NANOS)) {
-            resumptionNanos = nowNanos;
-            cache.getRouter().resumeRequests();
-        }
     }
 
     private void advanceCheckpoint() {
@@ -219,15 +209,17 @@ final class CacheCopier {
     }
 
     private Source addSource(SourceId id, Map<SourceId, Source> previousSources) {
-        return sourcesById.computeIfAbsent(id, _ -> previousSources.getOrDefault(id, new Source(id)));
+        return sourcesById.computeIfAbsent(
+                id, _ -> previousSources.containsKey(id) ? previousSources.get(id) : new Source(id, cache));
     }
 
     private void requestRows(Source source) {
         if (source.isInFlight
+                || !isPolling.get()
+                || !source.equals(sourcesById.get(source.id))
                 || (source.isLost && System.nanoTime() - source.responseNanos < RETRY_INTERVAL_NANOS)
                 || !requireNonNull(cache.getFeed()).isAvailable()
                 || !(source.isScanning() || cache.getPackedCache().hasRoom())
-                || cache.getPackedCache().getKeyLog().hasLaggingReader()
                 || !cache.tryRetain()) {
             return;
         }
@@ -237,19 +229,13 @@ final class CacheCopier {
         var _ = CompletableFuture.completedFuture(source)
                 .thenCompose(_ -> sendRequest(source, sendNanos - sentCheckpoint.nanos()))
                 .handleAsync(
-                        (copy, failure) -> {
+                        (response, failure) -> {
                             source.recordOutcome(failure);
                             if (failure != null) {
                                 throw ZaffreException.from(failure);
                             }
-                            source.recordCopy(copy);
-                            // The source prepares its next response while this one is stored.
-                            if ((copy.hasMore() || (!source.id.isOwner() && requestedKeys.hasFullRequest()))
-                                    && source.equals(sourcesById.get(source.id))) {
-                                requestRows(source);
-                            }
-                            storeRows(copy, sendNanos, sentCheckpoint.changeSequence());
-                            return copy;
+                            acceptCopy(source, response, sendNanos, sentCheckpoint.changeSequence());
+                            return response;
                         },
                         resources.copyExecutor())
                 .whenComplete((_, failure) -> {
@@ -260,7 +246,7 @@ final class CacheCopier {
                 });
     }
 
-    private CompletableFuture<Copy> sendRequest(Source source, long ageNanos) {
+    private CompletableFuture<Response<Copy>> sendRequest(Source source, long ageNanos) {
         CopyRows request = new CopyRows(
                 cache.getProjection(),
                 requireNonNull(cache.getServerSetId()),
@@ -268,35 +254,49 @@ final class CacheCopier {
                 source.position,
                 cache.getPackedCache().countEntries(),
                 ageNanos,
-                source.id.isOwner() || source.isLost ? null : requestedKeys.takeFrame());
+                source.id.isOwner() || source.isLost ? null : requestedKeys.takeFrame(),
+                source.decoder.getKnownCodes());
         return resources
                 .owners()
                 .connect(source.id.address())
-                .call(CopyProtocol.COPY_ROWS, request, Priority.BULK, CALL_TIMEOUT);
+                .call(CopyProtocol.COPY_ROWS, request, Unpooled.EMPTY_BUFFER, Priority.BULK, CALL_TIMEOUT);
     }
 
-    private void storeRows(Copy copy, long sendNanos, long changeSequence) {
-        OwnerProtocol.Rows response = copy.rows();
-        if (response == null) {
-            return;
-        }
-        // A scan delivers one range of keys after another, and the first ranges would take all pages of the budget.
-        cache.getPackedCache().growTable(copy.pageCount());
-        Projection projection = cache.getProjection();
+    private void acceptCopy(Source source, Response<Copy> response, long sendNanos, long changeSequence) {
+        Copy copy = response.header();
         try (MemoryContext memory = resources.client().bufferMemory().createChild()) {
-            Batch keys = Frames.decodeBatch(copy.keyFrame(), List.of(projection.keyType()), memory);
-            RowBlock rows = new RowBlock(cache.getFormat(), memory);
-            rows.reset(cache.getFormat(), keys.rowCount());
-            CacheUpdater.encodeRows(
-                    projection,
-                    projection.columns(),
-                    Frames.decodeRows(response.rowFrame(), projection.columns(), memory),
-                    rows);
-            response.expiringRows().forEach(row -> rows.setHeader(row, RowHeader.EMPTY));
-            cache.getFreshness().limitExpiry(sendNanos + response.cacheTtlNanos());
-            cache.recordRowSizes(keys.rowCount(), rows.getHeap().getByteCount());
-            resources.copyProber().addRows(cache, keys.getColumn(0), rows, changeSequence, this::requestKey);
-            resources.owners().countCopiedKeys(keys.rowCount());
+            source.recordCopy(copy);
+            // The source prepares its next response while this one is stored.
+            continueCopy(source, copy);
+            if (copy.getRowCount() == 0) {
+                return;
+            }
+            Entries entries = copy.entries();
+            CopiedRows copied = entries != null
+                    ? source.decoder.decodeEntries(entries, response.payload(), memory)
+                    : CopiedRows.decodeRows(cache, copy.keyFrame(), requireNonNull(copy.rows()), memory);
+            // A scan delivers one range of keys after another, and the first ranges would take all pages of the budget.
+            cache.getPackedCache().growTable(copy.pageCount());
+            cache.getFreshness().limitExpiry(sendNanos + copied.ttlNanos());
+            cache.recordRowSizes(copy.getRowCount(), 0);
+            resources.copyProber().addRows(cache, copied.keys(), copied.rows(), changeSequence, this::requestKey);
+            resources.owners().countCopiedKeys(copy.getRowCount());
+        } finally {
+            response.payload().release();
+        }
+    }
+
+    private void continueCopy(Source source, Copy copy) {
+        boolean isAncestor = !source.id.isOwner();
+        if (copy.hasMore() || (isAncestor && requestedKeys.hasFullRequest())) {
+            requestRows(source);
+        } else if (isAncestor && source.backlogCount >= MIN_BACKLOG_KEY_COUNT && !source.hasTimer) {
+            source.hasTimer = true;
+            Runnable poll = () -> {
+                source.hasTimer = false;
+                requestRows(source);
+            };
+            var _ = resources.copyExecutor().schedule(poll, BACKLOG_POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 }

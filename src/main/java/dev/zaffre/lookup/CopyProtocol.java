@@ -5,6 +5,7 @@ import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.lookup.table.ScanPosition;
 import dev.zaffre.transport.RequestType;
 import dev.zaffre.transport.codec.Ignorable;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The request with which a worker copies the packed cache of another. */
@@ -20,6 +21,27 @@ final class CopyProtocol {
     /** The caller has the keys before {@code logCount} in one {@link KeyLog}, and of the earlier ones those before {@code scan}. */
     record Position(long logId, long logCount, ScanPosition scan) {}
 
+    /** The caller knows the first {@code counts} strings of the dictionary of each column, if the receiver's cache has {@code cacheId}. */
+    record KnownCodes(long cacheId, List<Integer> counts) {}
+
+    /**
+     * The codes of one column, as in {@link dev.zaffre.lookup.table.CodedRows#readCodes}.
+     *
+     * @param width the bits of a code
+     * @param stringFrame the sender's dictionary from {@code firstCode} on; empty if that is no string
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record CodeField(int width, int firstCode, byte[] stringFrame) {}
+
+    /**
+     * Describes the payload, which is a frame of keys and words. A word has, from low to high, the state of the row and its {@code fields}.
+     *
+     * @param cacheTtlNanos see {@link OwnerProtocol.Rows}
+     */
+    record Entries(long cacheId, int rowCount, List<CodeField> fields, long cacheTtlNanos) {
+        static final int STATE_BIT_COUNT = 2;
+    }
+
     /**
      * A request for the next rows.
      *
@@ -29,6 +51,7 @@ final class CopyProtocol {
      * @param entryCount the size of the caller's cache
      * @param ageNanos the rows must have been current this long before the request, or later
      * @param requestedKeyFrame keys that the response includes if the receiver has them, and that it otherwise requests in turn
+     * @param knownCodes absent if the caller has cluster version 10, and cannot read {@link Entries}
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record CopyRows(
@@ -38,15 +61,17 @@ final class CopyProtocol {
             @Nullable Position position,
             long entryCount,
             @Ignorable long ageNanos,
-            @Ignorable byte @Nullable [] requestedKeyFrame) {}
+            @Ignorable byte @Nullable [] requestedKeyFrame,
+            @Ignorable @Nullable KnownCodes knownCodes) {}
 
     /**
      * The next rows.
      *
      * @param hasMore whether the next request follows at once
-     * @param rows absent if there is no key
+     * @param rows in place of {@code entries} if either worker has cluster version 10, with {@code keyFrame}
      * @param pageCount that of the sender's cache
      * @param isBehind whether the sender's own copy has a backlog
+     * @param entries absent if there is no key
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record Copy(
@@ -55,7 +80,12 @@ final class CopyProtocol {
             byte[] keyFrame,
             OwnerProtocol.@Nullable Rows rows,
             @Ignorable int pageCount,
-            @Ignorable boolean isBehind) {}
+            @Ignorable boolean isBehind,
+            @Nullable Entries entries) {
+        int getRowCount() {
+            return entries != null ? entries.rowCount() : rows != null ? rows.hitCount() : 0;
+        }
+    }
 
     private CopyProtocol() {}
 }

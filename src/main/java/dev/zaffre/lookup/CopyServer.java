@@ -8,6 +8,8 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.CopyProtocol.Copy;
 import dev.zaffre.lookup.CopyProtocol.CopyRows;
+import dev.zaffre.lookup.CopyProtocol.Entries;
+import dev.zaffre.lookup.CopyProtocol.KnownCodes;
 import dev.zaffre.lookup.CopyProtocol.Position;
 import dev.zaffre.lookup.change.ChangeFeed;
 import dev.zaffre.lookup.change.Frames;
@@ -15,24 +17,51 @@ import dev.zaffre.lookup.table.PackedRowTable;
 import dev.zaffre.lookup.table.PartitionedKeys;
 import dev.zaffre.lookup.table.ScanPosition;
 import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.transport.Response;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the {@link CacheCopier} of another worker with cached rows. It never waits for a missing one. */
-record CopyServer(CacheRegistry registry, CacheResources resources) {
-    /** A caller that lacks at most this fraction of a large cache has copied it from another worker, and needs no scan. */
-    private static final int MISSING_KEY_DIVISOR = 1000;
+final class CopyServer {
+    /** A caller that lacks at most this fraction of a large cache needs no scan, which would cost more than its misses. */
+    private static final int MISSING_KEY_DIVISOR = 32;
 
-    private static final int MIN_SKIPPED_ENTRY_COUNT = 1_000_000;
+    static final int MIN_SKIPPED_ENTRY_COUNT = 1_000_000;
+    /** The {@link Position#logCount} of a caller that does not follow the log yet. */
+    private static final long NO_LOG_COUNT = -1;
 
-    CompletableFuture<Copy> serveCopy(CopyRows request) {
+    /** The parts of a {@link Copy} that do not depend on the format of its rows. */
+    private record Progress(Position position, boolean hasMore, int pageCount, boolean isBehind) {
+        Copy createCopy(byte[] keyFrame, OwnerProtocol.@Nullable Rows rows, @Nullable Entries entries) {
+            return new Copy(position, hasMore, keyFrame, rows, pageCount, isBehind, entries);
+        }
+
+        Response<Copy> createEmptyResponse() {
+            return Response.of(createCopy(new byte[0], null, null));
+        }
+    }
+
+    private final CacheRegistry registry;
+    private final CacheResources resources;
+    /** Confined to {@link CacheResources#copyExecutor}. */
+    private final EntryEncoder encoder = new EntryEncoder();
+
+    CopyServer(CacheRegistry registry, CacheResources resources) {
+        this.registry = registry;
+        this.resources = resources;
+    }
+
+    CompletableFuture<Response<Copy>> serveCopy(CopyRows request) {
         long freshNanos = Ages.toLocalNanos(request.ageNanos());
         return CompletableFuture.completedFuture(request)
                 .thenComposeAsync(_ -> awaitBarrier(request, freshNanos), resources.copyExecutor());
     }
 
-    private CompletableFuture<Copy> awaitBarrier(CopyRows request, long freshNanos) {
+    private CompletableFuture<Response<Copy>> awaitBarrier(CopyRows request, long freshNanos) {
         RowCache cache = registry.acquireCache(request.projection(), freshNanos, /* mayTrack= */ true);
         ChangeFeed feed = cache.getFeed();
         if (!request.isOwnedOnly()) {
@@ -44,8 +73,7 @@ record CopyServer(CacheRegistry registry, CacheResources resources) {
                 .whenComplete((_, _) -> cache.release());
     }
 
-    private Copy readCopy(CopyRows request, RowCache cache, long freshNanos) {
-        PackedCache packedCache = cache.getPackedCache();
+    private Response<Copy> readCopy(CopyRows request, RowCache cache, long freshNanos) {
         if (!cache.getFreshness().isFreshAt(freshNanos)
                 || !request.serverSetId().equals(cache.getServerSetId())) {
             throw new ZaffreException(ErrorCode.BUSY, "The worker has no current cache of " + request.projection());
@@ -58,39 +86,79 @@ record CopyServer(CacheRegistry registry, CacheResources resources) {
                 keys.appendRange(requested.getColumn(0), 0, requested.rowCount());
             }
             int requestedCount = keys.getRowCount();
-            Position position = listKeys(request, packedCache, keys);
-            boolean hasMore = !position.scan().equals(ScanPosition.END)
-                    || packedCache.getKeyLog().openLog() - position.logCount() >= CopyProtocol.MAX_REQUESTED_KEY_COUNT;
+            Progress progress = listKeys(request, cache, keys);
             Vector keyVector = keys.build();
-            CachedRows cached = CachedRows.readRows(
-                    cache, keyVector, keys.getRowCount(), request.projection().columns(), memory);
-            for (int index : cached.missIndexes()) {
+            IntConsumer missedIndexes = index -> {
                 if (index < requestedCount) {
                     cache.getCopier().requestKey(keyVector.getLong(index));
                 }
+            };
+            KnownCodes knownCodes = request.knownCodes();
+            if (knownCodes == null) {
+                CachedRows cached = CachedRows.readRows(
+                        cache,
+                        keyVector,
+                        keys.getRowCount(),
+                        request.projection().columns(),
+                        memory);
+                Arrays.stream(cached.missIndexes()).forEach(missedIndexes);
+                return encodeRows(cache, keyVector, cached, progress, memory);
             }
-            boolean isBehind = !request.isOwnedOnly() && cache.getCopier().isBehind();
-            int hitCount = cached.hitIndexes().length;
-            if (hitCount == 0) {
-                return new Copy(position, hasMore, new byte[0], null, packedCache.getPageCount(), isBehind);
+            Vector hitKeys =
+                    encoder.readEntries(cache.getPackedCache(), keyVector, keys.getRowCount(), missedIndexes, memory);
+            if (encoder.getHitCount() == 0) {
+                return progress.createEmptyResponse();
             }
-            return new Copy(
-                    position,
-                    hasMore,
-                    Frames.encodeBatch(cached.selectKeys(keyVector, memory), memory),
-                    new OwnerProtocol.Rows(
-                            Frames.encodeBatch(cached.rows(), memory),
-                            hitCount,
-                            cache.getFreshness().getExpiryNanos() - System.nanoTime(),
-                            List.of(),
-                            0),
-                    packedCache.getPageCount(),
-                    isBehind);
+            Response<Entries> entries = encoder.encodeEntries(cache, hitKeys, request.projection(), knownCodes, memory);
+            return new Response<>(progress.createCopy(new byte[0], null, entries.header()), entries.payload());
         }
     }
 
+    private static Response<Copy> encodeRows(
+            RowCache cache, Vector keys, CachedRows cached, Progress progress, MemoryContext memory) {
+        int hitCount = cached.hitIndexes().length;
+        if (hitCount == 0) {
+            return progress.createEmptyResponse();
+        }
+        OwnerProtocol.Rows rows = new OwnerProtocol.Rows(
+                Frames.encodeBatch(cached.rows(), memory),
+                hitCount,
+                cache.getFreshness().getExpiryNanos() - System.nanoTime(),
+                List.of(),
+                0);
+        return Response.of(
+                progress.createCopy(Frames.encodeBatch(cached.selectKeys(keys, memory), memory), rows, null));
+    }
+
+    /** Appends the next keys of the caller to {@code keys}. */
+    private Progress listKeys(CopyRows request, RowCache cache, VectorBuilder keys) {
+        PackedCache packedCache = cache.getPackedCache();
+        KeyLog log = packedCache.getKeyLog();
+        boolean isBehind = !request.isOwnedOnly() && cache.getCopier().isBehind();
+        Position position = request.position();
+        if (position == null || position.logId() != log.getId() || !log.hasKeys(position.logCount())) {
+            long entryCount = packedCache.countEntries();
+            long tolerance = entryCount / MISSING_KEY_DIVISOR;
+            boolean needsScan = request.isOwnedOnly()
+                    || request.entryCount() < Math.max(MIN_SKIPPED_ENTRY_COUNT, entryCount - tolerance);
+            // After a restart of this worker, its log would repeat all keys to followers that have them.
+            if (!needsScan && request.entryCount() > entryCount + (isBehind ? 0 : tolerance)) {
+                return new Progress(
+                        new Position(log.getId(), NO_LOG_COUNT, ScanPosition.END),
+                        false,
+                        packedCache.getPageCount(),
+                        false);
+            }
+            position = new Position(log.getId(), log.openLog(), needsScan ? ScanPosition.START : ScanPosition.END);
+        }
+        Position end = readKeys(request, packedCache, position, keys);
+        boolean hasMore = !end.scan().equals(ScanPosition.END)
+                || log.openLog() - end.logCount() >= CopyProtocol.MAX_REQUESTED_KEY_COUNT;
+        return new Progress(end, hasMore, packedCache.getPageCount(), isBehind);
+    }
+
     /** Fills {@code keys}, and returns the position after them. The log goes first if it is long, so that it does not overflow during a scan. */
-    private Position listKeys(CopyRows request, PackedCache cache, VectorBuilder keys) {
+    private Position readKeys(CopyRows request, PackedCache cache, Position position, VectorBuilder keys) {
         PeerTopology topology = resources.owners().getTopology();
         LongConsumer consumer = key -> {
             if (!request.isOwnedOnly()
@@ -100,11 +168,6 @@ record CopyServer(CacheRegistry registry, CacheResources resources) {
         };
         KeyLog log = cache.getKeyLog();
         long logCount = log.openLog();
-        Position position = request.position();
-        if (position == null || position.logId() != log.getId() || !log.hasKeys(position.logCount())) {
-            position = new Position(
-                    log.getId(), logCount, needsScan(request, cache) ? ScanPosition.START : ScanPosition.END);
-        }
         ScanPosition scan = position.scan();
         long logIndex = position.logCount();
         if (scan.equals(ScanPosition.END) || logCount - logIndex >= CopyProtocol.MAX_KEY_COUNT) {
@@ -120,17 +183,6 @@ record CopyServer(CacheRegistry registry, CacheResources resources) {
                 scan = cache.listKeys(scan, consumer);
             }
         }
-        // The collector may be an ancestor of an owner, and the two would wait for each other.
-        if (!request.isOwnedOnly()) {
-            log.recordReader(logIndex);
-        }
         return new Position(log.getId(), logIndex, scan);
-    }
-
-    private static boolean needsScan(CopyRows request, PackedCache cache) {
-        long entryCount = cache.countEntries();
-        return request.isOwnedOnly()
-                || request.entryCount()
-                        < Math.max(MIN_SKIPPED_ENTRY_COUNT, entryCount - entryCount / MISSING_KEY_DIVISOR);
     }
 }

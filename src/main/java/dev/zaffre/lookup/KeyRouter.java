@@ -82,11 +82,6 @@ final class KeyRouter {
         packer.flushRequests();
     }
 
-    /** See {@link OwnerQueue#resumeRequests}. */
-    void resumeRequests() {
-        queuesByTarget.values().forEach(OwnerQueue::resumeRequests);
-    }
-
     /** Requests keys from the store, after {@code target} has failed to deliver them. */
     void fallBack(OwnerQueue.Target target, List<StoreRequest.Part> parts) {
         if (target.isRefill()) {

@@ -224,9 +224,7 @@ public final class LookupService implements AutoCloseable {
         transport.registerHandler(
                 OwnerProtocol.GET_ROWS,
                 (_, request, _) -> server.serveRows(request).thenApply(Response::of));
-        transport.registerHandler(
-                CopyProtocol.COPY_ROWS,
-                (_, request, _) -> copyServer.serveCopy(request).thenApply(Response::of));
+        transport.registerHandler(CopyProtocol.COPY_ROWS, (_, request, _) -> copyServer.serveCopy(request));
         transport.registerSyncHandler(OwnerProtocol.PING, (_, ping) -> {
             server.checkProgress(ping.maxSilenceNanos());
             return Empty.INSTANCE;

@@ -49,6 +49,8 @@ final class OwnerQueue {
     private final Target target;
     private final OwnerLink link;
     private final int maxInFlightKeyCount;
+    /** A backlog waits for room for this many keys. Each small response would otherwise cause another small request. */
+    private final int minRequestKeyCount;
 
     @GuardedBy("this")
     private final Deque<Part> queuedParts = new ArrayDeque<>();
@@ -62,10 +64,6 @@ final class OwnerQueue {
     @GuardedBy("this")
     private int inFlightKeyCount;
 
-    /** The keys since {@link #resumeRequests} that the owner already had or did not deliver. They count as in flight. */
-    @GuardedBy("this")
-    private int redundantKeyCount;
-
     @GuardedBy("this")
     private boolean isTimerScheduled;
 
@@ -77,6 +75,7 @@ final class OwnerQueue {
         int workerKeyCount = Math.max(MIN_WORKER_KEY_COUNT, MAX_CLUSTER_KEY_COUNT / topology.getWorkerCount());
         maxInFlightKeyCount = Math.min(
                 MAX_IN_FLIGHT_KEY_COUNT, workerKeyCount / topology.listOwners().size());
+        minRequestKeyCount = Math.min(OwnerProtocol.MAX_KEY_COUNT, maxInFlightKeyCount / 2);
     }
 
     void addKeys(KeyGroup group, int[] keyIndexes) {
@@ -90,34 +89,16 @@ final class OwnerQueue {
         sendRequests(/* mayHold= */ true);
     }
 
-    /** Lets the queue send as many redundant keys again. */
-    void resumeRequests() {
-        synchronized (this) {
-            redundantKeyCount = 0;
-        }
-        sendRequests(/* mayHold= */ true);
-    }
-
-    /** Such keys cost ten times as much as the copy that is about to deliver them, and would delay it. */
-    private synchronized void countRedundantKeys(int keyCount) {
-        if (!target.priority().isInteractive()
-                && !target.isRefill()
-                && cache.getCopier().isFilling()) {
-            redundantKeyCount += keyCount;
-        }
-    }
-
     private void fallBack(List<Part> parts) {
-        countRedundantKeys(countKeys(parts));
         cache.getRouter().fallBack(target, parts);
     }
 
     private void sendRequests(boolean mayHold) {
-        for (List<Part> parts = takeParts(mayHold); !parts.isEmpty(); parts = takeParts(mayHold)) {
-            List<Part> missedParts = storeCachedRows(parts);
-            int keyCount = countKeys(missedParts);
-            countCachedKeys(countKeys(parts) - keyCount);
-            CompletableFuture<?> completion = sendRequest(missedParts);
+        while (tryStartRequest(mayHold)) {
+            List<Part> parts = takeMissedParts();
+            int keyCount =
+                    parts.stream().mapToInt(part -> part.keyIndexes().length).sum();
+            CompletableFuture<?> completion = sendRequest(parts);
             if (completion.isDone()) {
                 finishRequest(keyCount);
             } else {
@@ -129,28 +110,31 @@ final class OwnerQueue {
         }
     }
 
-    /** Returns the keys that the cache has not gained since they were queued. */
-    private List<Part> storeCachedRows(List<Part> parts) {
-        return parts.stream()
-                .map(part -> cache.getCopier().hasStarted() && part.group().acceptsCachedRows()
-                        ? new Part(part.group(), part.group().storeCachedRows(part.keyIndexes()))
-                        : part)
-                .filter(part -> part.keyIndexes().length > 0)
-                .toList();
-    }
-
-    private static int countKeys(List<Part> parts) {
-        return parts.stream().mapToInt(part -> part.keyIndexes().length).sum();
+    /** Returns the keys of one request. Those that the cache has gained since they were queued leave room for others. */
+    private List<Part> takeMissedParts() {
+        List<Part> missedParts = new ArrayList<>();
+        int keyCount = 0;
+        for (Part part = takePart(0); part != null; part = takePart(keyCount)) {
+            int[] missedIndexes = cache.getCopier().hasStarted() && part.group().acceptsCachedRows()
+                    ? part.group().storeCachedRows(part.keyIndexes())
+                    : part.keyIndexes();
+            countCachedKeys(part.keyIndexes().length - missedIndexes.length);
+            if (missedIndexes.length > 0) {
+                missedParts.add(new Part(part.group(), missedIndexes));
+                keyCount += missedIndexes.length;
+            }
+        }
+        return missedParts;
     }
 
     private synchronized void countCachedKeys(int keyCount) {
         inFlightKeyCount -= keyCount;
     }
 
-    private synchronized List<Part> takeParts(boolean mayHold) {
-        List<Part> parts = new ArrayList<>();
-        if (queuedParts.isEmpty() || inFlightKeyCount + redundantKeyCount >= maxInFlightKeyCount) {
-            return parts;
+    private synchronized boolean tryStartRequest(boolean mayHold) {
+        if (queuedParts.isEmpty()
+                || maxInFlightKeyCount - inFlightKeyCount < Math.min(queuedKeyCount, minRequestKeyCount)) {
+            return false;
         }
         if (mayHold && queuedKeyCount <= MAX_SMALL_KEY_COUNT && inFlightCount >= client.maxSmallRequestCount()) {
             if (!isTimerScheduled) {
@@ -159,19 +143,23 @@ final class OwnerQueue {
                         .scheduler()
                         .schedule(this::handleTimer, MAX_HOLD_MILLIS, TimeUnit.MILLISECONDS);
             }
-            return parts;
+            return false;
         }
-        int keyCount = 0;
-        while (!queuedParts.isEmpty()
-                && inFlightKeyCount + redundantKeyCount + keyCount < maxInFlightKeyCount
-                && keyCount + queuedParts.element().keyIndexes().length <= OwnerProtocol.MAX_KEY_COUNT) {
-            parts.add(queuedParts.remove());
-            keyCount += parts.getLast().keyIndexes().length;
-        }
-        queuedKeyCount -= keyCount;
-        inFlightKeyCount += keyCount;
         inFlightCount++;
-        return parts;
+        return true;
+    }
+
+    /** Returns the next part, unless it does not fit a request that has {@code requestKeyCount} keys. */
+    private synchronized @Nullable Part takePart(int requestKeyCount) {
+        Part part = queuedParts.peek();
+        if (part == null
+                || inFlightKeyCount >= maxInFlightKeyCount
+                || requestKeyCount + part.keyIndexes().length > OwnerProtocol.MAX_KEY_COUNT) {
+            return null;
+        }
+        queuedKeyCount -= part.keyIndexes().length;
+        inFlightKeyCount += part.keyIndexes().length;
+        return queuedParts.remove();
     }
 
     private void handleTimer() {
@@ -233,7 +221,6 @@ final class OwnerQueue {
             Batch rows =
                     Frames.decodeRows(response.rowFrame(), cache.getProjection().columns(), memory);
             cache.getFreshness().limitExpiry(sendNanos + response.cacheTtlNanos());
-            countRedundantKeys(response.hitCount());
             if (target.isRefill()) {
                 cache.getRouter().recordRefill(rows.rowCount(), response.hitCount());
             }

@@ -2,6 +2,7 @@ package dev.zaffre.lookup;
 
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.lookup.change.RecentChanges;
+import dev.zaffre.lookup.table.CodedRows;
 import dev.zaffre.lookup.table.PackedKeys;
 import dev.zaffre.lookup.table.PackedLayout;
 import dev.zaffre.lookup.table.PackedRowTable;
@@ -86,7 +87,7 @@ final class PackedProber {
      * Caches those of {@code rows} that are missing and have room. A key that a change after {@code changeSequence} may have superseded
      * goes to {@code changedKeys} instead.
      */
-    void addRows(RowCache rowCache, Vector keys, RowBlock rows, long changeSequence, LongConsumer changedKeys) {
+    void addRows(RowCache rowCache, Vector keys, CodedRows rows, long changeSequence, LongConsumer changedKeys) {
         PackedCache cache = rowCache.getPackedCache();
         int rowCount = rows.getRowCount();
         loadKeys(keys, rowCount);

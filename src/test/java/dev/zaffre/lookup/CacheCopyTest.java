@@ -9,6 +9,7 @@ import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.VectorBuilder;
+import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.lookup.table.RowBlock;
@@ -18,6 +19,8 @@ import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.testing.OperatorHarness;
 import dev.zaffre.testing.Polling;
+import dev.zaffre.transport.TestNodes;
+import dev.zaffre.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -152,6 +155,84 @@ class CacheCopyTest {
             startCopy(workers.getWorker(1));
 
             awaitEntries(workers.getWorker(1), entryCount - entryCount / 100);
+        }
+    }
+
+    @Test
+    void aCopyTranslatesTheCodesOfACacheWithOtherColumnsAndDictionaries() {
+        List<Column> widerColumns = List.of(new Column("city", Type.VARCHAR), COLUMNS.get(0), COLUMNS.get(1));
+        version.set(-77);
+        try (LookupWorkers workers = new LookupWorkers(store, 2, Map.of("lookup.owner_count", "1"))) {
+            LookupFixture follower = workers.getWorker(0);
+            checkJoin(follower, 37, 45);
+            PlanNode.LookupJoin widerJoin = LookupFixture.createJoin(JoinType.LEFT, Type.BIGINT, widerColumns);
+            workers.getWorker(1).service.setTopology(PeerTopology.ALONE);
+            workers.getWorker(1).runJoin(widerJoin, createKeys(0, 20), 4096);
+            startCopy(follower);
+            awaitEntries(follower, 28);
+            workers.getWorker(1).runJoin(widerJoin, createKeys(0, 5_000), 4096);
+            awaitEntries(follower, 5_000);
+            store.requests.clear();
+
+            checkJoin(follower, 0, 5_000);
+
+            assertThat(store.listRequestedKeys()).isEmpty();
+        }
+    }
+
+    @Test
+    void aRestartedParentSendsNoKeysToAFollowerThatHasThem() {
+        int keyCount = CopyServer.MIN_SKIPPED_ENTRY_COUNT + 200_000;
+        try (LookupWorkers workers = new LookupWorkers(store, 2, Map.of("lookup.owner_count", "1"));
+                OperatorHarness harness = new OperatorHarness(1024)) {
+            LookupFixture follower = workers.getWorker(0);
+            checkJoin(follower, 0, 100);
+            RowCache cache = acquireCache(follower);
+            addAbsentKeys(cache, 100, keyCount, harness.getFragment().memory());
+            cache.release();
+            LookupFixture parent = workers.getWorker(1);
+
+            startCopy(follower);
+
+            awaitEntries(parent, keyCount);
+            Polling.waitUntil("a new key is copied", () -> {
+                long key = -version.incrementAndGet();
+                parent.runJoin(JOIN, List.of(key), 4096);
+                return follower.readCounter("zaffre_lookup_copied_keys_total") > 0;
+            });
+            assertThat(follower.readCounter("zaffre_lookup_copied_keys_total")).isLessThan(keyCount / 4);
+        }
+    }
+
+    @Test
+    void aWorkerOfClusterVersion10GetsRowsThatThisReleaseReadsToo() {
+        try (LookupWorkers workers = new LookupWorkers(store, 2, Map.of("lookup.owner_count", "1"));
+                Transport transport = new Transport(TestNodes.createOptions("earlier", Map.of()), new Metrics());
+                OperatorHarness harness = new OperatorHarness(1024)) {
+            transport.start();
+            checkJoin(workers.getWorker(0), 0, 1_000);
+            LookupFixture receiver = workers.getWorker(1);
+            checkJoin(receiver, 0, 1);
+            RowCache cache = acquireCache(receiver);
+            CopyProtocol.CopyRows request = new CopyProtocol.CopyRows(
+                    cache.getProjection(), requireNonNull(cache.getServerSetId()), false, null, 0, 0, null, null);
+
+            CopyProtocol.Copy copy = transport
+                    .connect(workers.getAddress(0))
+                    .call(CopyProtocol.COPY_ROWS, request, Duration.ofMinutes(1))
+                    .join();
+            CopiedRows copied = CopiedRows.decodeRows(
+                    cache,
+                    copy.keyFrame(),
+                    requireNonNull(copy.rows()),
+                    harness.getFragment().memory());
+            new PackedProber(new KeyClaims())
+                    .addRows(cache, copied.keys(), copied.rows(), cache.getChangeSequence(), _ -> {});
+            cache.release();
+
+            assertThat(copy.entries()).isNull();
+            checkJoin(receiver, 0, 1_000);
+            assertThat(receiver.readCounter("zaffre_lookup_cache_misses_total")).isEqualTo(1);
         }
     }
 

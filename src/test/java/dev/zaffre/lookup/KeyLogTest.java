@@ -21,21 +21,19 @@ class KeyLogTest {
     private final KeyLog log = new KeyLog(nowNanos::get);
 
     @Test
-    void anActiveReaderKeepsItsKeysAndHoldsUpTheWriter() {
-        appendKeys(KeyLog.MAX_READER_LAG + 100);
-        nowNanos.addAndGet(TimeUnit.MINUTES.toNanos(1));
-        log.recordReader(7);
-        log.recordReader(log.openLog());
+    void retainsTheLatestKeysAndFewOfTheOldOnes() {
+        appendKeys(KeyLog.MAX_RETAINED_KEY_COUNT + 100_000);
+        long logCount = log.openLog();
 
         List<Long> keys = new ArrayList<>();
-        log.readKeys(7, 9, keys::add);
-        assertThat(keys).containsExactly(7L, 8L);
-        assertThat(log.hasLaggingReader()).isTrue();
-
-        nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(6));
-        assertThat(log.hasLaggingReader()).isFalse();
-        assertThat(log.hasKeys(log.openLog() - 100_000)).isTrue();
+        log.readKeys(200_000, 200_002, keys::add);
+        assertThat(keys).containsExactly(200_000L, 200_001L);
         assertThat(log.hasKeys(7)).isFalse();
+
+        nowNanos.addAndGet(TimeUnit.MINUTES.toNanos(1));
+        assertThat(log.openLog()).isEqualTo(logCount);
+        assertThat(log.hasKeys(logCount - 100_000)).isTrue();
+        assertThat(log.hasKeys(200_000)).isFalse();
     }
 
     private void appendKeys(int keyCount) {

@@ -9,6 +9,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.NativeMemory;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,8 +24,12 @@ public final class Frames {
 
     /** The result is valid until {@code memory} closes. */
     public static Batch decodeBatch(byte[] bytes, List<Type> types, MemoryContext memory) {
-        Buffer frame = memory.allocate(bytes.length);
-        NativeMemory.copyFromArray(bytes, 0, frame.address(), bytes.length);
+        return decodeBatch(MemorySegment.ofArray(bytes), types, memory);
+    }
+
+    public static Batch decodeBatch(MemorySegment bytes, List<Type> types, MemoryContext memory) {
+        Buffer frame = memory.allocate(bytes.byteSize());
+        frame.asSegment().copyFrom(bytes);
         BatchDecoder.verifyChecksum(frame);
         return new BatchDecoder(types, memory).decode(frame);
     }

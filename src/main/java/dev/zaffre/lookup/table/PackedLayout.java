@@ -65,10 +65,10 @@ public final class PackedLayout {
      *
      * @param codes scratch space for the codes of one column
      */
-    public @Nullable PackedLayout widenForRows(RowBlock rows, long[] codes) {
+    public @Nullable PackedLayout widenForRows(CodedRows rows, long[] codes) {
         PackedLayout layout = this;
         for (int columnIndex = 0; columnIndex < getColumnCount() && layout != null; columnIndex++) {
-            layout = layout.widenField(columnIndex, rows.getField(columnIndex).readCodes(rows, codes));
+            layout = layout.widenField(columnIndex, rows.readCodes(columnIndex, codes));
         }
         return layout;
     }
@@ -78,12 +78,10 @@ public final class PackedLayout {
     }
 
     /** Fills {@code entries} with the states and the codes of {@code rows}, without tags. {@code codes} is scratch space. */
-    public void packRows(RowBlock rows, long[] codes, long[] entries) {
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            entries[row] = RowHeader.getState(rows.getHeader(row));
-        }
+    public void packRows(CodedRows rows, long[] codes, long[] entries) {
+        rows.readStates(entries);
         for (int columnIndex = 0; columnIndex < getColumnCount(); columnIndex++) {
-            var _ = rows.getField(columnIndex).readCodes(rows, codes);
+            var _ = rows.readCodes(columnIndex, codes);
             addCodes(codes, shifts[columnIndex], rows.getRowCount(), entries);
         }
     }
@@ -146,11 +144,11 @@ public final class PackedLayout {
         return shifts;
     }
 
-    int getShift(int fieldIndex) {
+    public int getShift(int fieldIndex) {
         return shifts[fieldIndex];
     }
 
-    long getMask(int fieldIndex) {
+    public long getMask(int fieldIndex) {
         return (1L << (shifts[fieldIndex + 1] - shifts[fieldIndex])) - 1;
     }
 

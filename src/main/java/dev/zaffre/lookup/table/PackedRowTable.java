@@ -108,21 +108,11 @@ public final class PackedRowTable {
     /**
      * Stores each resolved one of {@code entries} unless its key has a row or its page is nearly full, and sets the others to 0.
      *
-     * @param previousEntries receives the result of {@link #peekEntries}
+     * @param previousEntries receives the entry that each key had, or 0
      */
     public void addMissingEntries(PackedKeys keys, int rowCount, long[] entries, long[] previousEntries) {
         for (int startRow = 0; startRow < rowCount; startRow += CHUNK_KEY_COUNT) {
-            int count = Math.min(CHUNK_KEY_COUNT, rowCount - startRow);
-            peekChunk(keys, startRow, count, previousEntries);
-            for (int row = startRow; row < startRow + count; row++) {
-                long key = keys.values[row];
-                if (RowHeader.isResolved(entries[row] & ~previousEntries[row])
-                        && pages.getPage(key).entryCount < MAX_RELOCATING_ENTRY_COUNT) {
-                    putEntry(key, entries[row]);
-                } else {
-                    entries[row] = 0;
-                }
-            }
+            addChunk(keys, startRow, Math.min(CHUNK_KEY_COUNT, rowCount - startRow), entries, previousEntries);
         }
     }
 
@@ -133,9 +123,8 @@ public final class PackedRowTable {
         }
         PackedBuckets.prefetchBuckets(keys.homeBuckets, count);
         for (int index = 0; index < count; index++) {
-            long home = keys.homeBuckets[index];
             keys.alternateBuckets[index] =
-                    PackedBuckets.isFull(home) ? pages.getAlternateBucket(keys.values[rows[startIndex + index]]) : home;
+                    findLastBucket(keys.values[rows[startIndex + index]], keys.homeBuckets[index]);
         }
         PackedBuckets.prefetchBuckets(keys.alternateBuckets, count);
     }
@@ -155,14 +144,10 @@ public final class PackedRowTable {
     public long putIfAbsent(PackedKeys keys, int row, int chunkIndex, long entry) {
         int tagShift = layout.getTagShift();
         long key = keys.values[row];
-        long tag = PackedKeys.getTag(key);
         long home = keys.homeBuckets[chunkIndex];
-        long found = PackedBuckets.findEntry(home, tag, tagShift);
-        if (found == 0 && PackedBuckets.isFull(home)) {
-            found = PackedBuckets.findEntry(pages.getAlternateBucket(key), tag | ALTERNATE_BIT, tagShift);
-        }
+        long found = searchBuckets(key, home, tagShift);
         if (found == 0) {
-            addEntry(key, home, (tag << tagShift) | entry, tagShift);
+            addEntry(key, home, (PackedKeys.getTag(key) << tagShift) | entry, tagShift);
         }
         return found;
     }
@@ -234,6 +219,43 @@ public final class PackedRowTable {
         for (int index = 0; index < pairs.length; index += 2) {
             addEntry(pairs[index], pages.getHomeBucket(pairs[index]), pairs[index + 1], tagShift);
         }
+    }
+
+    /** A key may occur twice, so each is sought just before it is added. */
+    private void addChunk(PackedKeys keys, int startRow, int count, long[] entries, long[] previousEntries) {
+        int tagShift = layout.getTagShift();
+        locateBuckets(keys, startRow, count);
+        for (int index = 0; index < count; index++) {
+            keys.alternateBuckets[index] = findLastBucket(keys.values[startRow + index], keys.homeBuckets[index]);
+        }
+        PackedBuckets.prefetchBuckets(keys.alternateBuckets, count);
+        for (int row = startRow; row < startRow + count; row++) {
+            long key = keys.values[row];
+            long home = keys.homeBuckets[row - startRow];
+            previousEntries[row] = searchBuckets(key, home, tagShift);
+            if (!RowHeader.isResolved(entries[row] & ~previousEntries[row])
+                    || pages.getPage(key).entryCount >= MAX_RELOCATING_ENTRY_COUNT) {
+                entries[row] = 0;
+            } else if (previousEntries[row] == 0) {
+                addEntry(key, home, (PackedKeys.getTag(key) << tagShift) | entries[row], tagShift);
+            } else {
+                putEntry(key, entries[row]);
+            }
+        }
+    }
+
+    /** Returns the last bucket that a search for {@code key} may read. */
+    private long findLastBucket(long key, long home) {
+        return PackedBuckets.isFull(home) ? pages.getAlternateBucket(key) : home;
+    }
+
+    /** Returns the entry of {@code key}, or 0. */
+    private long searchBuckets(long key, long home, int tagShift) {
+        long tag = PackedKeys.getTag(key);
+        long found = PackedBuckets.findEntry(home, tag, tagShift);
+        return found == 0 && PackedBuckets.isFull(home)
+                ? PackedBuckets.findEntry(pages.getAlternateBucket(key), tag | ALTERNATE_BIT, tagShift)
+                : found;
     }
 
     private void peekChunk(PackedKeys keys, int startRow, int count, long[] entries) {

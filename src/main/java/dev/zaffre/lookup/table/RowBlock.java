@@ -8,7 +8,7 @@ import dev.zaffre.memory.NativeMemory;
 import java.util.Objects;
 
 /** A reusable array of packed rows. Not thread-safe. */
-public final class RowBlock implements LookupRows {
+public final class RowBlock implements LookupRows, CodedRows {
     /** The string bytes of several rows in a bounded block. A single row may be larger. */
     public static final long MAX_BOUNDED_BYTE_COUNT = 16 << 20;
 
@@ -121,8 +121,16 @@ public final class RowBlock implements LookupRows {
         return format.getField(columnIndex).decodeValues(this, selectedRows, selectedCount, output);
     }
 
-    RowField getField(int columnIndex) {
-        return format.getField(columnIndex);
+    @Override
+    public void readStates(long[] states) {
+        for (int row = 0; row < rowCount; row++) {
+            states[row] = RowHeader.getState(getHeader(row));
+        }
+    }
+
+    @Override
+    public long readCodes(int columnIndex, long[] codes) {
+        return format.getField(columnIndex).readCodes(this, codes);
     }
 
     int getRowSize() {

@@ -64,10 +64,7 @@ record RowField(
         return createVector(values, nulls, count, hasNegatives ? source.getHeap() : null);
     }
 
-    /**
-     * Stores a code for each row: 0 for NULL, and otherwise 1 plus the dictionary code or the zigzag form of the number.
-     * Returns the bits that any code has, or all bits if a value has no code.
-     */
+    /** See {@link CodedRows#readCodes}. */
     long readCodes(RowBlock source, long[] codes) {
         long usedBits = 0;
         for (int index = 0; index < source.getRowCount(); index++) {

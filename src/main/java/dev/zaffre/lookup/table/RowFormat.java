@@ -1,11 +1,15 @@
 package dev.zaffre.lookup.table;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.zaffre.columnar.Dictionary;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.NativeMemory;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Packs a row into a few whole words, so that a hash table probe reads it with one cache miss: the {@link RowHeader},
@@ -37,6 +41,17 @@ public final class RowFormat {
 
     public int getRowSize() {
         return rowSize;
+    }
+
+    /** Returns the dictionary of a string column. */
+    public @Nullable Dictionary findDictionary(int columnIndex) {
+        StringInterner interner = getField(columnIndex).interner();
+        return interner == null ? null : interner.getDictionary();
+    }
+
+    /** Returns the code of a value of a string column, or {@link Dictionary#FULL} if it gets none. */
+    public int internString(int columnIndex, long address, int length) {
+        return requireNonNull(getField(columnIndex).interner()).internString(address, length);
     }
 
     RowField getField(int columnIndex) {
