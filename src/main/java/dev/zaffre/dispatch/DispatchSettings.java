@@ -1,5 +1,7 @@
 package dev.zaffre.dispatch;
 
+import com.google.common.collect.Comparators;
+import dev.zaffre.common.Configuration;
 import dev.zaffre.common.Setting;
 import dev.zaffre.common.Units;
 import dev.zaffre.transport.TransportSettings;
@@ -27,5 +29,22 @@ public final class DispatchSettings {
     public static final List<Setting<?>> ALL =
             List.of(BATCH_SIZE, SPILL_LIMIT, HEARTBEAT_INTERVAL, SUSPICION_TIMEOUT, TransportSettings.LEASE_TIMEOUT);
 
+    /** Leaves 2 s for freeing the memory, of the 5 s within which workers release a spooled query. */
+    private static final Duration MIN_CONTACT_TIMEOUT = Duration.ofSeconds(3);
+
     private DispatchSettings() {}
+
+    /** Returns the silence of a coordinator after which a worker frees the memory of its queries. It exceeds every heartbeat period. */
+    public static Duration computeContactTimeout(Configuration configuration) {
+        Duration maxPeriod =
+                Comparators.max(configuration.get(HEARTBEAT_INTERVAL), computeMaxHeartbeatPeriod(configuration));
+        return Comparators.max(MIN_CONTACT_TIMEOUT, maxPeriod.plusSeconds(1));
+    }
+
+    /** Returns the time up to which a large cluster extends {@link #HEARTBEAT_INTERVAL}. */
+    public static Duration computeMaxHeartbeatPeriod(Configuration configuration) {
+        return Comparators.min(
+                configuration.get(SUSPICION_TIMEOUT),
+                configuration.get(TransportSettings.LEASE_TIMEOUT).dividedBy(4));
+    }
 }

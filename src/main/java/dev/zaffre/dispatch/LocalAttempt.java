@@ -11,6 +11,7 @@ import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.LookupWaits;
 import dev.zaffre.execution.Task;
 import dev.zaffre.execution.TaskScheduler;
+import dev.zaffre.memory.QueryMemory;
 import dev.zaffre.plan.PlanStatistics;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,7 +72,7 @@ public final class LocalAttempt {
             });
             task.wake();
         }
-        var _ = fragment.queryMemory().whenAborted().thenRun(() -> tasks.forEach(Task::wake));
+        var _ = fragment.queryMemory().whenAborted().thenRun(() -> tasks.forEach(Task::wakeUrgently));
         var _ = completion.thenRun(() -> outcome.complete(null));
         return outcome;
     }
@@ -82,6 +83,24 @@ public final class LocalAttempt {
         if (!isMarked || tasks.stream().anyMatch(task -> task.getCompletion().isCompletedExceptionally())) {
             throw new ZaffreException(ErrorCode.BUSY, "The attempt has already failed on this node");
         }
+    }
+
+    /**
+     * Fails the tasks with {@code cause}, unless no other attempt could replace this one. They then keep their state on disk until
+     * {@link #endEviction}, if there is space for it. Call it repeatedly, because memory is freed after its write has completed.
+     */
+    public void evictMemory(ZaffreException cause) {
+        QueryMemory memory = fragment.queryMemory();
+        memory.abort(cause);
+        if (!memory.isAborted()) {
+            memory.setEvicted(
+                    fragment.spillAccount().hasRoomFor(memory.getContext().getUsedBytes()));
+            tasks.forEach(Task::wake);
+        }
+    }
+
+    public void endEviction() {
+        fragment.queryMemory().setEvicted(false);
     }
 
     public void cancel() {

@@ -88,6 +88,11 @@ public final class Task {
     /** Ends the task ahead of all queued work. */
     public void cancel() {
         cancelled = true;
+        wakeUrgently();
+    }
+
+    /** Like {@link #wake}, ahead of all queued work. */
+    public void wakeUrgently() {
         wake();
         if (!completion.isDone()) {
             scheduler.enqueueUrgently(this, fragment.cpuAccount());
@@ -153,7 +158,10 @@ public final class Task {
             }
             CompletableFuture<?> blocker = pipeline.advance();
             if (blocker != null && !blocker.isDone()) {
-                return pipeline.isBlockedBySink() ? handleBackpressure(blocker) : blocker;
+                if (pipeline.isBlockedBySink()) {
+                    return handleBackpressure(blocker);
+                }
+                return fragment.queryMemory().isEvicted() ? releaseMemoryUntil(blocker) : blocker;
             }
 
         } while (!pipeline.isFinished() && !cancelled && mayContinue.getAsBoolean());
@@ -167,12 +175,14 @@ public final class Task {
             idleSinceNanos = blockedSinceNanos;
         }
         sinkBlocker = blocker;
-        boolean isConsumerIdle = blockedSinceNanos - idleSinceNanos >= IDLE_NANOS;
+        boolean isEvicted = fragment.queryMemory().isEvicted();
+        boolean isConsumerIdle = isEvicted || blockedSinceNanos - idleSinceNanos >= IDLE_NANOS;
         if (isConsumerIdle) {
             fragment.queryMemory().releaseMinimum();
         }
-        if (backpressureNanos
-                < (fragment.queryMemory().isScarce() ? SHORT_BACKPRESSURE_NANOS : LONG_BACKPRESSURE_NANOS)) {
+        if (!isEvicted
+                && backpressureNanos
+                        < (fragment.queryMemory().isScarce() ? SHORT_BACKPRESSURE_NANOS : LONG_BACKPRESSURE_NANOS)) {
             return blocker;
         }
         if (isConsumerIdle) {

@@ -162,6 +162,9 @@ public final class MemoryContext implements AutoCloseable {
         if (usedBytes.get() + byteCount <= GUARANTEED_BYTES) {
             return true;
         }
+        if (query != null && query.isEvicted()) {
+            return false;
+        }
         double fraction = query == null
                 ? PressureThreshold.SPILL.aboveShare
                 : query.getArbiter().getFraction(PressureThreshold.SPILL, query, byteCount);

@@ -44,6 +44,7 @@ public final class QueryMemory implements AutoCloseable {
     private volatile long minimumBytes;
     private volatile boolean isEmitting;
     private volatile boolean isDelivering;
+    private volatile boolean isEvicted;
 
     QueryMemory(
             MemoryArbiter arbiter,
@@ -80,6 +81,15 @@ public final class QueryMemory implements AutoCloseable {
     /** Returns whether other queries need the memory that this one can release. */
     public boolean isScarce() {
         return arbiter.isScarce() || exceedsUserLimit(PressureThreshold.SHRINK_BUFFERS.aboveShare, 0);
+    }
+
+    /** Sets whether all state that can spill must do so, however much memory is free. */
+    public void setEvicted(boolean evicted) {
+        isEvicted = evicted;
+    }
+
+    public boolean isEvicted() {
+        return isEvicted;
     }
 
     /** Reduces the reservation to the used bytes, because the query's consumer is idle. */
@@ -131,13 +141,14 @@ public final class QueryMemory implements AutoCloseable {
         arbiter.closeQuery(this);
     }
 
-    void abort(ZaffreException cause) {
+    /** Makes {@link #getBlocker} throw {@code cause}, unless the query is marked as delivering. */
+    public void abort(ZaffreException cause) {
         if (isClaimed.compareAndSet(false, true)) {
             abortCause.complete(cause);
         }
     }
 
-    boolean isAborted() {
+    public boolean isAborted() {
         return abortCause.isDone();
     }
 

@@ -108,6 +108,19 @@ final class AttemptRegistry {
         });
     }
 
+    /** Records whether messages arrive on {@code connection}. While none does, each call frees the memory of its coordinator's attempts. */
+    void recordContact(Connection connection, boolean hasContact) {
+        CoordinatorSession coordinator =
+                coordinatorsByIncarnation.get(connection.getPeer().incarnation());
+        if (coordinator == null || (coordinator.exchangeContact(hasContact) && hasContact)) {
+            return;
+        }
+        entries.values().stream()
+                .filter(entry -> entry.coordinator().equals(coordinator))
+                .map(Entry::attempt)
+                .forEach(hasContact ? WorkerAttempt::endEviction : WorkerAttempt::evictMemory);
+    }
+
     boolean isEmpty() {
         return entries.isEmpty();
     }

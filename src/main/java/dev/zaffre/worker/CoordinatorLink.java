@@ -31,6 +31,7 @@ final class CoordinatorLink {
     private final Supplier<Heartbeat> heartbeats;
     private final Supplier<Join> join;
     private final Duration interval;
+    private final Duration contactTimeout;
     private final Duration leaseTimeout;
     private volatile @Nullable Connection joinedConnection;
     private volatile String lastFailureMessage = "";
@@ -50,6 +51,7 @@ final class CoordinatorLink {
         this.heartbeats = heartbeats;
         this.join = join;
         interval = configuration.get(DispatchSettings.HEARTBEAT_INTERVAL);
+        contactTimeout = DispatchSettings.computeContactTimeout(configuration);
         leaseTimeout = configuration.get(TransportSettings.LEASE_TIMEOUT);
     }
 
@@ -65,6 +67,7 @@ final class CoordinatorLink {
         IdleTimeout.start(connection, interval, leaseTimeout, silence -> {
             if (connection.equals(joinedConnection)) {
                 sender.countInterval(silence);
+                attempts.recordContact(connection, silence.compareTo(contactTimeout) < 0);
             }
         });
         // The coordinator learns which files the worker holds before it may send work.

@@ -17,6 +17,9 @@ final class CoordinatorSession {
     private final HeldGroups groups;
     private final Map<Long, CompletableFuture<WorkerView>> viewsById = new ConcurrentHashMap<>();
 
+    /** Only the event loop of {@link #connection} accesses it. */
+    private boolean hasContact = true;
+
     CoordinatorSession(Connection connection) {
         this.connection = connection;
         groups = new HeldGroups(connection);
@@ -24,6 +27,13 @@ final class CoordinatorSession {
 
     Connection getConnection() {
         return connection;
+    }
+
+    /** Records whether messages arrive from the coordinator, and returns the previous value. */
+    boolean exchangeContact(boolean hasContactNow) {
+        boolean hadContact = hasContact;
+        hasContact = hasContactNow;
+        return hadContact;
     }
 
     CompletableFuture<WorkerView> getView(long viewId) {

@@ -93,6 +93,22 @@ final class WorkerAttempt {
         retentionEnd.complete(null);
     }
 
+    /** Frees the memory without a release, which cannot arrive. The coordinator reads the failure if it is reachable again. */
+    void evictMemory() {
+        if (tasks.state() == Future.State.SUCCESS) {
+            tasks.resultNow()
+                    .evictMemory(new ZaffreException(
+                            ErrorCode.BUSY,
+                            "Worker " + services.transport().getSelf().nodeId()
+                                    + " has dropped the attempt while its coordinator was silent"));
+        }
+        discardRetainedOutputs();
+    }
+
+    void endEviction() {
+        var _ = tasks.thenAccept(LocalAttempt::endEviction);
+    }
+
     CompletableFuture<Usage> collectUsage() {
         return addUsageOfChildren(ControlMessages.GET_USAGE, tasks.thenApply(LocalAttempt::observeUsage));
     }

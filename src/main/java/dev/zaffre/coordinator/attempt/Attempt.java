@@ -192,20 +192,20 @@ final class Attempt {
     }
 
     private CompletableFuture<Usage> releaseRange(Child relay) {
+        if (getWorker(relay.workerIndex()).isLost()) {
+            return releaseDirectly(relay);
+        }
         return relay.connection()
                 .call(ControlMessages.RELEASE, new AttemptId(getId()), start.getPriority(), RELAYED_RELEASE_TIMEOUT)
-                .exceptionallyCompose(_ -> DispatchTree.sumUsage(
-                        IntStream.range(relay.range().start(), relay.range().end())
-                                .filter(workerIndexes::get)
-                                .mapToObj(this::releaseWorker)
-                                .toList()));
+                .exceptionallyCompose(_ -> releaseDirectly(relay));
     }
 
-    private CompletableFuture<Usage> releaseWorker(int workerIndex) {
-        return getWorker(workerIndex)
-                .getConnection()
-                .call(DispatchTree.DIRECT_RELEASE, new AttemptId(getId()), ControlMessages.CALL_TIMEOUT)
-                .exceptionally(_ -> Usage.MISSING);
+    private CompletableFuture<Usage> releaseDirectly(Child relay) {
+        return DispatchTree.sumUsage(
+                IntStream.range(relay.range().start(), relay.range().end())
+                        .filter(workerIndexes::get)
+                        .mapToObj(index -> getWorker(index).releaseAttempt(getId()))
+                        .toList());
     }
 
     private WorkerSession getWorker(int workerIndex) {

@@ -58,6 +58,8 @@ public final class Membership {
     private final EventClock clock;
     private final Duration interval;
     private final Duration suspicionTimeout;
+    private final Duration maxHeartbeatPeriod;
+    private final Duration contactTimeout;
     private final Duration leaseTimeout;
     private volatile BiConsumer<String, String> crashListener = (_, _) -> {};
     private volatile Supplier<FinishedAttempts> finishedAttempts = () -> FinishedAttempts.NONE;
@@ -84,6 +86,8 @@ public final class Membership {
         this.isDrained = isDrained;
         interval = configuration.get(DispatchSettings.HEARTBEAT_INTERVAL);
         suspicionTimeout = configuration.get(DispatchSettings.SUSPICION_TIMEOUT);
+        maxHeartbeatPeriod = DispatchSettings.computeMaxHeartbeatPeriod(configuration);
+        contactTimeout = DispatchSettings.computeContactTimeout(configuration);
         leaseTimeout = configuration.get(TransportSettings.LEASE_TIMEOUT);
         transport.registerSyncHandler(ControlMessages.JOIN, this::addWorker);
         transport.registerSyncHandler(ControlMessages.HEARTBEAT, this::recordHeartbeat);
@@ -170,7 +174,7 @@ public final class Membership {
     }
 
     private Empty addWorker(Connection connection, Join join) {
-        WorkerSession session = new WorkerSession(connection, join, clock, isDrained, hasDiskFailed);
+        WorkerSession session = new WorkerSession(connection, join, clock, contactTimeout, isDrained, hasDiskFailed);
         WorkerSession previous = sessionsById.get(session.getId());
         if (previous != null && !previous.isLost() && !previous.getAddress().equals(join.address())) {
             throw new ZaffreException(
@@ -202,7 +206,7 @@ public final class Membership {
         if (session == null || !session.getConnection().equals(connection)) {
             throw new ZaffreException(ErrorCode.WORKER_LOST, "This connection has not joined the coordinator");
         }
-        long maxIntervalCount = Math.min(suspicionTimeout.dividedBy(interval), leaseTimeout.dividedBy(interval) / 4);
+        long maxIntervalCount = maxHeartbeatPeriod.dividedBy(interval);
         int intervalCount = Math.clamp(maxIntervalCount, 1, 1 + sessionsById.size() / WORKERS_PER_INTERVAL);
         session.recordHeartbeat(heartbeat, interval.multipliedBy(intervalCount - 1L));
         return new HeartbeatResponse(intervalCount, finishedAttempts.get());

@@ -2,8 +2,12 @@ package dev.zaffre.coordinator.cluster;
 
 import dev.zaffre.common.EventClock;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.dispatch.ControlMessages;
+import dev.zaffre.dispatch.ControlMessages.AttemptId;
 import dev.zaffre.dispatch.ControlMessages.Heartbeat;
 import dev.zaffre.dispatch.ControlMessages.Join;
+import dev.zaffre.dispatch.ControlMessages.Usage;
+import dev.zaffre.dispatch.DispatchTree;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.LinkProbe;
 import java.time.Duration;
@@ -22,6 +26,9 @@ public final class WorkerSession {
     private static final double DELAY_DECAY = 0.98;
 
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+    /** Two of the ticks in which a worker counts its coordinator's silence. */
+    private static final Duration EVICTION_DELAY = Duration.ofMillis(400);
+
     private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(40);
     private static final long MIN_AGE_DIFFERENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -31,6 +38,7 @@ public final class WorkerSession {
     private final Predicate<String> hasDiskFailed;
     private final long joinedNanos;
     private final EventClock clock;
+    private final Duration contactTimeout;
     /** The workers that this one cannot exchange rows with, each with the time of the first report. */
     private final Map<WorkerSession, Long> brokenLinks = new ConcurrentHashMap<>();
 
@@ -48,6 +56,7 @@ public final class WorkerSession {
             Connection connection,
             Join join,
             EventClock clock,
+            Duration contactTimeout,
             Predicate<String> isDrained,
             Predicate<String> hasDiskFailed) {
         this.hasDiskFailed = hasDiskFailed;
@@ -55,6 +64,7 @@ public final class WorkerSession {
         this.connection = connection;
         this.join = join;
         this.clock = clock;
+        this.contactTimeout = contactTimeout;
         joinedNanos = clock.getNanos();
         warmingUp = join.warmingUp();
     }
@@ -195,6 +205,28 @@ public final class WorkerSession {
     /** Returns whether the worker is dropped or suspected. */
     public boolean isLost() {
         return suspect || !connection.isOpen();
+    }
+
+    /**
+     * Ends an attempt on this worker alone, and returns its usage. A worker that does not receive the request receives no later
+     * message either, so it has freed the memory by itself after the contact timeout. Its usage is then missing.
+     */
+    public CompletableFuture<Usage> releaseAttempt(String attemptId) {
+        CompletableFuture<Usage> usage = connection
+                .call(DispatchTree.DIRECT_RELEASE, new AttemptId(attemptId), ControlMessages.CALL_TIMEOUT)
+                .exceptionally(_ -> Usage.MISSING);
+        completeIfLost(usage, contactTimeout.plus(EVICTION_DELAY));
+        return usage;
+    }
+
+    private void completeIfLost(CompletableFuture<Usage> usage, Duration delay) {
+        clock.runOnTimeout(usage, delay, () -> {
+            if (isLost()) {
+                usage.complete(Usage.MISSING);
+            } else {
+                completeIfLost(usage, EVICTION_DELAY);
+            }
+        });
     }
 
     /** {@code skippedTime} is how long the worker may now omit heartbeats. It does not count as silence. */

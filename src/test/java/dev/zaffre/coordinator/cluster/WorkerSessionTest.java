@@ -31,6 +31,7 @@ class WorkerSessionTest {
                     transport.connect(transport.getAddress()),
                     new Join(transport.getAddress(), 1, 1 << 30, false),
                     SystemClock.INSTANCE,
+                    Duration.ofSeconds(3),
                     _ -> false,
                     failedDiskWorkerIds::contains))
             .toList();

@@ -61,6 +61,6 @@ class ClusterViewTest {
         var _ = connection
                 .call(ControlMessages.JOIN, join, Duration.ofMinutes(1))
                 .join();
-        return new WorkerSession(connection, join, SystemClock.INSTANCE, _ -> false, _ -> false);
+        return new WorkerSession(connection, join, SystemClock.INSTANCE, Duration.ofSeconds(3), _ -> false, _ -> false);
     }
 }
