@@ -22,6 +22,7 @@ import dev.zaffre.join.JoinIndex;
 import dev.zaffre.join.JoinOperatorFactory;
 import dev.zaffre.join.SelectionCache;
 import dev.zaffre.join.SelectionCache.BuildFilter;
+import dev.zaffre.join.image.LazyKeyFilter;
 import dev.zaffre.join.image.SectionId;
 import dev.zaffre.join.image.Throttle;
 import dev.zaffre.plan.Expression;
@@ -145,7 +146,11 @@ public final class ImageStore implements AutoCloseable {
     public OperatorFactory createJoinFactory(BroadcastJoin node, ImageDescriptor descriptor, FragmentContext fragment) {
         JoinDefinition join = new JoinDefinition(node, descriptor.keys());
         ImageHandle handle = openImage(descriptor, node.imageTypes(), join.findImageColumns(), fragment);
-        return new JoinOperatorFactory(join, handle, acquireFilter(node.buildFilter(), node, descriptor));
+        return new JoinOperatorFactory(
+                join,
+                handle,
+                acquireFilter(node.buildFilter(), node, descriptor),
+                node.buildFilter() == null ? new LazyKeyFilter(fragment.memory()) : null);
     }
 
     /**

@@ -10,6 +10,7 @@ import dev.zaffre.join.image.Bitmaps;
 import dev.zaffre.join.image.Image;
 import dev.zaffre.join.image.KeyIndex;
 import dev.zaffre.join.image.KeyProbe;
+import dev.zaffre.join.image.LazyKeyFilter;
 import dev.zaffre.join.image.RowGroups;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.plan.Expression;
@@ -29,6 +30,7 @@ final class MatchFinder {
     private final Image image;
     private final KeyIndex index;
     private final @Nullable BuildFilter buildFilter;
+    private final @Nullable LazyKeyFilter keyFilter;
     private final KeyProbe probe;
     private final GroupCursors cursors;
     private final PairFilter keyComparison;
@@ -47,9 +49,15 @@ final class MatchFinder {
     private int matchCount;
     private int completedRowCount;
 
-    MatchFinder(JoinDefinition join, Image image, @Nullable BuildFilter buildFilter, OperatorContext context) {
+    MatchFinder(
+            JoinDefinition join,
+            Image image,
+            @Nullable BuildFilter buildFilter,
+            @Nullable LazyKeyFilter keyFilter,
+            OperatorContext context) {
         this.image = image;
         this.buildFilter = buildFilter;
+        this.keyFilter = keyFilter;
         BroadcastJoin node = join.node();
         index = image.index();
         ignoresDuplicates = node.joinType() == JoinType.LEFT_ANY;
@@ -85,7 +93,11 @@ final class MatchFinder {
                 buildFilter != null && !buildFilter.whenSelected().isDone();
         selection = buildFilter == null || isSelectionPending ? RowSelection.NONE : buildFilter.getSelection();
         groups = isUnique() ? null : requireNonNullElse(selection.groups(), index.getGroups());
-        matchCount = probe.findMatches(batch, index, selection.keyFilter());
+        matchCount =
+                probe.findMatches(batch, index, keyFilter == null ? selection.keyFilter() : keyFilter.findFilter());
+        if (keyFilter != null) {
+            keyFilter.recordProbes(index, batch.rowCount(), matchCount);
+        }
         completedRowCount = 0;
         long pairCount = groups == null
                 ? matchCount

@@ -56,7 +56,7 @@ final class StoredMatches implements ColumnMapper {
                 List.of(),
                 List.of());
         JoinDefinition definition = new JoinDefinition(matching, join.imageKeys());
-        finder = new MatchFinder(definition, image, null, context);
+        finder = new MatchFinder(definition, image, null, null, context);
         scratch = new ScratchVector(Type.INTEGER, context.getMemory());
 
         // The positions of image columns differ between queries, so the identity has their names.

@@ -23,10 +23,22 @@ class DistributionPlanTest {
     void aLookupOnAGroupKeyFollowsTheMergeOfTheGroups(int workerCount) {
         catalog.workerCount = workerCount;
 
-        assertThat(describeShape(plan(TOP_CUSTOMERS)))
-                .startsWith(
-                        "SOURCE: sales, Partial -> Hash",
-                        "PARTITIONED: RemoteSource, Aggregate, INNER lookup, Project, Sort -> Merge");
+        assertThat(describeShape(plan(TOP_CUSTOMERS)).get(1))
+                .isEqualTo("PARTITIONED: RemoteSource, Aggregate, INNER lookup, Project, Sort -> Merge");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        3   | segment = 'x'        | SOURCE: sales, SEMI, Partial -> Hash
+        300 | segment = 'x'        | SOURCE: sales, Partial -> Hash
+        3   | segment <> 'x'       | SOURCE: sales, Partial -> Hash
+        3   | 100 / birth_year = 1 | SOURCE: sales, Partial -> Hash
+        """)
+    void onlyTheKeysThatPassASelectiveLookupAreAggregated(int workerCount, String filter, String expectedShape) {
+        catalog.workerCount = workerCount;
+
+        assertThat(describeShape(plan(TOP_CUSTOMERS.replace("c.segment = 'x'", filter))))
+                .startsWith(expectedShape);
     }
 
     @ParameterizedTest

@@ -58,7 +58,7 @@ final class StagedJoin implements AutoCloseable {
         image = new PartitionImage(memory, dictionaryMemory, fragment.spillAccount());
         probeSource = source -> probeRows.createSource(source.getMemory(), dictionaryMemory);
         List<OperatorFactory> matches = List.of(
-                probeSource, new JoinOperatorFactory(defineJoin(node.join().joinType()), image, null));
+                probeSource, new JoinOperatorFactory(defineJoin(node.join().joinType()), image, null, null));
         passes = (node.preservesBuild() ? List.of(matches, listUnmatchedRowSteps()) : List.of(matches)).iterator();
     }
 
@@ -160,7 +160,7 @@ final class StagedJoin implements AutoCloseable {
                 .toList();
         return List.of(
                 probeSource,
-                new JoinOperatorFactory(marking, image, null),
+                new JoinOperatorFactory(marking, image, null, null),
                 new ImageRowsOperatorFactory(unmatched, image),
                 new ProjectOperatorFactory(new PlanNode.Project(unmatched, null, outputs)));
     }

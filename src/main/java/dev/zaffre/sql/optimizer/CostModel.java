@@ -33,6 +33,12 @@ public final class CostModel {
     /** Finding a row's match in an image, and reading its columns. */
     private static final double JOINED_ROW_COST = 8;
 
+    /** Sending a key of a private image to one worker, which stores and verifies it. */
+    private static final double IMAGE_KEY_COST = 60;
+
+    /** Building and fetching a private image delays a query like this many exchanges. */
+    private static final int IMAGE_STAGE_COUNT = 20;
+
     private static final double GROUP_ESTIMATE_FACTOR = 0.7;
     private static final double ROWS_PER_TASK = 100_000;
 
@@ -83,6 +89,17 @@ public final class CostModel {
     /** Returns the cost of looking up {@code rows} on the workers that have them. */
     static double estimateLookupCost(KeyedRows rows) {
         return rows.rowCount() * LOOKUP_HIT_COST + rows.sumKeys(rows.workerCount()) * LOOKUP_KEY_COST;
+    }
+
+    /** Returns the cost of collecting the {@code fraction} of the keys of {@code rows} that pass a lookup, and of semi-joining with them. */
+    static double estimateReductionCost(KeyedRows rows, double fraction) {
+        KeyedRows passingRows = new KeyedRows(
+                fraction * rows.rowCount(), fraction * rows.keyCount(), rows.workerCount(), rows.isColocated());
+        return estimateLookupCost(rows)
+                + estimateAggregationCost(passingRows)
+                + IMAGE_STAGE_COUNT * STAGE_COST
+                + passingRows.keyCount() * IMAGE_KEY_COST * rows.workerCount()
+                + rows.rowCount() * JOINED_ROW_COST;
     }
 
     /**

@@ -151,8 +151,8 @@ record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
     private boolean isEagerPlanCheaper(
             Aggregate aggregate, Join join, JoinKey lookupKey, List<ColumnReference> earlyKeys, boolean keepsGroups) {
         Relation input = join.left();
-        KeyedRows rows = describeRows(input, earlyKeys);
-        KeyedRows keys = describeRows(input, columns.list(findColumns(lookupKey.left())));
+        KeyedRows rows = estimator.describeRows(input, earlyKeys);
+        KeyedRows keys = estimator.describeRows(input, columns.list(findColumns(lookupKey.left())));
         int workerCount = rows.workerCount();
         double fanOut = estimator.estimateFanOut(join.kind(), join.right(), join.conditions());
         double groupCount = Math.min(estimator.estimateRowCount(aggregate), fanOut * rows.keyCount());
@@ -167,13 +167,5 @@ record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
                         : CostModel.estimateAggregationCost(
                                 new KeyedRows(fanOut * rows.keyCount(), groupCount, workerCount, false)));
         return eagerCost <= lateCost;
-    }
-
-    private KeyedRows describeRows(Relation input, List<ColumnReference> keys) {
-        return new KeyedRows(
-                estimator.estimateRowCount(input),
-                estimator.estimateGroupCount(input, keys),
-                estimator.estimateWorkerCount(input),
-                estimator.hasBuckets(input, keys));
     }
 }

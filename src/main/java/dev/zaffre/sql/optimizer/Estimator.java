@@ -329,6 +329,14 @@ public final class Estimator {
         return Math.max(1, combinationCount * -Math.expm1(-estimateRowCount(input) / combinationCount));
     }
 
+    CostModel.KeyedRows describeRows(Relation input, List<ColumnReference> keys) {
+        return new CostModel.KeyedRows(
+                estimateRowCount(input),
+                estimateGroupCount(input, keys),
+                estimateWorkerCount(input),
+                hasBuckets(input, keys));
+    }
+
     /** Returns the number of distinct values before any filter. */
     public double estimateDistinctCount(Expression value) {
         if (value.type().equals(Type.BOOLEAN)) {

@@ -42,7 +42,8 @@ public final class Optimizer {
         Relation reversed =
                 estimator.avoidsBroadcasts() ? grouped : new ReversedExistenceJoins(estimator).rewrite(grouped);
         Relation totaled = new PartitionTotals(columns, estimator).rewrite(reversed);
-        return new GroupedLookups(columns, repeatability).rewrite(totaled);
+        return new LookupReduction(columns, estimator, repeatability)
+                .rewrite(new GroupedLookups(columns, repeatability).rewrite(totaled));
     }
 
     /** Applies the first rewrites, which place the conjuncts and the joins of {@code root} and repeat no relation. */

@@ -128,6 +128,28 @@ class SectionFormatTest {
     }
 
     @Test
+    void aKeyFilterIsBuiltAfterManyMissesAndKeepsEveryMatch() throws IOException {
+        long[] keys = random.longs(40_000).toArray();
+        KeyIndex index = new KeyIndex(writeTwice(
+                Type.BIGINT,
+                createColumn(keys.length, row -> keys[row]),
+                table -> new KeyIndexWriter(table, List.of(0))));
+        LazyKeyFilter matchedFilter = new LazyKeyFilter(memory);
+        LazyKeyFilter missedFilter = new LazyKeyFilter(memory);
+
+        matchedFilter.recordProbes(index, 10 * keys.length, 5 * keys.length);
+        missedFilter.recordProbes(index, keys.length / 2, 0);
+        assertThat(matchedFilter.findFilter()).isNull();
+        assertThat(missedFilter.findFilter()).isNull();
+
+        missedFilter.recordProbes(index, keys.length / 2, 0);
+        KeyProbe probe = new KeyProbe(List.of(0), keys.length);
+        assertThat(missedFilter.findFilter()).isNotNull();
+        assertThat(probe.findMatches(createBatch(keys, 0), index, missedFilter.findFilter()))
+                .isEqualTo(keys.length);
+    }
+
+    @Test
     void keysThatAreFibonacciHashesGetAnIndex() throws IOException {
         long[] keys =
                 LongStream.range(0, 3_000).map(row -> row * 0x9E3779B97F4A7C15L).toArray();

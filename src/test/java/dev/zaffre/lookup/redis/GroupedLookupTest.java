@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GroupedLookupTest {
     private static final int FILE_COUNT = 6;
     private static final int KEY_COUNT = 50_000;
+    private static final int REDUCED_KEY_COUNT = 150_000;
     private static final int CHANGING_KEY_COUNT = 100;
 
     @AutoClose
@@ -45,11 +47,15 @@ class GroupedLookupTest {
             DuckDb.writeParquet(
                     directory.resolve("data/sales/" + index + ".parquet"),
                     "SELECT range AS id, 1 AS amount, %d AS store FROM range(%d)".formatted(index, KEY_COUNT));
+            DuckDb.writeParquet(
+                    directory.resolve("data/visits/" + index + ".parquet"),
+                    "SELECT range AS id FROM range(%d)".formatted(REDUCED_KEY_COUNT));
         }
         server = new RedisServer(directory);
         String script =
-                "for key = 1, %d do redis.call('HINCRBY', 'p:' .. key, 'score', 1) end".formatted(CHANGING_KEY_COUNT);
-        server.runCommands("HSET p:0 score 0\nACL SETUSER default -client|tracking");
+                "for key = 1, %d do redis.call('HSET', 'p:' .. key, 'parity', redis.call('HINCRBY', 'p:' .. key, 'score', 1) %% 2) end"
+                        .formatted(CHANGING_KEY_COUNT);
+        server.runCommands("HSET p:0 score 0 parity 0\nACL SETUSER default -client|tracking");
         writer = new ProcessBuilder(
                         "redis-cli",
                         "-u",
@@ -66,7 +72,7 @@ class GroupedLookupTest {
                 .start();
         Path file = Files.writeString(directory.resolve("redis.json"), """
                 {"endpoints": ["%s"], "tables": [{"name": "profile", "key_column": "id", "key_prefix": "p:", "row_count": 50000,
-                                                  "columns": {"id": "BIGINT", "score": "BIGINT"}}]}
+                                                  "columns": {"id": "BIGINT", "score": "BIGINT", "parity": "BIGINT"}}]}
                 """.formatted(server.getUri()));
         cluster = TestCluster.start(
                 directory.resolve("data"),
@@ -80,6 +86,16 @@ class GroupedLookupTest {
     @AfterAll
     static void stopWriter() {
         writer.destroy();
+    }
+
+    @Test
+    void aGroupOfASelectiveLookupHasAllItsRowsOrNone() throws IOException {
+        String sql = "SELECT count(*) FROM visits JOIN profile USING (id) WHERE parity = 0 GROUP BY id";
+
+        assertThat(QueryRows.fetchAll(client, "EXPLAIN " + sql)).anyMatch(line -> line.contains("SEMI"));
+        for (int run = 0; run < 2; run++) {
+            assertThat(QueryRows.fetchAll(client, sql)).containsOnly("[" + FILE_COUNT + "]");
+        }
     }
 
     @ParameterizedTest
