@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.transport.codec.Ignorable;
 import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Locale;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * What a user has declared about CSV files. Each absent option is inferred.
  *
  * @param isStrict whether the rules of PostgreSQL's COPY apply, which skip no line and no space
+ * @param infersEmptyRows whether the option {@code empty_rows} is absent
  */
 public record CsvOptions(
         @Nullable String encoding,
@@ -27,7 +29,8 @@ public record CsvOptions(
         @Nullable CsvNotation numberNotation,
         @Nullable CsvNotation dateNotation,
         boolean keepsEmptyRows,
-        boolean isStrict) {
+        boolean isStrict,
+        @Ignorable boolean infersEmptyRows) {
     private static final List<String> KEYS = List.of(
             "date_order",
             "decimal_separator",
@@ -73,7 +76,8 @@ public record CsvOptions(
                         Map.of(".", CsvNotation.DECIMAL_POINT, ",", CsvNotation.DECIMAL_COMMA)),
                 parseChoice(values, "date_order", Map.of("dmy", CsvNotation.DAY_FIRST, "mdy", CsvNotation.MONTH_FIRST)),
                 requireNonNullElse(parseChoice(values, "empty_rows", Map.of("keep", true, "skip", false)), isStrict),
-                isStrict);
+                isStrict,
+                !isStrict && !values.containsKey("empty_rows"));
     }
 
     private static @Nullable String parseCharacter(Map<String, String> values, String key) {

@@ -1,14 +1,18 @@
 package dev.zaffre.storage.external;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import dev.zaffre.plan.external.CsvOptions;
 import dev.zaffre.storage.external.CsvValues.ValueKind;
 import dev.zaffre.storage.file.ColumnNames;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +31,17 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
 
     /** The reverse: the usual names of columns of text. */
     private static final Pattern NAME_TEXT = Pattern.compile(
-            "(?i:.*name|(.*[ _-])?(id|code|key|type|description|category|status|address|number|e-?mail|phone|url|sku)"
-                    + "|title|label|value|text|comments?|notes?|tags?|city|country|state|region|location|product|item"
-                    + "|customer|user|company|department|group|source|target|language|currency)|\\w+[a-z]I[dD]");
+            "(?i:.*name|(.*[ _-])?(id|code|key|type|description|category|status|address|number|url|sku)|.*[ _-](e-?mail|phone)"
+                    + "|title|label|value|comments?|notes?|tags?|city|country|region|location|department|language|currency)"
+                    + "|\\w+[a-z]I[dD]");
+
+    /** Usual names of columns that are also usual values of a column of categories. */
+    private static final Pattern NAME_OR_CATEGORY = Pattern.compile(
+            "(?i)(e-?mail|phone|text|state|product|item|customer|client|user|company|group|source|target|supplier|vendor|partner"
+                    + "|employee|manager|owner|author|contact|team|role|store|brand|model|segment|channel|colou?r|size|question|answer)s?");
+
+    /** The sum of {@link SampledColumn#weighHeaderEvidence} at which a line of several texts is a header. */
+    private static final int CONCLUSIVE_EVIDENCE = 2;
 
     /** A header lacks these marks, which most values of its column have. */
     private static final Predicate<String> HAS_VALUE_MARK =
@@ -67,14 +79,28 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
                             && values.stream().allMatch(value -> CsvValues.classifyValue(value) == ValueKind.NUMBER));
         }
 
-        boolean differsInForm() {
+        /** Returns how strongly {@code name} suggests a header. A first row may have one weak sign by chance, such as a rare category. */
+        int weighHeaderEvidence() {
+            if (NAME_TEXT.matcher(name).matches()
+                    || (!HAS_VALUE_MARK.test(name) && isTrueOfMost(values, HAS_VALUE_MARK))) {
+                return CONCLUSIVE_EVIDENCE;
+            }
+            return hasUsualName() || differsInForm() ? 1 : 0;
+        }
+
+        boolean hasUsualName() {
+            return Stream.of(NAME_TEXT, NAME_OR_CATEGORY)
+                    .map(Pattern::asMatchPredicate)
+                    .anyMatch(isName -> isName.test(name) && values.stream().noneMatch(isName));
+        }
+
+        private boolean differsInForm() {
             if (values.isEmpty()) {
                 return false;
             }
             return (!HAS_VALUE_MARK.test(name)
-                            && (2 * values.stream().filter(HAS_VALUE_MARK).count() > values.size()
-                                    || (!HAS_UPPER_CASE.test(name)
-                                            && values.stream().allMatch(HAS_UPPER_CASE))))
+                            && !HAS_UPPER_CASE.test(name)
+                            && values.stream().allMatch(HAS_UPPER_CASE))
                     || (name.contains("_") && values.stream().noneMatch(value -> value.contains("_")))
                     || (name.length() == 1 && values.stream().allMatch(value -> value.length() > 1))
                     || values.size()
@@ -158,13 +184,17 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
                 return true;
             }
         } else if (!matchingColumns.isEmpty() || names.stream().allMatch(CsvValues::isTyped)) {
-            if (yearCount < 2) {
+            // Without one of its names, the line is no header for the table of an append.
+            boolean mayBeHeader = tableColumnNames.isEmpty() ? mayHaveNumbersAsNames(columns) : knownCount > 0;
+            if (yearCount < 2 && !mayBeHeader) {
                 return false;
             }
         } else if (names.stream().noneMatch(VALUE_TEXT.asMatchPredicate())
                 && columns.stream().noneMatch(column -> column.values().contains(column.name()))
-                && (names.stream().anyMatch(NAME_TEXT.asMatchPredicate())
-                        || columns.stream().anyMatch(SampledColumn::differsInForm)
+                && (columns.stream()
+                                        .mapToInt(SampledColumn::weighHeaderEvidence)
+                                        .sum()
+                                >= Math.min(CONCLUSIVE_EVIDENCE, first.fields().size())
                         || (names.size() > 1 && rest.stream().allMatch(line -> line.countValues() == 0)))) {
             return true;
         }
@@ -190,6 +220,43 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
                     "it may be a row or a second line of the header. Pass the option header=true to load it, or skip_lines="
                             + (second.number() - 1) + " to take the names from it");
         }
+    }
+
+    /** Returns whether a line with numbers above numbers resembles a header such as {@code Country,2024} or {@code Rome,1,2,3}. */
+    private static boolean mayHaveNumbersAsNames(List<SampledColumn> columns) {
+        List<SampledColumn> typedColumns = columns.stream()
+                .filter(column -> column.differsInType() != null)
+                .toList();
+        if (typedColumns.isEmpty()) {
+            return false;
+        }
+        int rowCount = typedColumns.stream()
+                .mapToInt(column -> column.values().size())
+                .min()
+                .orElseThrow();
+        List<String> names = Lists.transform(typedColumns, SampledColumn::name);
+        return columns.stream().anyMatch(SampledColumn::hasUsualName)
+                || typedColumns.stream()
+                        .allMatch(column -> YEAR.matcher(column.name()).matches()
+                                && !isTrueOfMost(column.values(), YEAR.asMatchPredicate()))
+                || (isSequence(names)
+                        && !isTrueOfMost(
+                                IntStream.range(0, rowCount).boxed().toList(),
+                                row -> isSequence(Lists.transform(
+                                        typedColumns, column -> column.values().get(row)))));
+    }
+
+    /** Returns whether {@code values} are the column indexes of pandas, or three or more consecutive integers. */
+    private static boolean isSequence(List<String> values) {
+        Integer start = Ints.tryParse(values.getFirst());
+        return start != null
+                && values.size() >= (start == 0 ? 2 : 3)
+                && IntStream.range(0, values.size())
+                        .allMatch(index -> Objects.equals(Ints.tryParse(values.get(index)), start + index));
+    }
+
+    private static <T> boolean isTrueOfMost(List<T> values, Predicate<T> condition) {
+        return 2 * values.stream().filter(condition).count() > values.size();
     }
 
     /** By default, pandas writes the index of each row first, and names every other column. */

@@ -20,13 +20,14 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a whole CSV file, to find its layout, its rows and the types that all values of each column allow. Not thread-safe. */
 final class CsvProfiler {
@@ -36,7 +37,40 @@ final class CsvProfiler {
     private static final Pattern TOTAL_LINE = Pattern.compile(
             "(?i)[,;|\t\" ]*((?:grand )?totals?|sum|summe|gesamt|totale):?\"?[,;|\t][\\P{Alpha}]*\\d[\\P{Alpha}]*");
 
-    private record BlockProfile(FileSummary.Part part, List<ValueProfile> profiles, List<SkippedLines> skippedLines) {}
+    private static final long NO_LINE = Long.MAX_VALUE;
+
+    /** Collects the rows of one block. */
+    private final class BlockProfile implements CsvRecords.RowConsumer {
+        final CsvText.Block block;
+        final List<ValueProfile.Builder> builders;
+        final SkippedLines.Builder skippedLines = new SkippedLines.Builder();
+        final BitSet nullableColumns = new BitSet();
+        long rowCount;
+        long firstEmptyLine = NO_LINE;
+
+        BlockProfile(CsvText.Block block, CsvLayout layout) {
+            this.block = block;
+            builders = layout.columnNames().stream()
+                    .map(_ -> new ValueProfile.Builder(object.location()))
+                    .toList();
+        }
+
+        @Override
+        public void acceptRow(List<@Nullable String> fields, long line) {
+            rowCount++;
+            for (int index = 0; index < fields.size(); index++) {
+                builders.get(index).addValue(fields.get(index), line);
+                if (fields.get(index) == null) {
+                    nullableColumns.set(index);
+                }
+            }
+        }
+
+        @Override
+        public void acceptEmptyRow(long line) {
+            firstEmptyLine = Math.min(firstEmptyLine, line);
+        }
+    }
 
     private final StoredObject object;
     private final FileFormat.Csv format;
@@ -58,7 +92,9 @@ final class CsvProfiler {
             String encoding = options.encoding() != null ? options.encoding() : CsvText.readEncoding(content);
             InputStream input = CsvText.transcode(content, encoding);
             byte[] sample = input.readNBytes(CsvSniffer.SAMPLE_SIZE);
-            CsvSniffer.Start start = new CsvSniffer(format, encoding, sample, skippedLines).findStart();
+            boolean keepsEmptyRows = options.keepsEmptyRows()
+                    || (options.infersEmptyRows() && ExportManifest.isExportedFile(object.location()));
+            CsvSniffer.Start start = new CsvSniffer(format, encoding, keepsEmptyRows, sample, skippedLines).findStart();
             CsvLayout layout = start.layout();
             CsvText text = new CsvText(
                     new SequenceInputStream(
@@ -70,6 +106,8 @@ final class CsvProfiler {
             List<ValueProfile> profiles =
                     Collections.nCopies(layout.columnNames().size(), ValueProfile.EMPTY);
             long endOffset = start.offset();
+            BitSet nullableColumns = new BitSet();
+            long firstEmptyLine = NO_LINE;
             List<CsvText.Block> blocks = new ArrayList<>();
             for (CsvText.Block block = text.readBlock(); block != null; ) {
                 CsvText.Block next = text.readBlock();
@@ -78,14 +116,29 @@ final class CsvProfiler {
                 if (next == null || blocks.size() == threadCount) {
                     for (BlockProfile result :
                             BlockingTasks.mapConcurrently(blocks, threadCount, each -> profileBlock(each, layout))) {
-                        parts.add(result.part());
-                        result.skippedLines().forEach(skippedLines::addLines);
-                        profiles = Streams.zip(profiles.stream(), result.profiles().stream(), ValueProfile::merge)
+                        parts.add(
+                                new FileSummary.Part(result.rowCount, result.block.offset(), result.block.firstLine()));
+                        result.skippedLines.build().forEach(skippedLines::addLines);
+                        profiles = Streams.zip(
+                                        profiles.stream(),
+                                        result.builders.stream().map(ValueProfile.Builder::build),
+                                        ValueProfile::merge)
                                 .toList();
+                        nullableColumns.or(result.nullableColumns);
+                        firstEmptyLine = Math.min(firstEmptyLine, result.firstEmptyLine);
                     }
                     blocks.clear();
                 }
                 block = next;
+            }
+            // A column with a value in every row, such as a key, shows that an empty row is the padding of a
+            // spreadsheet.
+            boolean hasRequiredColumn = nullableColumns.cardinality() < profiles.size()
+                    && profiles.stream().anyMatch(ValueProfile::hasText);
+            if (firstEmptyLine != NO_LINE && options.infersEmptyRows() && !hasRequiredColumn) {
+                throw CsvText.createError(
+                        firstEmptyLine,
+                        "it may be a row of NULLs or padding. Pass the option empty_rows=keep to load it, or empty_rows=skip");
             }
             return new FileSummary(
                     object,
@@ -161,20 +214,8 @@ final class CsvProfiler {
     }
 
     private BlockProfile profileBlock(CsvText.Block block, CsvLayout layout) {
-        List<ValueProfile.Builder> builders = layout.columnNames().stream()
-                .map(_ -> new ValueProfile.Builder(object.location()))
-                .toList();
-        AtomicLong rowCount = new AtomicLong();
-        SkippedLines.Builder blockLines = new SkippedLines.Builder();
-        CsvRecords.parseBlock(block, layout, blockLines, (fields, line) -> {
-            rowCount.incrementAndGet();
-            for (int index = 0; index < fields.size(); index++) {
-                builders.get(index).addValue(fields.get(index), line);
-            }
-        });
-        return new BlockProfile(
-                new FileSummary.Part(rowCount.get(), block.offset(), block.firstLine()),
-                builders.stream().map(ValueProfile.Builder::build).toList(),
-                blockLines.build());
+        BlockProfile profile = new BlockProfile(block, layout);
+        CsvRecords.parseBlock(block, layout, profile.skippedLines, profile);
+        return profile;
     }
 }

@@ -38,6 +38,9 @@ final class CsvRecords {
     interface RowConsumer {
         /** A field is null for NULL. The list is valid during the call. */
         void acceptRow(List<@Nullable String> fields, long line);
+
+        /** Takes a skipped line that has an empty field for each column, and so may be a row of NULLs. */
+        default void acceptEmptyRow(long line) {}
     }
 
     private CsvRecords() {}
@@ -58,6 +61,9 @@ final class CsvRecords {
             // A blank line is the NULL of a file with one column.
             if (columnCount > 1 && (isBlankLine || isEmpty) && !layout.keepsEmptyRows()) {
                 skippedLines.addRange(SkippedLines.Reason.EMPTY, line, line + 1);
+                if (fields.size() == columnCount) {
+                    consumer.acceptEmptyRow(line);
+                }
                 return;
             }
             if (fields.size() != columnCount) {

@@ -58,17 +58,24 @@ final class CsvSniffer {
     private final CsvHeaders headers;
     private final SkippedLines.Builder skippedLines;
     private final String encoding;
+    private final boolean keepsEmptyRows;
 
     private final byte[] sample;
     private final String text;
     private final int textOffset;
 
-    CsvSniffer(FileFormat.Csv format, String encoding, byte[] sample, SkippedLines.Builder skippedLines) {
+    CsvSniffer(
+            FileFormat.Csv format,
+            String encoding,
+            boolean keepsEmptyRows,
+            byte[] sample,
+            SkippedLines.Builder skippedLines) {
         options = format.options();
         tableColumnNames = format.tableColumnNames();
         headers = new CsvHeaders(options, tableColumnNames);
         this.skippedLines = skippedLines;
         this.encoding = encoding;
+        this.keepsEmptyRows = keepsEmptyRows;
 
         this.sample = sample;
         String decoded = new String(sample, UTF_8);
@@ -95,25 +102,36 @@ final class CsvSniffer {
                     reading.layout().withHeader(tableColumnNames, false), findLineAfter(lines.getFirst()), Set.of());
         }
         int firstIndex = findFirstRecord(reading, firstLine);
-        long firstRecordLine = firstIndex < 0
-                ? 1 + text.lines().count()
-                : lines.get(firstIndex).number();
-        skippedLines.addRange(SkippedLines.Reason.TITLE, 1, firstRecordLine);
         if (firstIndex < 0) {
-            return createStart(reading.layout(), firstRecordLine, Set.of());
+            return startAtRow(reading.layout(), 1 + text.lines().count());
         }
         Line first = lines.get(firstIndex);
         List<Line> rest = lines.subList(firstIndex + 1, lines.size());
         if (!headers.hasHeader(first, rest)) {
-            return createStart(reading.layout().withHeader(nameByPosition(first), false), first.number(), Set.of());
+            // The earlier lines have no value, so those with as many fields are rows of NULLs.
+            while (keepsEmptyRows
+                    && firstIndex > 0
+                    && lines.get(firstIndex - 1).fields().size()
+                            == first.fields().size()) {
+                firstIndex--;
+            }
+            return startAtRow(
+                    reading.layout().withHeader(nameByPosition(first), false),
+                    lines.get(firstIndex).number());
         }
         if (options.hasHeader() == null) {
             headers.refuseSecondHeader(rest);
         }
+        skippedLines.addRange(SkippedLines.Reason.TITLE, 1, first.number());
         skippedLines.addRange(SkippedLines.Reason.HEADER, first.number(), findLineAfter(first));
         Set<Integer> unnamedIndexes = new HashSet<>();
         List<String> names = readNames(first, unnamedIndexes);
         return createStart(reading.layout().withHeader(names, true), findLineAfter(first), unnamedIndexes);
+    }
+
+    private Start startAtRow(CsvLayout layout, long line) {
+        skippedLines.addRange(SkippedLines.Reason.TITLE, 1, line);
+        return createStart(layout, line, Set.of());
     }
 
     private Reading chooseReading(long firstLine) {
@@ -192,7 +210,7 @@ final class CsvSniffer {
                 options.quote(),
                 options.nullText(),
                 skipsInitialSpace,
-                options.keepsEmptyRows(),
+                keepsEmptyRows,
                 List.of(),
                 /* skipsRepeatedHeaders= */ false);
         List<Line> lines = new ArrayList<>();

@@ -17,22 +17,17 @@ import dev.zaffre.storage.conversion.SourceSplit;
 import dev.zaffre.storage.conversion.SplitStream;
 import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.storage.file.DataFile;
+import dev.zaffre.storage.postgres.Base64Fields;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a range of a CSV file, with one split for each block of its text. A {@link ConvertedSplit} converts the values. */
 final class CsvSplits implements SplitStream {
-    private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]++={0,2}");
-
-    /** Also valid as Base64, but far more likely to be hexadecimal. */
-    private static final Pattern DIGEST = Pattern.compile("\\p{XDigit}{16,}+");
-
     private final ExternalFile file;
     private final FileFormat.CsvRange range;
     private final List<Column> columns;
@@ -129,22 +124,17 @@ final class CsvSplits implements SplitStream {
         return normalized;
     }
 
-    /** The CSV results of queries have bytes in Base64, which the cast of SQL would take for the bytes themselves. */
+    /** See {@link Base64Fields}. */
     private String normalizeBytes(String field, Column column, long line) {
         boolean isUuid = column.type().equals(Type.UUID);
         boolean isPadded = field.endsWith("=");
         if (field.startsWith("\\x") || field.isEmpty() || ((isUuid || range.isStrict()) && !isPadded)) {
             return field;
         }
-        boolean isBase64 = field.length() % 4 == 0
-                && BASE64.matcher(field).matches()
-                && !DIGEST.matcher(field).matches();
+        boolean isBase64 = Base64Fields.isBase64(field);
         if (range.isStrict() && !isUuid) {
             if (isBase64) {
-                throw CsvText.createError(
-                        line,
-                        "the value of column %s may be Base64, which `table append` decodes, or the bytes of that text. Write \\x and hexadecimal digits"
-                                .formatted(column.name()));
+                throw CsvText.createError(line, Base64Fields.describeAmbiguity(column.name()));
             }
             return field;
         }

@@ -32,6 +32,13 @@ public record ExportManifest(String writer, long rowCount, List<Entry> files) {
     /** Starts the name of an empty object that exists from the start of an export until its manifest does. */
     public static final String MARKER_PREFIX = "_incomplete-export-";
 
+    /** Starts the name of each file, and is followed by the export's id. */
+    public static final String FILE_PREFIX = "part-";
+
+    /** The export's id, the task's UUID and the file's index. */
+    private static final Pattern FILE_NAME = Pattern.compile(
+            FILE_PREFIX + "\\p{XDigit}{8}-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}-\\d{5,}\\..+");
+
     private static final String WRITER = "zaffre";
     private static final Pattern OWN_MANIFEST = Pattern.compile("\\{\\s*\"writer\"\\s*:\\s*\"" + WRITER + "\"");
 
@@ -41,6 +48,11 @@ public record ExportManifest(String writer, long rowCount, List<Entry> files) {
     public static ExportManifest of(List<Entry> files) {
         return new ExportManifest(
                 WRITER, files.stream().mapToLong(Entry::rowCount).sum(), files);
+    }
+
+    /** Returns whether {@code location} has the name of an exported file, each of whose lines below any header is a row. */
+    static boolean isExportedFile(String location) {
+        return FILE_NAME.matcher(Locations.getFileName(location)).matches();
     }
 
     /**

@@ -24,6 +24,8 @@ import dev.zaffre.storage.object.Locations;
 import dev.zaffre.storage.object.ObjectStores;
 import dev.zaffre.transport.RequestType;
 import dev.zaffre.transport.Transport;
+import dev.zaffre.transport.codec.Ignorable;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,8 +45,15 @@ public final class ExternalFiles implements AutoCloseable {
     /** Describing a Parquet file mostly waits for the store. */
     private static final int CONCURRENT_FOOTER_COUNT = 16;
 
-    /** Each summary has the bounds of {@code boundedColumns}, which are computed from the rows. */
-    public record DescribeRequest(List<ExternalFile> files, List<Column> boundedColumns) {}
+    /**
+     * Each summary has the bounds of {@code boundedColumns}, which are computed from the rows.
+     *
+     * @param hashesBytes whether to read whole Parquet objects for {@link FileSummary#byteHash}
+     */
+    public record DescribeRequest(
+            List<ExternalFile> files,
+            List<Column> boundedColumns,
+            @Ignorable boolean hashesBytes) {}
 
     /** One summary for each file of the request. */
     public record Summaries(List<FileSummary> files) {}
@@ -80,15 +89,13 @@ public final class ExternalFiles implements AutoCloseable {
     }
 
     public Summaries describeFiles(DescribeRequest request) {
-        boolean readsOnlyFooters = request.boundedColumns().isEmpty()
+        boolean decodesOnlyFooters = request.boundedColumns().isEmpty()
                 && request.files().stream().allMatch(file -> file.format() instanceof FileFormat.Parquet);
         return new Summaries(BlockingTasks.mapConcurrently(
                 request.files(),
-                readsOnlyFooters ? CONCURRENT_FOOTER_COUNT : Math.min(CONCURRENT_FOOTER_COUNT, cpuCount + 1),
+                decodesOnlyFooters ? CONCURRENT_FOOTER_COUNT : Math.min(CONCURRENT_FOOTER_COUNT, cpuCount + 1),
                 file -> describeFile(
-                        file,
-                        request.boundedColumns(),
-                        Math.max(1, cpuCount / request.files().size()))));
+                        file, request, Math.max(1, cpuCount / request.files().size()))));
     }
 
     /** Opens {@code columns} of a slice that has a {@link ExternalSlice#file}. */
@@ -133,7 +140,7 @@ public final class ExternalFiles implements AutoCloseable {
         store.close();
     }
 
-    private FileSummary describeFile(ExternalFile listed, List<Column> boundedColumns, int threadCount) {
+    private FileSummary describeFile(ExternalFile listed, DescribeRequest request, int threadCount) {
         return readFile(listed.object(), () -> {
             ExternalFile file = listed.object().size() == ExternalFile.UNKNOWN_SIZE
                     ? new ExternalFile(
@@ -146,8 +153,16 @@ public final class ExternalFiles implements AutoCloseable {
             if (file.format() instanceof FileFormat.Copy copy) {
                 return CopyFile.describeFile(file.object(), copy, reader);
             }
+            FileSummary summary;
             try (ParquetReader parquet = new ParquetReader(file, deleteFiles, reader, scratchDirectory)) {
-                return parquet.describeFile(boundedColumns);
+                summary = parquet.describeFile(request.boundedColumns());
+            }
+            if (!request.hashesBytes() || !(file.format() instanceof FileFormat.Parquet)) {
+                return summary;
+            }
+            try (InputStream content =
+                    reader.openRange(file.object(), 0, file.object().size())) {
+                return summary.withByteHash(DataFile.hashBytes(content));
             }
         });
     }

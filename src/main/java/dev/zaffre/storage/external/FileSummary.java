@@ -3,8 +3,8 @@ package dev.zaffre.storage.external;
 import com.google.common.collect.Interner;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.StoredObject;
+import dev.zaffre.storage.file.DataFile;
 import dev.zaffre.storage.parquet.ChunkStatistics;
-import dev.zaffre.storage.parquet.ParquetFile;
 import dev.zaffre.transport.codec.Ignorable;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param parts the units by which the file is divided among tasks
  * @param bounds those of the columns that the request has named
  * @param csv present for a CSV file
- * @param tailHash present for a Parquet file outside a table format; see {@link ParquetFile#hashTail}
+ * @param byteHash see {@link DataFile#hashBytes}; present for a Parquet file outside a table format if the request asks for it
  */
 public record FileSummary(
         StoredObject object,
@@ -27,7 +27,7 @@ public record FileSummary(
         List<Part> parts,
         List<ChunkStatistics> bounds,
         @Nullable CsvSummary csv,
-        @Ignorable @Nullable String tailHash) {
+        @Ignorable @Nullable String byteHash) {
     public FileSummary(
             StoredObject object,
             String contentHash,
@@ -53,8 +53,12 @@ public record FileSummary(
         return parts.stream().mapToLong(Part::rowCount).sum();
     }
 
+    FileSummary withByteHash(String newByteHash) {
+        return new FileSummary(object, contentHash, schema, parts, bounds, csv, newByteHash);
+    }
+
     /** Returns an equal summary, which shares its schema with those of other files. */
     public FileSummary internSchema(Interner<StoredColumns> schemas) {
-        return new FileSummary(object, contentHash, schemas.intern(schema), parts, bounds, csv, tailHash);
+        return new FileSummary(object, contentHash, schemas.intern(schema), parts, bounds, csv, byteHash);
     }
 }

@@ -39,6 +39,9 @@ import java.util.stream.IntStream;
 
 /** An open Parquet file outside the cluster, of which only the requested chunks are transferred. Its methods block. Not thread-safe. */
 public final class ParquetObject implements AutoCloseable {
+    /** The first request usually has the whole footer, or the whole of a small file. */
+    private static final int TAIL_SIZE = 64 << 10;
+
     private static final byte[] MAGIC = "PAR1".getBytes(UTF_8);
 
     private final PartialCopy copy;
@@ -50,20 +53,15 @@ public final class ParquetObject implements AutoCloseable {
         copy = new PartialCopy(reader, object, scratchDirectory);
         try {
             long size = object.size();
-            copy.copyRanges(List.of(
-                    new ByteRange(Math.max(0, size - ParquetFile.TAIL_SIZE), Math.min(size, ParquetFile.TAIL_SIZE))));
+            copy.copyRanges(List.of(new ByteRange(Math.max(0, size - TAIL_SIZE), Math.min(size, TAIL_SIZE))));
             copy.assumeBytes(0, Arrays.copyOf(MAGIC, (int) Math.min(size, MAGIC.length)));
-            long tailOffset = copy.parseFile(ParquetFile::findTailOffset);
-            copy.copyRanges(List.of(new ByteRange(tailOffset, size - tailOffset)));
+            long footerOffset = copy.parseFile(ParquetFile::findFooterOffset);
+            copy.copyRanges(List.of(new ByteRange(footerOffset, size - footerOffset)));
             footer = copy.parseFile(ParquetFooter::parse);
         } catch (IOException | RuntimeException e) {
             copy.close();
             throw e;
         }
-    }
-
-    String hashTail() throws IOException {
-        return copy.parseFile(ParquetFile::hashTail);
     }
 
     ParquetFooter getFooter() {

@@ -88,8 +88,7 @@ final class ParquetReader implements AutoCloseable {
                         .mapToObj(index -> StatisticsUnion.compute(
                                 boundedColumns.get(index).type(), statistics.get(index)))
                         .toList(),
-                null,
-                table == null ? parquet.hashTail() : null);
+                null);
     }
 
     /** Closing the stream closes this reader. */

@@ -3,10 +3,14 @@ package dev.zaffre.storage.file;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.zip.CRC32C;
 
 /**
@@ -39,6 +43,14 @@ public record DataFile(long id, String name, long size, int[] blockChecksums) {
             checksums[index] = computeChecksum(block);
         }
         return new DataFile(ByteBuffer.wrap(digest.digest()).getLong(), name, content.byteSize(), checksums);
+    }
+
+    /** Returns, in hexadecimal, the id of a file with the bytes of {@code content} and an empty name. Tables store it. */
+    public static String hashBytes(InputStream content) throws IOException {
+        MessageDigest digest = ContentHash.createDigest();
+        digest.update((byte) 0);
+        content.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+        return HexFormat.of().formatHex(digest.digest(), 0, Long.BYTES);
     }
 
     /** Verifies {@code blocks}, which start at {@code offset} and end at a block boundary or the end of the file. */

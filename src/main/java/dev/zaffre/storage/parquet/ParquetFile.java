@@ -10,14 +10,12 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
-import dev.zaffre.storage.file.ContentHash;
 import dev.zaffre.storage.parquet.ParquetLayout.SplitLayout;
 import dev.zaffre.storage.parquet.SchemaConverter.Field;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,9 +37,6 @@ import org.apache.parquet.format.RowGroup;
  */
 @SuppressWarnings("NullAway") // Every Thrift getter is nullable; a missing field is reported as a corrupt file.
 public record ParquetFile(List<String> columnNames, ParquetLayout layout, Map<String, String> durationUnits) {
-    /** The last bytes of a file, which usually have its whole footer. */
-    public static final int TAIL_SIZE = 64 << 10;
-
     /** "PAR1". */
     private static final int MAGIC = 0x31524150;
 
@@ -227,19 +222,5 @@ public record ParquetFile(List<String> columnNames, ParquetLayout layout, Map<St
                             .toList()));
         }
         return splits;
-    }
-
-    /** Returns the offset from which {@code file} has {@link #TAIL_SIZE} bytes or more: its footer, and half as many bytes before that. */
-    public static long findTailOffset(MemorySegment file) throws IOException {
-        return Math.max(0, Math.min(file.byteSize() - TAIL_SIZE, findFooterOffset(file) - TAIL_SIZE / 2));
-    }
-
-    /**
-     * Returns a hash of the size of {@code file} and of its bytes from {@link #findTailOffset} on. Those have the sizes and the bounds of
-     * all its chunks, and its last values, so files with the same hash are probably identical. Tables store it.
-     */
-    public static String hashTail(MemorySegment file) throws IOException {
-        return file.byteSize() + " "
-                + ContentHash.compute(file.asSlice(findTailOffset(file)).toArray(ValueLayout.JAVA_BYTE));
     }
 }

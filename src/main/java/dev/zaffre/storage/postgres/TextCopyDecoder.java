@@ -162,6 +162,8 @@ final class TextCopyDecoder implements CopyDecoder {
                 }
             } else if (Arrays.equals(line, start, end, nullBytes, 0, nullBytes.length)) {
                 columns.get(index).appendNull();
+            } else if (mayBeBase64(targets.get(index).type())) {
+                throw createError(Base64Fields.describeAmbiguity(name));
             } else {
                 NativeMemory.copyFromArray(field, 0, columns.get(index).appendString(fieldLength), fieldLength);
             }
@@ -170,6 +172,14 @@ final class TextCopyDecoder implements CopyDecoder {
         if (start <= lineLength) {
             throw createError("it has more fields than the " + columns.size() + " target columns");
         }
+    }
+
+    private boolean mayBeBase64(Type type) {
+        return fieldLength > 0
+                && field[fieldLength - 1] == '='
+                && options.isCsv()
+                && type.equals(Type.VARBINARY)
+                && Base64Fields.isBase64(new String(field, 0, fieldLength, UTF_8));
     }
 
     private boolean hasNul() {

@@ -18,7 +18,7 @@ public record DescribedFile(ListedFile file, Content content) {
      *
      * @param hash of the bytes, or for a Parquet object in S3 of its ETag
      * @param summary that of a {@link ListedFile#external} file
-     * @param tailHash see {@link FileSummary}
+     * @param byteHash of a Parquet file outside a table format; for a local file it equals {@code hash}
      */
     public record Content(
             long size,
@@ -26,7 +26,7 @@ public record DescribedFile(ListedFile file, Content content) {
             long rowCount,
             List<String> columnNames,
             @Nullable FileSummary summary,
-            @Ignorable @Nullable String tailHash) {}
+            @Ignorable @Nullable String byteHash) {}
 
     /** Returns the normalized values of the partition directories that no stored column hides, by lower-case column name. */
     Map<String, @Nullable String> getPartitionValues() {

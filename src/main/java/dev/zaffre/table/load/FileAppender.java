@@ -6,12 +6,14 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.storage.file.IoErrors;
 import dev.zaffre.table.load.AppendPlanner.Plan;
 import dev.zaffre.table.load.TableAdministration.Append;
 import dev.zaffre.table.load.TableAdministration.RowCounts;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestCodec.BlobReader;
+import dev.zaffre.table.metadata.ManifestPart;
 import dev.zaffre.table.metadata.ManifestRevision;
 import dev.zaffre.table.metadata.TableLayout;
 import dev.zaffre.table.metadata.TableSet;
@@ -64,7 +66,7 @@ public final class FileAppender {
         }
     }
 
-    /** Returns nothing if a concurrent change has altered the table's layout or the files to load. */
+    /** Returns nothing if a concurrent change has altered the table's layout, its types or the files to load. */
     private Optional<RowCounts> attemptAppend(Append request, CatalogChange change) throws IOException {
         TableSet tables = change.readLatestTables();
         TableVersion table = tables.getReadableTable(request.tableName());
@@ -97,7 +99,10 @@ public final class FileAppender {
         ManifestRevision committed = committer.commitRevision(change, name, (base, baseTable) -> {
             Manifest current = baseTable.getManifest();
             try {
-                Plan currentPlan = layout.equals(TableLayout.of(current)) ? planner.planAppend(current) : null;
+                Plan currentPlan = layout.equals(TableLayout.of(current))
+                                && (written == null || hasValidTypes(written, manifest, current))
+                        ? planner.planAppend(current)
+                        : null;
                 boolean isValid = currentPlan != null
                         && (currentPlan.isRepeat() || currentPlan.files().equals(plan.files()));
                 validPlan.set(isValid ? currentPlan : null);
@@ -123,6 +128,24 @@ public final class FileAppender {
                         applied.isRepeat(),
                         applied.skippedFileCount(),
                         applied.reloadedFileCount()));
+    }
+
+    /**
+     * Returns whether the types and the constraints that {@code written} has from {@code planned} also follow from {@code current}, which
+     * has the same columns. Meanwhile, a column may have become declared, or may have got its first values.
+     */
+    private static boolean hasValidTypes(Manifest written, Manifest planned, Manifest current) {
+        List<Column> writtenColumns =
+                Manifest.listStoredColumns(written.schema().columns());
+        return current.properties().constraints().equals(planned.properties().constraints())
+                && Manifest.listStoredColumns(current.schema().columns()).stream()
+                        .filter(column -> ColumnNames.findColumn(writtenColumns, column.name())
+                                .filter(other -> !other.type().equals(column.type()))
+                                .isPresent())
+                        .allMatch(column -> ManifestPart.computeUnion(planned.parts(), column)
+                                        .mayHaveValues()
+                                || !ManifestPart.computeUnion(current.parts(), column)
+                                        .mayHaveValues());
     }
 
     /** The blobs of a superseded history may be deleted while the planner reads the source. */

@@ -15,8 +15,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
-/** Divides the description of external files among the workers. Its methods block. */
-public record FileDescriber(WorkerCalls workerCalls, Set<String> drainedWorkerIds) {
+/**
+ * Divides the description of external files among the workers. Its methods block.
+ *
+ * @param hashesBytes see {@link ExternalFiles.DescribeRequest}
+ */
+public record FileDescriber(WorkerCalls workerCalls, Set<String> drainedWorkerIds, boolean hashesBytes) {
     /** Bounds the size of a response, and the work that a lost worker wastes. */
     private static final int BATCH_FILE_COUNT = 128;
 
@@ -49,6 +53,6 @@ public record FileDescriber(WorkerCalls workerCalls, Set<String> drainedWorkerId
                 readers,
                 ExternalFiles.DESCRIBE_FILES,
                 worker -> new ExternalFiles.DescribeRequest(
-                        List.copyOf(batches.get(readers.indexOf(worker))), boundedColumns));
+                        List.copyOf(batches.get(readers.indexOf(worker))), boundedColumns, hashesBytes));
     }
 }

@@ -65,6 +65,7 @@ public final class LoadSource {
     private final ExternalFiles externalFiles;
     private final Supplier<Optional<SourceSnapshot>> snapshot;
     private List<Column> boundedColumns = List.of();
+    private boolean hashesBytes = true;
 
     /**
      * Reads nothing yet.
@@ -96,6 +97,11 @@ public final class LoadSource {
     /** Makes the summaries of the files of a snapshot have the bounds of {@code columns}. */
     void setBoundedColumns(List<Column> columns) {
         boundedColumns = columns;
+    }
+
+    /** Spares a load that no history records the additional read of each Parquet object. */
+    void omitByteHashes() {
+        hashesBytes = false;
     }
 
     /** Returns the files in table order. Several workers may have a copy of one file. */
@@ -216,14 +222,14 @@ public final class LoadSource {
             return mapFiles(
                     files,
                     ExternalFiles.DESCRIBE_FILES,
-                    batch -> new ExternalFiles.DescribeRequest(listExternal.apply(batch), List.of()),
+                    batch -> new ExternalFiles.DescribeRequest(listExternal.apply(batch), List.of(), hashesBytes),
                     externalFiles::describeFiles,
                     ExternalFiles.Summaries::files);
         }
         Map<ListedFile, FileSummary> summaries = new HashMap<>();
         Streams.forEachPair(
                 files.stream(),
-                new FileDescriber(workerCalls, state.drainedWorkerIds())
+                new FileDescriber(workerCalls, state.drainedWorkerIds(), hashesBytes)
                         .describeFiles(listExternal.apply(files), columnsToBound).stream(),
                 summaries::put);
         return summaries;
@@ -244,7 +250,7 @@ public final class LoadSource {
                         summary.countRows(),
                         summary.schema().names(),
                         summary,
-                        summary.tailHash());
+                        summary.byteHash());
     }
 
     private @Nullable List<TableField> listFields() {
@@ -323,7 +329,7 @@ public final class LoadSource {
                         content.rowCount(),
                         columnNameLists.intern(content.columnNames()),
                         null,
-                        content.tailHash()))
+                        content.byteHash()))
                 .toList();
     }
 }

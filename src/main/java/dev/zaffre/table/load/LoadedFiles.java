@@ -178,15 +178,12 @@ final class LoadedFiles {
                 .filter(file -> file.content().rowCount() > 0)
                 .toList();
         Map<DescribedFile, FileStatus> statuses = new HashMap<>();
-        ListMultimap<DescribedFile, Long> copies = similarFiles.findByTail(filesWithRows);
+        ListMultimap<DescribedFile, Long> copies = similarFiles.findByBytes(filesWithRows);
         copies.forEach((file, number) -> {
             if (getState(number) == State.DELETED) {
                 statuses.putIfAbsent(file, new FileStatus.Deleted());
             } else {
-                statuses.put(
-                        file,
-                        new FileStatus.Ambiguous(
-                                "has the size and the last bytes of a loaded file, so it is probably a copy"));
+                statuses.put(file, new FileStatus.Ambiguous("is identical to a loaded file"));
             }
         });
         similarFiles.findByPath(filesWithRows).forEach((file, number) -> {

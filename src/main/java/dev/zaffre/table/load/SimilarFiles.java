@@ -28,8 +28,8 @@ final class SimilarFiles {
     /** By {@link ListedFile#realPath}. */
     private static final HistoryIndex<Long> BY_PATH = new HistoryIndex<>("path", Long.class);
 
-    /** By {@link #getTailKey}. */
-    private static final HistoryIndex<TailLoad> BY_TAIL = new HistoryIndex<>("tail values", TailLoad.class);
+    /** By {@link #getBytesKey}. */
+    private static final HistoryIndex<HashedLoad> BY_BYTES = new HistoryIndex<>("byte hashes", HashedLoad.class);
 
     /**
      * By {@link LoadHistory#sourceCount}, the number below which {@link #BY_PATH} has all sources. The release of cluster version 10
@@ -40,16 +40,16 @@ final class SimilarFiles {
     /** Bounds the earlier sources that one commit adds to {@link #BY_PATH}, and so its heap and its blobs. */
     static final int BACKFILL_SOURCE_COUNT = 100_000;
 
-    /** @param hasByteHash whether its content hash is that of its bytes, and not of an ETag */
+    /** @param isLocal whether its content hash is that of its bytes, and not of an ETag */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    private record TailLoad(long number, boolean hasByteHash, Map<String, @Nullable String> partitionValues) {
-        static TailLoad create(long number, DescribedFile file) {
-            return new TailLoad(number, file.file().external() == null, file.getPartitionValues());
+    private record HashedLoad(long number, boolean isLocal, Map<String, @Nullable String> partitionValues) {
+        static HashedLoad create(long number, DescribedFile file) {
+            return new HashedLoad(number, file.file().external() == null, file.getPartitionValues());
         }
 
-        /** Two hashes of all bytes are conclusive, so the tails of such files do not count. */
+        /** Two local files are compared by their content hashes instead. */
         boolean matchesFile(DescribedFile file) {
-            return !(hasByteHash && file.file().external() == null)
+            return !(isLocal && file.file().external() == null)
                     && LoadedFiles.hasAllValues(file.getPartitionValues(), partitionValues);
         }
     }
@@ -74,8 +74,9 @@ final class SimilarFiles {
                         .map(copy -> copy.file().realPath())
                         .distinct()
                         .forEach(path -> items.add(BY_PATH.createItem(path, number)));
-                Stream.ofNullable(getTailKey(copies.getFirst()))
-                        .forEach(key -> items.add(BY_TAIL.createItem(key, TailLoad.create(number, copies.getFirst()))));
+                Stream.ofNullable(getBytesKey(copies.getFirst()))
+                        .forEach(key ->
+                                items.add(BY_BYTES.createItem(key, HashedLoad.create(number, copies.getFirst()))));
             }
         }
         items.add(INDEXED_COUNTS.createItem(
@@ -99,17 +100,17 @@ final class SimilarFiles {
         return loads;
     }
 
-    /** Returns the loads with the {@link DescribedFile.Content#tailHash} and the partition values of each of {@code files}. */
-    ListMultimap<DescribedFile, Long> findByTail(Collection<DescribedFile> files) throws IOException {
-        ListMultimap<String, TailLoad> candidates = BY_TAIL.findValues(
+    /** Returns the loads with the {@link DescribedFile.Content#byteHash} and the partition values of each of {@code files}. */
+    ListMultimap<DescribedFile, Long> findByBytes(Collection<DescribedFile> files) throws IOException {
+        ListMultimap<String, HashedLoad> candidates = BY_BYTES.findValues(
                 history.files(),
                 files.stream()
-                        .map(SimilarFiles::getTailKey)
+                        .map(SimilarFiles::getBytesKey)
                         .filter(Objects::nonNull)
                         .toList(),
                 blobs);
         ListMultimap<DescribedFile, Long> loads = ArrayListMultimap.create();
-        files.forEach(file -> Stream.ofNullable(getTailKey(file))
+        files.forEach(file -> Stream.ofNullable(getBytesKey(file))
                 .flatMap(key -> candidates.get(key).stream())
                 .filter(load -> load.matchesFile(file))
                 .forEach(load -> loads.put(file, load.number())));
@@ -144,10 +145,10 @@ final class SimilarFiles {
     }
 
     /** It has no column names, because columns and directories are renamed. */
-    private static @Nullable String getTailKey(DescribedFile file) {
-        return file.content().tailHash() == null
+    private static @Nullable String getBytesKey(DescribedFile file) {
+        return file.content().byteHash() == null
                 ? null
-                : file.content().tailHash()
+                : file.content().byteHash()
                         + file.getPartitionValues().values().stream()
                                 .map(String::valueOf)
                                 .sorted()

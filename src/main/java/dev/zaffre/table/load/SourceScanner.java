@@ -99,13 +99,9 @@ public final class SourceScanner {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment content = ParquetFile.mapFile(SourceLocation.parsePath(file.realPath()), arena);
             ParquetFile.Summary summary = ParquetFile.readSummary(content);
+            String hash = SourceFile.formatHash(SourceFile.hashContent(content));
             return new DescribedFile.Content(
-                    content.byteSize(),
-                    SourceFile.formatHash(SourceFile.hashContent(content)),
-                    summary.rowCount(),
-                    summary.columnNames(),
-                    null,
-                    ParquetFile.hashTail(content));
+                    content.byteSize(), hash, summary.rowCount(), summary.columnNames(), null, hash);
         } catch (IOException | RuntimeException | InternalError e) {
             throw DataFile.createReadError(file.name(), e);
         }

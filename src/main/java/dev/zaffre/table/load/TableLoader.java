@@ -121,6 +121,9 @@ public final class TableLoader {
                 request,
                 List.of(),
                 Lists.transform(requireNonNullElse(request.options().copyColumns(), List.<Column>of()), Column::name));
+        if (copyTarget != null) {
+            source.omitByteHashes();
+        }
         SyncState sync = null;
         if (source.findSnapshot().isPresent()) {
             Manifest previous =

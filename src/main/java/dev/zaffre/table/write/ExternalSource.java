@@ -214,7 +214,8 @@ final class ExternalSource implements OpenSource {
         if (csvTypes != null) {
             return csvTypes.hasValues(column.name()) ? ChunkStatistics.UNKNOWN : ChunkStatistics.ALL_NULL;
         }
-        List<FileSummary> summaries = new FileDescriber(services.workerCalls(), target.drainedWorkerIds())
+        List<FileSummary> summaries = new FileDescriber(
+                        services.workerCalls(), target.drainedWorkerIds(), /* hashesBytes= */ false)
                 .describeFiles(
                         group.stream()
                                 .map(file -> requireNonNull(file.external()))

@@ -63,7 +63,7 @@ final class QueryExporter {
         String directory = export.spec().prefix();
         String id = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
         String marker = directory + ExportManifest.MARKER_PREFIX + id;
-        ExportSpec spec = export.spec().withPrefix(directory + "part-" + id + "-");
+        ExportSpec spec = export.spec().withPrefix(directory + ExportManifest.FILE_PREFIX + id + "-");
         requireEmpty(directory, !store.hasObjects(directory));
         List<ExportFile.Result> files;
         try {

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 @EnabledIf(S3Server.IS_INSTALLED)
@@ -115,7 +114,6 @@ class CopyConversionTest {
     }
 
     @Test
-    @ExpectedToFail("COPY FROM STDIN has the casts of PostgreSQL, which take Base64 for the bytes themselves")
     void theBytesOfACsvResultAreNotStoredAsTheirBase64() throws IOException, SQLException {
         cluster.fetchRows("CREATE TABLE " + table + " (v BYTEA)");
 

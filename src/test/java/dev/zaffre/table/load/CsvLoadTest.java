@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -137,6 +138,17 @@ class CsvLoadTest {
                 Arguments.of("Campaign\n\"\"\nid\n17\n42\n", "line 3: it may be a row or a second line of the header"),
                 Arguments.of(
                         "Campaign\nInternal\nid\n17\n42\n", "line 3: it may be a row or a second line of the header"),
+                Arguments.of("Country,2024\nFR,67\nDE,1983\n", "line 1: it may be a header or a row"),
+                Arguments.of("Land,2024\nFR,67\nDE,83\n", "line 1: it may be a header or a row"),
+                Arguments.of("Shop,1,2,3\nRome,5,9,7\n", "line 1: it may be a header or a row"),
+                Arguments.of("0,1\n0.5,0.25\n", "line 1: it may be a header or a row"),
+                Arguments.of("Acme,Customer\nBolt,Lead\n", "line 1: it may be a header or a row"),
+                Arguments.of("Store,Customer\nBolt,Supplier\n", "line 1: it may be a header or a row"),
+                Arguments.of(
+                        "root,admin\n" + "al,member\n".repeat(4) + "bo,member\n",
+                        "line 1: it may be a header or a row"),
+                Arguments.of("id,name\n1,\n,\n,Bo\n", "line 3: it may be a row of NULLs"),
+                Arguments.of("low,high\n,\n", "line 2: it may be a row of NULLs"),
                 Arguments.of("2025,2026\n1,2\n", "line 1: it may be a header or a row"),
                 Arguments.of("id,n\n1,2\nid,n,m\n3,4,5\n6,7,8\n9,10,11\n", "line 1: it may be a title or a part"),
                 Arguments.of("id\n1\n2\nid,n\n3,4\n5,6\n", "line 1: it may be a title or a part"),
@@ -205,15 +217,32 @@ class CsvLoadTest {
             strings = {
                 "First Name,Home\nAl,Rome\nBo,Oslo\n",
                 "who,where\nAl,Rome\nBo,Oslo\n",
+                "Customer,Team\nAl,Red\nBo,Blue\n",
+                "Product\nChair\nDesk\n",
                 "Part,Maker\nX12,Acme\nY7,Bolt\n",
                 "Store,2026-01-01,2026-01-02\nRome,1,2\nOslo,3,4\n"
             })
     void aHeaderIsRecognizedByItsWordsOrItsForm(String text) throws IOException {
         cluster.addTable(table, writeFile("a.csv", text));
 
-        assertThat(cluster.describeTable(table).getFirst())
-                .isEqualTo(text.substring(0, text.indexOf(',')) + " VARCHAR");
+        assertThat(cluster.describeTable(table).getFirst()).isEqualTo(text.split("[,\n]", -1)[0] + " VARCHAR");
         assertThat(cluster.fetchRows("SELECT count(*) FROM " + table)).containsExactly("[2]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1,2,3\n4,5,6\n", "Al,1990\nBo,1985\n", "Email,12\nPhone,3\n", "1,2\n2,7\n"})
+    void aFirstLineLikeTheOthersIsARow(String text) throws IOException {
+        cluster.addTable(table, writeFile("a.csv", text));
+
+        assertThat(cluster.fetchRows("SELECT count(*) FROM " + table)).containsExactly("[2]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"keep, [4]", "skip, [2]"})
+    void theOptionDecidesWhetherEmptyRowsAreLoaded(String choice, String expectedRow) throws IOException {
+        loadFile(Action.ADD, writeFile("a.csv", ",\n1,\n,\n,2\n"), Map.of("empty_rows", choice), Map.of());
+
+        assertThat(cluster.fetchRows("SELECT count(*) FROM " + table)).containsExactly(expectedRow);
     }
 
     @ParameterizedTest
@@ -228,7 +257,7 @@ class CsvLoadTest {
     @Test
     @ExpectedToFail("A first row of only text is taken for a header if it has a usual name of a column")
     void aFirstRowThatResemblesAHeaderIsLoadedOrRefused() throws IOException {
-        Path file = writeFile("a.csv", "Acme,Customer\nBolt,Supplier\nCorp,Partner\n");
+        Path file = writeFile("a.csv", "Leeds,City\nOtley,Town\nEsholt,Village\n");
 
         Throwable refusal = catchThrowable(() -> cluster.addTable(table, file));
 
@@ -240,7 +269,8 @@ class CsvLoadTest {
     }
 
     @Test
-    @ExpectedToFail("A line of only delimiters is skipped like the padding of a spreadsheet")
+    @ExpectedToFail(
+            "Beside a column without NULLs, a line of only delimiters has the bytes of a spreadsheet's empty row")
     void aRowOfOnlyNullsIsLoaded() throws IOException {
         cluster.addTable(table, writeFile("a.csv", "id,name\n1,Al\n,\n2,Bo\n"));
 

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledIf(S3Server.IS_INSTALLED)
@@ -105,7 +107,8 @@ class S3LoadTest {
                 .hasMessageContaining("a.parquet was changed or uploaded again");
         uploadInParts(file, prefix + "/copy.parquet");
         for (Object copy : List.of(prefix + "/copy.parquet", file)) {
-            assertThatThrownBy(() -> cluster.appendFiles(table, copy)).hasMessageContaining("is probably a copy");
+            assertThatThrownBy(() -> cluster.appendFiles(table, copy))
+                    .hasMessageContaining("is identical to a loaded file");
         }
         assertThat(cluster.appendNewFiles(table, prefix).isRepeat()).isTrue();
     }
@@ -119,7 +122,7 @@ class S3LoadTest {
 
         uploadInParts(file, prefix + "/new/sale_day=1/a.parquet");
 
-        assertThatThrownBy(() -> cluster.appendFiles(table, prefix + "/new")).hasMessageContaining("probably a copy");
+        assertThatThrownBy(() -> cluster.appendFiles(table, prefix + "/new")).hasMessageContaining("is identical");
     }
 
     @Test
@@ -146,6 +149,52 @@ class S3LoadTest {
         cluster.addTable(table, directory.resolve("1.parquet"));
 
         assertThat(cluster.appendNewFiles(table, directory).appendedRowCount()).isEqualTo(20_000);
+    }
+
+    @Test
+    void objectsThatDifferOnlyInAnEarlyValueAreNoCopies() throws Exception {
+        for (int index = 1; index <= 2; index++) {
+            Path file = root.resolve(table + index + ".parquet");
+            DuckDb.writeParquet(
+                    file,
+                    "SELECT CASE range WHEN 1 THEN " + index + " ELSE range * 3 END AS id FROM range(20000)",
+                    "COMPRESSION uncompressed");
+            server.uploadFiles(file, prefix + "/" + index + "/a.parquet");
+        }
+        cluster.addTable(table, prefix + "/1");
+
+        assertThat(cluster.appendNewFiles(table, prefix).appendedRowCount()).isEqualTo(20_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1.5::REAL, 19.99, 0.1234567890123::DOUBLE, is not a REAL",
+        "NULL::INTEGER, 7, current_date, Conflicting schemas"
+    })
+    void anAppendRetypesNoColumnThatAnotherHasFilledMeanwhile(
+            String storedValue, String csvValue, String widerValue, String expectedMessage) throws Exception {
+        cluster.addTable(table, writeRows("SELECT " + storedValue + " AS v"));
+        uploadRows("a.parquet", "SELECT " + widerValue + " AS v");
+        Path csv = Files.writeString(root.resolve(table + ".csv"), "v\n" + csvValue + "\n");
+        AtomicBoolean isAppended = new AtomicBoolean();
+        proxy.setPolicy(request -> {
+            if (request.contains("a.parquet") && !isAppended.getAndSet(true)) {
+                cluster.appendFiles(table, csv);
+            }
+            return Fault.NONE;
+        });
+
+        assertThatThrownBy(() -> cluster.appendFiles(table, prefix)).hasMessageContaining(expectedMessage);
+        assertThat(cluster.fetchRows("SELECT max(v)::TEXT FROM " + table)).containsExactly("[\"" + csvValue + "\"]");
+    }
+
+    @Test
+    void anExportedRowOfNullsIsLoaded() {
+        cluster.fetchRows("COPY (VALUES (NULL, NULL), (1, 2), (NULL, NULL)) TO '" + prefix + "' (FORMAT csv)");
+
+        cluster.addTable(table, prefix);
+
+        assertThat(cluster.fetchRows("SELECT count(*) FROM " + table)).containsExactly("[3]");
     }
 
     @Test
