@@ -12,8 +12,10 @@ import static dev.zaffre.execution.expression.ExpressionTester.verifyExpression;
 import static dev.zaffre.execution.expression.ExpressionTester.verifyFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.Cancellation;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
@@ -36,6 +38,19 @@ import org.junit.jupiter.api.Test;
 class StringFunctionTest {
     private static final Type TEXT = Type.VARCHAR;
     private static final int ROW_COUNT = 30;
+
+    @Test
+    void longNumberFormatEndsAndCanBeCancelled() {
+        Expression[] arguments = {
+            createText("-12.50"), createText("FM99.000" + "9".repeat(2_000_000)), createText("FORMAT_NUMBER")
+        };
+
+        assertThat(evaluateConstant(ScalarFunction.TEXT_FUNCTION, TEXT, arguments))
+                .isEqualTo("-12.500");
+        assertThatThrownBy(() -> Cancellation.runCancellable(
+                        () -> true, () -> evaluateConstant(ScalarFunction.TEXT_FUNCTION, TEXT, arguments)))
+                .hasMessage("The query was cancelled");
+    }
 
     @Property(seed = "1")
     void functionsOfOneStringCountCodePoints(@ForAll long seed) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Vector;
+import dev.zaffre.common.Cancellation;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.UserText;
 import dev.zaffre.common.ZaffreException;
@@ -62,6 +63,8 @@ record TextFunctionKernel(TextFunction function) implements Kernel {
     }
 
     private @Nullable Object computeResult(Invocation invocation, int row) {
+        // A constant argument may have megabytes, so the size of a batch does not bound its time.
+        Cancellation.throwIfCancelled();
         List<String> arguments = new ArrayList<>();
         for (Vector argument :
                 invocation.arguments().subList(0, invocation.arguments().size() - 1)) {

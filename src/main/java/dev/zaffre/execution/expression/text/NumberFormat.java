@@ -2,6 +2,7 @@ package dev.zaffre.execution.expression.text;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.CharMatcher;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.math.BigDecimal;
@@ -29,10 +30,15 @@ final class NumberFormat {
         boolean isCompact = parts.group("fill") != null;
         String integerPattern = parts.group("integer").replaceAll("[Gg]", ",");
         String fractionPattern = requireNonNullElse(parts.group("fraction"), "");
+        // Digits beyond those of text are 0. Appending them is linear in the format's length, and a BigDecimal of them is not.
+        BigDecimal shortest = new BigDecimal(text);
+        int scale = Math.clamp(shortest.scale(), 0, fractionPattern.length());
         BigDecimal number = approximateType != null
-                ? roundBinaryValue(text, approximateType, fractionPattern.length())
-                : new BigDecimal(text).setScale(fractionPattern.length(), RoundingMode.HALF_UP);
-        String digits = number.unscaledValue().abs().toString();
+                ? roundBinaryValue(shortest, approximateType, scale)
+                : shortest.setScale(scale, RoundingMode.HALF_UP);
+        String digits = number.signum() == 0 && !fractionPattern.isEmpty()
+                ? ""
+                : number.unscaledValue().abs() + "0".repeat(fractionPattern.length() - scale);
         digits = "0".repeat(Math.max(0, fractionPattern.length() - digits.length())) + digits;
         int pointIndex = digits.length() - fractionPattern.length();
         boolean overflows = pointIndex > integerPattern.replace(",", "").length();
@@ -41,8 +47,9 @@ final class NumberFormat {
                 ? integerPattern.replaceAll("[90]", "#")
                 : fillDigits(integerPattern, digits.substring(0, pointIndex));
         String fraction = overflows ? "#".repeat(fractionPattern.length()) : digits.substring(pointIndex);
-        while (isCompact && fraction.length() > fractionPattern.lastIndexOf('0') + 1 && fraction.endsWith("0")) {
-            fraction = fraction.substring(0, fraction.length() - 1);
+        if (isCompact) {
+            int lastIndex = Math.max(fractionPattern.lastIndexOf('0'), CharMatcher.isNot('0').lastIndexIn(fraction));
+            fraction = fraction.substring(0, lastIndex + 1);
         }
         if (integer.isEmpty() && fraction.isEmpty()) {
             integer = "0";
@@ -58,9 +65,8 @@ final class NumberFormat {
                 + parts.group("suffix");
     }
 
-    /** Rounds as C's printf does. Digits beyond those of the shortest {@code text} are 0. */
-    private static BigDecimal roundBinaryValue(String text, String type, int scale) {
-        BigDecimal shortest = new BigDecimal(text);
+    /** Rounds as C's printf does. */
+    private static BigDecimal roundBinaryValue(BigDecimal shortest, String type, int scale) {
         double binaryValue = type.equals("REAL") ? shortest.floatValue() : shortest.doubleValue();
         return (shortest.scale() <= scale ? shortest : new BigDecimal(binaryValue))
                 .setScale(scale, RoundingMode.HALF_EVEN);
