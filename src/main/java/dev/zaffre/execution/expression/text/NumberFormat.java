@@ -30,7 +30,8 @@ final class NumberFormat {
         boolean isCompact = parts.group("fill") != null;
         String integerPattern = parts.group("integer").replaceAll("[Gg]", ",");
         String fractionPattern = requireNonNullElse(parts.group("fraction"), "");
-        // Digits beyond those of text are 0. Appending them is linear in the format's length, and a BigDecimal of them is not.
+        // Digits beyond those of text are 0. Appending them is linear in the format's length, and a BigDecimal of them
+        // is not.
         BigDecimal shortest = new BigDecimal(text);
         int scale = Math.clamp(shortest.scale(), 0, fractionPattern.length());
         BigDecimal number = approximateType != null
@@ -48,7 +49,8 @@ final class NumberFormat {
                 : fillDigits(integerPattern, digits.substring(0, pointIndex));
         String fraction = overflows ? "#".repeat(fractionPattern.length()) : digits.substring(pointIndex);
         if (isCompact) {
-            int lastIndex = Math.max(fractionPattern.lastIndexOf('0'), CharMatcher.isNot('0').lastIndexIn(fraction));
+            int lastIndex = Math.max(
+                    fractionPattern.lastIndexOf('0'), CharMatcher.isNot('0').lastIndexIn(fraction));
             fraction = fraction.substring(0, lastIndex + 1);
         }
         if (integer.isEmpty() && fraction.isEmpty()) {

@@ -1,0 +1,81 @@
+package dev.zaffre.coordinator.write;
+
+import static dev.zaffre.coordinator.write.SqlSessions.execute;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.testing.QueryRows;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What one session's writes cost the other sessions. */
+@Tag("slow")
+final class WriteContentionTest {
+    private WriteCluster cluster;
+    private Connection session;
+
+    @BeforeEach
+    void startCluster(@TempDir Path root) throws IOException, SQLException {
+        cluster = new WriteCluster(root, Map.of());
+        session = SqlSessions.connect(cluster.nodes.getUrl());
+        execute(session, "CREATE TABLE events (id int)");
+    }
+
+    @AfterEach
+    void stopCluster() throws SQLException {
+        session.close();
+        cluster.close();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A write waits for its commit on a thread", withExceptions = AssertionError.class)
+    void waitingWritesHoldNoThreads() throws Exception {
+        Callable<Long> insertion = () -> {
+            cluster.fetchRows("INSERT INTO events VALUES (0)");
+            return countCommittingThreads();
+        };
+
+        assertThat(QueryRows.runConcurrently(Collections.nCopies(100, insertion)))
+                .allMatch(threadCount -> threadCount < 10);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Deletion waits for every open change", withExceptions = AssertionError.class)
+    void openTransactionRetainsOnlyFilesThatItCanRead() throws Exception {
+        execute(session, "BEGIN; INSERT INTO events VALUES (0)");
+        cluster.fetchRows("CREATE TABLE later AS SELECT 1 AS id");
+        cluster.fetchRows("DROP TABLE later");
+        // Each round of deletion follows a report, and there are five a second.
+        Thread.sleep(4_000);
+
+        assertThat(cluster.listCopies("later", WriteCluster.WORKER_IDS)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "The setting has no effect", withExceptions = AssertionError.class)
+    void idleTransactionEndsAfterItsTimeout() throws Exception {
+        execute(session, "SET idle_in_transaction_session_timeout = 1; BEGIN; INSERT INTO events VALUES (0)");
+        Thread.sleep(1_000);
+
+        assertThatThrownBy(() -> execute(session, "COMMIT")).isInstanceOf(SQLException.class);
+    }
+
+    private static long countCommittingThreads() {
+        return Thread.getAllStackTraces().values().stream()
+                .filter(frames -> Arrays.stream(frames)
+                        .anyMatch(frame -> frame.getClassName().endsWith("RevisionCommitter")))
+                .count();
+    }
+}
