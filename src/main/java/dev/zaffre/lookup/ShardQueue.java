@@ -1,5 +1,6 @@
 package dev.zaffre.lookup;
 
+import dev.zaffre.lookup.source.LookupSource;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -29,6 +30,9 @@ final class ShardQueue {
     /** The share of the limits that bulk requests may use; the rest is always free for interactive ones. */
     private static final double BULK_SHARE = 0.75;
 
+    /** The limit for a store that answers in turn, unless its round trip needs more. */
+    private static final int MIN_PIPELINE_DEPTH = 32;
+
     private static final int MEDIUM_TURNS_PER_BULK_TURN = 7;
 
     private record Entry(StoreRequest request, long submitNanos, Set<String> serverIds) {}
@@ -41,8 +45,13 @@ final class ShardQueue {
 
     private record Permit(Entry entry, long byteCount) {}
 
-    /** The permits that any request may use. */
+    /** The permits that any request may use are between these, as {@link #depth} decides. */
+    private final int minRequestCount;
+
     private final int maxRequestCount;
+
+    @GuardedBy("this")
+    private final PipelineDepth depth;
     /** The further permits of {@link #acquireExtraPermit}. */
     private final int reservedRequestCount;
 
@@ -85,13 +94,16 @@ final class ShardQueue {
             new AtomicReference<>(new CompletableFuture<>());
     private volatile long lastResponseNanos = System.nanoTime();
 
-    ShardQueue(int totalRequestCount, long maxByteCount, boolean isClustered, RetryingCall.Policy retryPolicy) {
-        reservedRequestCount = isClustered ? Math.ceilDiv(totalRequestCount, 4) : 0;
+    ShardQueue(int totalRequestCount, long maxByteCount, LookupSource source, RetryingCall.Policy retryPolicy) {
+        int minTotalCount = source.answersInTurn() ? Math.min(totalRequestCount, MIN_PIPELINE_DEPTH) : totalRequestCount;
+        reservedRequestCount = source.isClustered() ? Math.ceilDiv(minTotalCount, 4) : 0;
         // A limit of 1 cannot be divided, so its reserved permit is additional.
+        minRequestCount = Math.max(1, minTotalCount - reservedRequestCount);
         maxRequestCount = Math.max(1, totalRequestCount - reservedRequestCount);
+        depth = new PipelineDepth(minRequestCount, maxRequestCount);
         this.maxByteCount = maxByteCount;
         this.retryPolicy = retryPolicy;
-        bulkLimit = new AdaptiveLimit(maxRequestCount, System.nanoTime());
+        bulkLimit = new AdaptiveLimit(minRequestCount, System.nanoTime());
         throttledAttempts = new ThrottledAttempts(retryPolicy.scheduler());
     }
 
@@ -111,7 +123,9 @@ final class ShardQueue {
     /** Restarts the timeout of the queued requests, which counts only while the shard answers nothing. */
     void recordResponse(long sendNanos) {
         synchronized (this) {
-            bulkLimit.recordResponse(sendNanos, System.nanoTime(), bulkRequestCount);
+            long nowNanos = System.nanoTime();
+            bulkLimit.recordResponse(sendNanos, nowNanos, bulkRequestCount);
+            depth.recordResponse(sendNanos, nowNanos);
         }
         lastResponseNanos = System.nanoTime();
         nextResponse.getAndSet(new CompletableFuture<>()).complete(lastResponseNanos);
@@ -138,7 +152,7 @@ final class ShardQueue {
     }
 
     synchronized int getBulkLimit() {
-        return bulkLimit.getLimit();
+        return (int) ((long) bulkLimit.getLimit() * depth.getDepth() / minRequestCount);
     }
 
     private <T> CompletableFuture<T> runAttempt(Call<T> call, Duration timeout) {
@@ -214,7 +228,7 @@ final class ShardQueue {
                 bulkEntries.isEmpty() || (mediumTurnCount < MEDIUM_TURNS_PER_BULK_TURN && !mediumEntries.isEmpty())
                         ? mediumEntries
                         : bulkEntries;
-        boolean isBulkStarved = !nextBulkEntries.isEmpty() && !isBulkLimited && bulkRequestCount < maxRequestCount / 4;
+        boolean isBulkStarved = !nextBulkEntries.isEmpty() && !isBulkLimited && bulkRequestCount < depth.getDepth() / 4;
         boolean isBulk = interactiveEntries.isEmpty() || isBulkStarved;
         Queue<Entry> entries = isBulk ? nextBulkEntries : interactiveEntries;
         if (entries.isEmpty()) {
@@ -223,7 +237,7 @@ final class ShardQueue {
         long requestBytes = entries.element().request().estimateResponseBytes();
         double share = isBulk && !isBulkStarved ? BULK_SHARE : 1;
         boolean exceedsLimit =
-                requestCount >= maxRequestCount * share || byteCount + requestBytes > maxByteCount * share;
+                requestCount >= depth.getDepth() * share || byteCount + requestBytes > maxByteCount * share;
         if (requestCount > 0 && (exceedsLimit || (isBulk && isBulkLimited))) {
             return entries.element().serverIds().isEmpty() ? null : acquireExtraPermit();
         }
@@ -233,7 +247,7 @@ final class ShardQueue {
     @GuardedBy("this")
     private boolean isBulkLimited() {
         return bulkRequestCount > 0
-                && (bulkRequestCount >= bulkLimit.getLimit()
+                && (bulkRequestCount >= getBulkLimit()
                         || bulkByteCount >= maxByteCount * bulkLimit.getFraction()
                         || !throttledAttempts.isEmpty());
     }

@@ -39,7 +39,7 @@ record StoreClient(
         long maxByteCount = configuration.get(LookupSettings.MAX_IN_FLIGHT_BYTES);
         RetryingCall.Policy retryPolicy = RetryingCall.Policy.create(scheduler, configuration, metrics.retries());
         List<ShardQueue> shardQueues = Stream.generate(() ->
-                        new ShardQueue(maxRequestCount, maxByteCount / shardCount, source.isClustered(), retryPolicy))
+                        new ShardQueue(maxRequestCount, maxByteCount / shardCount, source, retryPolicy))
                 .limit(shardCount)
                 .toList();
         return new StoreClient(

@@ -51,6 +51,9 @@ final class ChangeTracker implements AutoCloseable {
     @GuardedBy("this")
     private boolean isBarrierQueued;
 
+    /** The session of the last queued barrier that has ended, unless that has failed. */
+    private volatile @Nullable TrackingSession workingSession;
+
     /** From a failed or late barrier until one succeeds, no caller waits. */
     private volatile boolean isUnavailable;
 
@@ -87,7 +90,23 @@ final class ChangeTracker implements AutoCloseable {
         connector.close();
     }
 
-    private synchronized CompletableFuture<Optional<TrackingSession>> requestBarrier() {
+    /** Barriers overlap while the session works, so that none waits for the round trips of another. */
+    private CompletableFuture<Optional<TrackingSession>> requestBarrier() {
+        TrackingSession session = workingSession;
+        return session == null || isUnavailable
+                ? queueBarrier()
+                : runSessionBarrier(session).thenApply(Optional::of).exceptionallyCompose(_ -> queueBarrier());
+    }
+
+    private static CompletableFuture<TrackingSession> runSessionBarrier(TrackingSession session) {
+        // A cluster's client blocks while it connects to a node.
+        return closeOnFailure(
+                session,
+                CompletableFuture.completedFuture(session)
+                        .thenComposeAsync(TrackingSession::runBarrier, BlockingTasks::start));
+    }
+
+    private synchronized CompletableFuture<Optional<TrackingSession>> queueBarrier() {
         if (!isBarrierQueued) {
             isBarrierQueued = true;
             lastBarrier = lastBarrier.thenComposeAsync(this::runBarrier, BlockingTasks::start);
@@ -102,12 +121,9 @@ final class ChangeTracker implements AutoCloseable {
         }
         long startNanos = System.nanoTime();
         if (isClosed || startNanos - retryNanos < 0) {
-            return CompletableFuture.completedFuture(previous);
+            return CompletableFuture.completedFuture(Optional.empty());
         }
-        return previous.map(session -> closeOnFailure(
-                                session,
-                                CompletableFuture.completedFuture(session).thenCompose(TrackingSession::runBarrier))
-                        .exceptionallyCompose(_ -> openSession()))
+        return previous.map(session -> runSessionBarrier(session).exceptionallyCompose(_ -> openSession()))
                 .orElseGet(this::openSession)
                 .handle((session, failure) -> {
                     if (failure != null) {
@@ -115,6 +131,7 @@ final class ChangeTracker implements AutoCloseable {
                     } else {
                         lastError = "";
                     }
+                    workingSession = session;
                     isUnavailable = failure != null || System.nanoTime() - startNanos > maxWaitNanos;
                     return Optional.ofNullable(session);
                 });

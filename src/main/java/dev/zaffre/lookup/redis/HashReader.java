@@ -86,7 +86,7 @@ final class HashReader implements AutoCloseable {
 
     /**
      * With {@code checksRole}, a pipeline fails unless the server is still a primary after its last read. {@code replyListener} runs
-     * whenever a pipeline has been answered.
+     * whenever a part of a reply has arrived.
      */
     HashReader(
             Session session,
@@ -174,12 +174,14 @@ final class HashReader implements AutoCloseable {
         return sendPipeline(
                         CommandType.HSTRLEN, repeatedKeys, index -> List.of(stringFieldNames.get(index % fieldCount)))
                 .thenApply(lengths -> IntStream.range(0, keys.size())
-                        .mapToObj(index -> new SizedKey(
-                                keys.get(index),
-                                FIELD_BYTE_COUNT * fieldNames.size()
-                                        + lengths.subList(index * fieldCount, (index + 1) * fieldCount).stream()
-                                                .mapToLong(HashReply::getLength)
-                                                .sum()))
+                        .mapToObj(index -> {
+                            long byteCount = lengths.subList(index * fieldCount, (index + 1) * fieldCount).stream()
+                                    .mapToLong(HashReply::getLength)
+                                    .sum();
+                            // Its transfer would delay the replies to all other queries.
+                            checkRowSize(keys.get(index), byteCount);
+                            return new SizedKey(keys.get(index), FIELD_BYTE_COUNT * fieldNames.size() + byteCount);
+                        })
                         .toList());
     }
 
@@ -307,7 +309,7 @@ final class HashReader implements AutoCloseable {
             return CompletableFuture.completedFuture(List.of());
         }
         List<AsyncCommand<byte[], byte[], Boolean>> commands = new ArrayList<>(keys.size());
-        Map<ReplyLimiter, List<CompletableFuture<?>>> commandsByLimiter = new HashMap<>();
+        Map<ReplyLimiter, List<AsyncCommand<byte[], byte[], Boolean>>> commandsByLimiter = new HashMap<>();
         for (int index = 0; index < keys.size(); index++) {
             CommandArgs<byte[], byte[]> commandArguments = new CommandArgs<>(ByteArrayCodec.INSTANCE)
                     .addKey(keys.get(index))
@@ -329,11 +331,16 @@ final class HashReader implements AutoCloseable {
     /** The future completes after the role check, if any, and may do so before {@code commands}. */
     private CompletableFuture<?> dispatchCommands(
             Supplier<CompletableFuture<? extends StatefulConnection<byte[], byte[]>>> target,
-            Map<ReplyLimiter, List<CompletableFuture<?>>> commandsByLimiter,
+            Map<ReplyLimiter, List<AsyncCommand<byte[], byte[], Boolean>>> commandsByLimiter,
             List<AsyncCommand<byte[], byte[], Boolean>> commands) {
         long sendNanos = System.nanoTime();
         commandsByLimiter.forEach((limiter, serverCommands) -> {
             var _ = serverCommands.getLast().whenComplete((_, _) -> limiter.recordReply(sendNanos));
+            Runnable progressListener = () -> {
+                limiter.recordReply(sendNanos);
+                replyListener.run();
+            };
+            serverCommands.forEach(command -> ((MonitoredOutput) command.getOutput()).setProgressListener(progressListener));
             // A redirected command may end after the last one.
             trackReply(limiter, Futures.whenAllEnd(serverCommands), /* isSent= */ true);
         });
@@ -383,15 +390,19 @@ final class HashReader implements AutoCloseable {
         }
         var _ = command.join();
         HashReply reply = (HashReply) command.getOutput();
-        if (reply.getByteCount() > ReplyBudget.TOTAL_BYTE_COUNT) {
+        checkRowSize(key, reply.getByteCount());
+        return reply;
+    }
+
+    private static void checkRowSize(byte[] key, long byteCount) {
+        if (byteCount > ReplyBudget.TOTAL_BYTE_COUNT) {
             throw new ZaffreException(
                     ErrorCode.INVALID_VALUE,
                     "The requested fields of Redis key %s have %s; the limit for this worker's heap is %s"
                             .formatted(
                                     HashDecoder.quoteBytes(key),
-                                    Units.formatSize(reply.getByteCount()),
+                                    Units.formatSize(byteCount),
                                     Units.formatSize(ReplyBudget.TOTAL_BYTE_COUNT)));
         }
-        return reply;
     }
 }

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The reply to HMGET, HLEN, HSTRLEN or HKEYS for one key. It keeps only the requested fields, within a budget. */
-final class HashReply extends CommandOutput<byte[], byte[], Boolean> {
+final class HashReply extends MonitoredOutput {
     static final long NO_TTL = -1;
 
     /** Covers a step of the server's clock that is too small to end an epoch. */
@@ -33,7 +33,6 @@ final class HashReply extends CommandOutput<byte[], byte[], Boolean> {
     private long ttlMillis;
 
     HashReply(CommandType type, List<ByteBuffer> fieldNames, ReplyBudget budget) {
-        super(ByteArrayCodec.INSTANCE, true);
         this.type = type;
         this.fieldNames = fieldNames;
         this.budget = budget;

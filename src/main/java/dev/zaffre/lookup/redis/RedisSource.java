@@ -83,6 +83,11 @@ public final class RedisSource implements LookupSource {
     }
 
     @Override
+    public boolean answersInTurn() {
+        return true;
+    }
+
+    @Override
     public boolean isClustered() {
         return configuration.cluster();
     }

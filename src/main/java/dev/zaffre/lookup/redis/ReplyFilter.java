@@ -1,5 +1,6 @@
 package dev.zaffre.lookup.redis;
 
+import io.lettuce.core.protocol.RedisCommand;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -19,7 +20,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Rewrites the replies that the client cannot handle.
+ * Reports the arriving bytes to the {@link MonitoredOutput} that awaits them, and rewrites the replies that the client cannot handle.
  *
  * <ul>
  *   <li>A bulk string above {@code maxByteCount} becomes its length, as an integer. The client would buffer all of it, in a time
@@ -57,6 +58,16 @@ final class ReplyFilter extends ByteToMessageDecoder {
                     }
                 })
                 .build();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+        CommandHandler client = context.pipeline().get(CommandHandler.class);
+        RedisCommand<?, ?, ?> command = client == null ? null : client.getStack().peek();
+        if (command != null && command.getOutput() instanceof MonitoredOutput output) {
+            output.reportProgress();
+        }
+        super.channelRead(context, message);
     }
 
     @Override

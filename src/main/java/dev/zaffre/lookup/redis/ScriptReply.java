@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The reply of {@code read-hashes.lua}, which reads hashes of one server with one HMGET each, and stops at a byte limit. It skips
  * a key that gives an error, such as one of another node, or that exceeds the limit alone.
  */
-final class ScriptReply extends CommandOutput<byte[], byte[], Boolean> {
+final class ScriptReply extends MonitoredOutput {
     private static final byte[] SCRIPT = loadScript();
     private static final long SKIPPED = -3;
     private static final long ABSENT = -2;
@@ -33,7 +33,6 @@ final class ScriptReply extends CommandOutput<byte[], byte[], Boolean> {
     private String runId = "";
 
     ScriptReply(List<ByteBuffer> fieldNames, ReplyBudget budget) {
-        super(ByteArrayCodec.INSTANCE, true);
         this.fieldNames = fieldNames;
         this.budget = budget;
     }

@@ -1,5 +1,6 @@
 package dev.zaffre.lookup.redis;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
@@ -22,7 +23,7 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A connection on which one server broadcasts its changed keys. It runs one barrier at a time. */
+/** A connection on which one server broadcasts its changed keys. Its barriers may overlap, and are evaluated in their order. */
 final class TrackedServer {
     /** A server's clock may advance this much more than the local one within an epoch. Times to live count on it. */
     static final long MAX_CLOCK_STEP_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -38,11 +39,17 @@ final class TrackedServer {
     /** Captures the configuration epoch and the slots in the server's own line of CLUSTER NODES. */
     private static final Pattern OWN_SLOTS = Pattern.compile("myself\\S* \\S+ \\d+ \\d+ (.*)");
 
+    /** The reply to INFO, when it arrived, and that to the command after it. */
+    private record BarrierReplies(String info, long arrivalNanos, String nodes) {}
+
     private final StatefulRedisPubSubConnection<byte[], byte[]> connection;
     private final RedisConfiguration configuration;
 
+    @GuardedBy("this")
+    private CompletableFuture<?> lastBarrier = CompletableFuture.completedFuture(null);
+
     // The futures of consecutive barriers order the accesses to these fields.
-    private String runId = "";
+    private volatile String runId = "";
     private List<String> untrackedState = List.of();
     private long infoCallCount;
     private long minClockOffsetNanos;
@@ -72,27 +79,35 @@ final class TrackedServer {
                         .async()
                         .subscribe("__redis__:invalidate".getBytes(UTF_8))
                         .exceptionally(_ -> null))
-                .thenCompose(_ -> runBarrier());
+                .thenCompose(_ -> runBarrier(() -> {}));
     }
 
     /**
-     * The future completes after the listeners have received every change that the server confirmed before this call. It gives
-     * true if rows may also have changed without an invalidation.
+     * The future completes after the listeners have received every change that the server confirmed before this call.
+     * {@code gapListener} has run by then if rows may also have changed without an invalidation. After a failure, every later barrier fails.
      *
      * <p>A server broadcasts at the end of an iteration of its event loop, and with I/O threads it confirms writes earlier.
      * The reply to one command may thus precede such a broadcast. The reply to a command that is sent after it cannot.
      */
-    CompletableFuture<Boolean> runBarrier() {
+    synchronized CompletableFuture<?> runBarrier(Runnable gapListener) {
         long sendNanos = System.nanoTime();
-        return sendCommand(CommandType.INFO, createArguments("server", "replication", "commandstats"))
+        CompletableFuture<BarrierReplies> replies = sendCommand(
+                        CommandType.INFO, createArguments("server", "replication", "commandstats"))
                 .thenCompose(info -> {
-                    Map<String, String> properties = parseInfo(info);
-                    boolean hasClockStep = recordClock(properties, sendNanos);
+                    long arrivalNanos = System.nanoTime();
                     return (configuration.cluster()
                                     ? sendCommand(CommandType.CLUSTER, createArguments("NODES"))
                                     : sendCommand(CommandType.PING, createArguments()))
-                            .thenApply(nodes -> recordState(properties, nodes) || hasClockStep);
+                            .thenApply(nodes -> new BarrierReplies(info, arrivalNanos, nodes));
                 });
+        lastBarrier = lastBarrier.thenAcceptBoth(replies, (_, received) -> {
+            Map<String, String> properties = parseInfo(received.info());
+            boolean hasClockStep = recordClock(properties, sendNanos, received.arrivalNanos());
+            if (recordState(properties, received.nodes()) || hasClockStep) {
+                gapListener.run();
+            }
+        });
+        return lastBarrier;
     }
 
     private boolean recordState(Map<String, String> properties, String nodes) {
@@ -115,11 +130,11 @@ final class TrackedServer {
     }
 
     /** Returns whether the server's clock has certainly advanced by more than {@link #MAX_CLOCK_STEP_NANOS}. */
-    private boolean recordClock(Map<String, String> properties, long sendNanos) {
+    private boolean recordClock(Map<String, String> properties, long sendNanos, long arrivalNanos) {
         long serverNanos =
                 TimeUnit.MICROSECONDS.toNanos(Long.parseLong(requireProperty(properties, "server_time_usec")));
         boolean hasStep =
-                runId.isEmpty() || serverNanos - System.nanoTime() - minClockOffsetNanos > MAX_CLOCK_STEP_NANOS;
+                runId.isEmpty() || serverNanos - arrivalNanos - minClockOffsetNanos > MAX_CLOCK_STEP_NANOS;
         minClockOffsetNanos =
                 hasStep ? serverNanos - sendNanos : Math.min(minClockOffsetNanos, serverNanos - sendNanos);
         return hasStep;

@@ -74,7 +74,7 @@ final class TrackingSession implements AutoCloseable {
         });
     }
 
-    /** The future completes once the logs have every change that was confirmed before this call. One runs at a time. */
+    /** The future completes once the logs have every change that was confirmed before this call. */
     CompletableFuture<?> runBarrier() {
         long startNanos = System.nanoTime();
         CompletableFuture<?> confirmation = primaryCheck == null
@@ -82,11 +82,7 @@ final class TrackingSession implements AutoCloseable {
                 : primaryCheck.confirmAllPrimaries(
                         startNanos, startNanos + 2 * RedisConnector.SILENCE_TIMEOUT.toNanos());
         CompletableFuture<?> barriers = Futures.whenAllSucceed(servers.stream()
-                .map(server -> server.runBarrier().thenAccept(hasUntrackedChange -> {
-                    if (hasUntrackedChange) {
-                        recordGap();
-                    }
-                }))
+                .map(server -> server.runBarrier(this::recordGap))
                 .toList());
         return Futures.whenAllSucceed(List.of(confirmation, barriers));
     }

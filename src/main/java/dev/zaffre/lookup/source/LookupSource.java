@@ -26,6 +26,11 @@ public interface LookupSource extends AutoCloseable {
     /** Returns the lookup tables, with the row count and the data version of one shard. */
     CompletableFuture<List<TableSchema>> describeTables(int shardIndex, Duration timeout);
 
+    /** Returns whether a server answers the requests of a worker one after another. */
+    default boolean answersInTurn() {
+        return false;
+    }
+
     /** Returns whether the keys of one shard are on several servers, which fail independently. */
     default boolean isClustered() {
         return false;

@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Forwards loopback connections to a server, and delays their handshakes and requests. */
+/** Forwards loopback connections to a server, and delays their handshakes, requests and replies. */
 final class DelayingProxy implements AutoCloseable {
     final AtomicInteger connectionCount = new AtomicInteger();
     volatile Duration requestDelay = Duration.ZERO;
+    /** Applies to each 64 KB of the replies. */
+    volatile Duration replyDelay = Duration.ZERO;
     /** The requests of this many connections, in the order of their opening, are discarded. */
     volatile int halfOpenConnectionCount;
 
@@ -68,10 +70,14 @@ final class DelayingProxy implements AutoCloseable {
         }
     }
 
-    private static void forwardReplies(Socket server, Socket client) {
+    private void forwardReplies(Socket server, Socket client) {
         try (client) {
-            server.getInputStream().transferTo(client.getOutputStream());
-        } catch (IOException _) {
+            byte[] buffer = new byte[1 << 16];
+            for (int length; (length = server.getInputStream().read(buffer)) > 0; ) {
+                Thread.sleep(replyDelay.multipliedBy(length).dividedBy(buffer.length));
+                client.getOutputStream().write(buffer, 0, length);
+            }
+        } catch (IOException | InterruptedException _) {
             // One side has closed its connection.
         }
     }

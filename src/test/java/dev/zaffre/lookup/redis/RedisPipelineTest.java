@@ -1,5 +1,8 @@
 package dev.zaffre.lookup.redis;
 
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.lookup.source.ChangeRequest;
 import static dev.zaffre.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -61,6 +64,45 @@ class RedisPipelineTest extends RedisSourceFixture {
             proxy.requestDelay = Duration.ofMillis(1100);
 
             assertThat(joinProfiles(List.of(1L), "name")).containsExactly(Arrays.asList((Object) null));
+        }
+    }
+
+    @Test
+    void aFieldThatArrivesSlowlyIsNoSilence() throws IOException {
+        RedisServer server = startServer();
+        server.runCommands("EVAL \"redis.call('HSET', 'p:1', 'name', string.rep('x', 50 * 65536))\" 0");
+        try (DelayingProxy proxy = new DelayingProxy(server.port, Duration.ZERO)) {
+            startService(
+                    "\"endpoints\": [\"redis://:%s@127.0.0.1:%d\"]".formatted(RedisServer.PASSWORD, proxy.getPort()),
+                    Map.of("lookup.timeout", "4s", "lookup.hedge_delay", "1h"));
+            waitUntil("the client has connected", this::canLookUp);
+            proxy.replyDelay = Duration.ofMillis(100);
+
+            assertThat((String) joinProfiles(List.of(1L), "name").getFirst().getFirst()).hasSize(50 * 65536);
+        }
+    }
+
+    @Test
+    void aBarrierDoesNotWaitForTheRoundTripsOfAnother() throws IOException {
+        RedisServer server = startServer();
+        try (DelayingProxy proxy = new DelayingProxy(server.port, Duration.ZERO)) {
+            startService(
+                    "\"endpoints\": [\"redis://:%s@127.0.0.1:%d\"]".formatted(RedisServer.PASSWORD, proxy.getPort()),
+                    Map.of());
+            try (RedisSource source = new RedisSource(configuration, 1 << 20);
+                    MemoryContext memory = new MemoryPool("test", 1 << 20).createContext()) {
+                ChangeRequest request = new ChangeRequest("profiles", Type.BIGINT, 0, null);
+                waitUntil("the stream is open", () -> source.fetchChanges(request, memory, READ_TIMEOUT).join().barrier() != null);
+                long sentCount = proxy.countRequests("commandstats");
+                server.pauseProcess();
+
+                for (int count = 1; count <= 2; count++) {
+                    long expectedCount = sentCount + count;
+                    var _ = source.fetchChanges(request, memory, READ_TIMEOUT);
+                    waitUntil("the barrier is sent", () -> proxy.countRequests("commandstats") == expectedCount);
+                }
+                assertThat(proxy.connectionCount).hasValue(1);
+            }
         }
     }
 
