@@ -82,13 +82,22 @@ public final class Coordinator implements Node {
         membership = new Membership(transport, configuration, metrics, storage::isDrained, storage::hasDiskFailed);
         storage.setFailureDetector(membership::listUnresponsiveWorkerIds);
         lookups = new LookupCatalog(transport, configuration);
-        lookupPrefetch = new LookupPrefetch(options, transport, membership);
+        lookupPrefetch = new LookupPrefetch(options, transport);
         history = new HistoryStore(options.nodeId(), options.directory().resolve("history"), metrics);
         storage.setChangeListener(history::recordChange);
         SystemTables systemTables =
                 new SystemTables(options, transport, history, membership, storage, lookups, authenticator);
         DistributedEngine engine = new DistributedEngine(
-                transport, host, membership, storage, lookups, authenticator, systemTables, configuration, metrics);
+                transport,
+                host,
+                membership,
+                storage,
+                lookups,
+                lookupPrefetch.getPrefetcher(),
+                authenticator,
+                systemTables,
+                configuration,
+                metrics);
         storage.setWriteExecutor(
                 new ClusterWriteExecutor(engine, storage, membership, ClusterWriteExecutor.COMMAND_OWNER));
         storage.setAdministratorFlags(authenticator::getAdministratorFlags);

@@ -21,6 +21,7 @@ import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.MessageType;
 import dev.zaffre.transport.Priority;
 import dev.zaffre.transport.RequestType;
+import dev.zaffre.transport.codec.Ignorable;
 import dev.zaffre.transport.codec.RecordCache;
 import dev.zaffre.transport.codec.RecordCodec;
 import java.time.Duration;
@@ -130,8 +131,12 @@ public final class ControlMessages {
 
     public record ViewId(long viewId) {}
 
-    /** The ids and addresses of a view's workers, of which the caller has {@code ownIndex}. */
-    public record Members(List<String> workerIds, List<NodeAddress> addresses, int ownIndex) {}
+    /** The ids, addresses and racks of a view's workers, of which the caller has {@code ownIndex}. */
+    public record Members(
+            List<String> workerIds,
+            List<NodeAddress> addresses,
+            int ownIndex,
+            @Ignorable List<String> racks) {}
 
     public record GroupIds(List<Long> ids) {}
 

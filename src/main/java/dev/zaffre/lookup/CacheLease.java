@@ -22,6 +22,7 @@ final class CacheLease implements AutoCloseable {
     private final Projection projection;
     private final long freshNanos;
     private final @Nullable Submission submission;
+    private final boolean isBarrierPushed;
 
     /** Emitted batches refer to the dictionaries of these caches until the join closes. */
     @GuardedBy("this")
@@ -31,6 +32,17 @@ final class CacheLease implements AutoCloseable {
 
     /** Requests the barrier. Rows must have been current at {@code freshNanos}, a System.nanoTime, or at {@code submission}. */
     CacheLease(CacheRegistry registry, Projection projection, long freshNanos, @Nullable Submission submission) {
+        this(registry, projection, freshNanos, submission, /* isBarrierPushed= */ false);
+    }
+
+    /** See {@link BarrierPrefetcher#isBarrierPushed}. */
+    CacheLease(
+            CacheRegistry registry,
+            Projection projection,
+            long freshNanos,
+            @Nullable Submission submission,
+            boolean isBarrierPushed) {
+        this.isBarrierPushed = isBarrierPushed;
         this.submission = submission;
         this.registry = registry;
         this.projection = projection;
@@ -83,10 +95,13 @@ final class CacheLease implements AutoCloseable {
         RowCache cache = registry.acquireCache(projection, freshNanos, mayTrack);
         retainedCaches.add(cache);
         ChangeFeed feed = cache.getFeed();
+        if (feed == null || cache.getFreshness().isFreshAt(freshNanos)) {
+            return new Binding(cache, CompletableFuture.completedFuture(true));
+        }
         return new Binding(
                 cache,
-                feed == null || cache.getFreshness().isFreshAt(freshNanos)
-                        ? CompletableFuture.completedFuture(true)
+                isBarrierPushed && submission != null
+                        ? feed.awaitPushedBarrier(freshNanos, submission)
                         : feed.requestBarrier(freshNanos, submission));
     }
 }

@@ -27,6 +27,9 @@ final class KeyRouter {
     /** So does any batch that misses at most this fraction of its rows, which would cost a message to an owner for each key. */
     private static final int MAX_DIRECT_ROW_DIVISOR = 64;
 
+    /** Even without a copy, fewer keys of an interactive batch do not justify a message to each owner, and a barrier there. */
+    private static final int MIN_KEYS_PER_OWNER = 4;
+
     private final StoreClient client;
     private final OwnerLinks owners;
     private final RowCache cache;
@@ -56,12 +59,7 @@ final class KeyRouter {
     void addGroup(KeyGroup group, int rowCount) {
         if (group.isPacked() && group.getRoute() == ProbeOptions.Route.OWNERS) {
             int keyCount = group.getRows().getRowCount();
-            boolean isDirect = cache.getCopier().hasStarted()
-                    && backlog.isDone()
-                    && keyCount
-                            <= (group.getPriority().isInteractive()
-                                    ? MAX_DIRECT_KEY_COUNT
-                                    : rowCount / MAX_DIRECT_ROW_DIVISOR);
+            boolean isDirect = backlog.isDone() && keyCount <= getMaxDirectKeyCount(group.getPriority(), rowCount);
             cache.getCopier().recordMisses(keyCount);
             if (isDirect) {
                 readDirectly(group, RequestPacker.listIndexes(keyCount));
@@ -112,6 +110,16 @@ final class KeyRouter {
             refillKeyCount = 0;
             refillHitCount = 0;
         }
+    }
+
+    private int getMaxDirectKeyCount(KeyPriority priority, int rowCount) {
+        if (cache.getCopier().hasStarted()) {
+            return priority.isInteractive() ? MAX_DIRECT_KEY_COUNT : rowCount / MAX_DIRECT_ROW_DIVISOR;
+        }
+        PeerTopology topology = owners.getTopology();
+        return priority.isInteractive() && !topology.isSmall()
+                ? MIN_KEYS_PER_OWNER * topology.listOwners().size()
+                : 0;
     }
 
     /** The other workers get these rows from the collector, which reads them once more. */

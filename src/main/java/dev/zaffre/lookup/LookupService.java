@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The lookup joins of one worker, which share a cache and the requests in flight. */
 public final class LookupService implements AutoCloseable {
@@ -60,6 +61,7 @@ public final class LookupService implements AutoCloseable {
     private final OwnerServer server;
     private final CopyServer copyServer;
     private final KeyDemand.History demandHistory = new KeyDemand.History();
+    private final ViewSelector viewSelector = new ViewSelector(System::nanoTime);
     private final int maxOwnerCount;
     private final Map<String, Duration> maxStalenessByTable;
     private final long taskWindowBytes;
@@ -151,8 +153,9 @@ public final class LookupService implements AutoCloseable {
     }
 
     /** Returns the roles of the workers with {@code workerIds}, of which this one has {@code ownIndex}. */
-    public PeerTopology createTopology(List<String> workerIds, List<NodeAddress> addresses, int ownIndex) {
-        return new PeerTopology(workerIds, addresses, ownIndex, maxOwnerCount, coordinators);
+    public PeerTopology createTopology(
+            List<String> workerIds, List<NodeAddress> addresses, List<String> racks, int ownIndex) {
+        return new PeerTopology(workerIds, addresses, racks, ownIndex, maxOwnerCount, coordinators);
     }
 
     /** Sets the coordinators of the topologies that are created later. */
@@ -160,7 +163,12 @@ public final class LookupService implements AutoCloseable {
         coordinators = addresses;
     }
 
-    public void setTopology(PeerTopology topology) {
+    /** Uses the topology of an attempt's view, unless a newer view or that of another coordinator is preferred. */
+    public void offerTopology(long coordinatorId, long viewId, Supplier<PeerTopology> topology) {
+        viewSelector.offerView(coordinatorId, viewId, () -> setTopology(topology.get()));
+    }
+
+    void setTopology(PeerTopology topology) {
         owners.setTopology(topology);
     }
 
@@ -171,6 +179,12 @@ public final class LookupService implements AutoCloseable {
 
     /** Returns the factory of one join of one query, and requests the barrier that the join needs, if any. */
     public OperatorFactory createJoinFactory(PlanNode.LookupJoin node, FragmentContext fragment) {
+        return createJoinFactory(node, fragment, /* isBarrierPushed= */ false);
+    }
+
+    /** See {@link BarrierPrefetcher#isBarrierPushed}. */
+    public OperatorFactory createJoinFactory(
+            PlanNode.LookupJoin node, FragmentContext fragment, boolean isBarrierPushed) {
         if (client.shardQueues().isEmpty()) {
             throw new ZaffreException(
                     ErrorCode.LOOKUP_FAILED,
@@ -183,7 +197,7 @@ public final class LookupService implements AutoCloseable {
         long freshNanos = fragment.cpuAccount().getSubmissionNanos() - maxStaleness.toNanos();
         Projection projection = createProjection(node);
         Workload workload = fragment.cpuAccount().getWorkload();
-        CacheLease lease = new CacheLease(registry, projection, freshNanos, Submission.from(workload));
+        CacheLease lease = new CacheLease(registry, projection, freshNanos, Submission.from(workload), isBarrierPushed);
         KeyDemand demand = demandHistory.openDemand(workload, projection);
         // An owner would serve such a key to one worker. In a small cluster, it saves the store a second read for other
         // joins.
@@ -231,11 +245,16 @@ public final class LookupService implements AutoCloseable {
         });
         transport.registerHandler(
                 BarrierPrefetcher.PREFETCH_BARRIER,
-                (_, prefetch, _) -> registry.openFeed(prefetch.id()).prefetchBarrier(prefetch.submission()));
+                (_, prefetch, _) ->
+                        registry.openFeed(prefetch.id()).prefetchBarrier(prefetch.submission(), prefetch.isPushed()));
+        transport.registerHandler(
+                RelayLog.PUSH_CHANGES,
+                (_, push, _) -> registry.openFeed(push.id()).acceptPush(push));
         transport.registerHandler(
                 RelayLog.GET_CHANGES,
-                (_, request, _) ->
-                        registry.openFeed(request.id()).relayChanges(request).thenApply(Response::of));
+                (follower, request, _) -> registry.openFeed(request.id())
+                        .relayChanges(follower, request)
+                        .thenApply(Response::of));
     }
 
     /** A worker learns its peers from its first task. Until then, it must not cost the store another copy of each changed row. */

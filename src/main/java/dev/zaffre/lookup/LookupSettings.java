@@ -48,18 +48,18 @@ public final class LookupSettings {
             "5s");
     public static final Setting<Integer> MAX_IN_FLIGHT_REQUESTS = Setting.ofInteger(
             "lookup.max_in_flight_requests",
-            "Requests in flight from a worker to one shard. A quarter is reserved for short queries. Default: 256, or 32"
-                    + " with Redis, which answers them in turn.",
+            "Requests in flight from a worker to one shard. A quarter is reserved for short queries. Default: 256, or 384"
+                    + " with Redis, which answers them in turn and gets over 32 only to fill a long round trip.",
             1,
             1 << 20,
-            configuration -> configuration.get(REDIS_FILE).isPresent() ? 32 : 256);
+            configuration -> configuration.get(REDIS_FILE).isPresent() ? 384 : 256);
     public static final Setting<Integer> MAX_SMALL_REQUESTS = Setting.ofInteger(
             "lookup.max_small_requests",
             "Requests of less than an eighth of the store's batch size in flight from a worker to one shard, for one set"
-                    + " of columns. Further keys wait up to 100 ms to share the next. Default: the core count.",
+                    + " of columns. Further keys wait up to 100 ms to share the next. Default: the core count, and at least 4.",
             1,
             1 << 20,
-            configuration -> configuration.get(NodeSettings.CPU_COUNT));
+            configuration -> Math.max(4, configuration.get(NodeSettings.CPU_COUNT)));
     public static final Setting<Long> MAX_IN_FLIGHT_BYTES = Setting.ofSize(
             "lookup.max_in_flight_bytes",
             "Expected response bytes in flight to a worker, divided among the shards. A quarter is reserved for short"

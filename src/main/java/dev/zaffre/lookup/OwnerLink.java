@@ -14,8 +14,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -28,36 +28,41 @@ final class OwnerLink {
     private static final long MAX_PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
     private static final int LATENCY_FACTOR = 4;
 
-    /** With this many other owners late too, the cause is overload, which fallbacks would increase. */
-    private static final int MIN_OVERLOADED_OWNER_COUNT = 2;
-
     private static final long MAX_OVERLOAD_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long RECOVERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** Covers the queue of a store that throttles. */
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
 
-    private record Call(CompletableFuture<?> response, long sendNanos) {}
+    private record Call(CompletableFuture<?> response, boolean isInteractive, long sendNanos) {}
 
     private final Supplier<Connection> connection;
     private final ScheduledExecutorService scheduler;
 
-    /** The unanswered pings of all links of the worker. */
-    private final AtomicInteger pingCount;
+    /** Whether so many other owners are late too that the cause is overload, which the fallback of large joins would increase. */
+    private final BooleanSupplier isOverloaded;
 
     private final Set<Call> calls = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean isChecking = new AtomicBoolean();
     private volatile boolean isAvailable = true;
+    private volatile boolean isPinging;
+
+    /** Whether the ping in flight is late. Interactive calls then fail, whatever the cause. */
+    private volatile boolean isSilent;
 
     /** A response of a worker or of the store is late after this time. */
     private volatile long lateNanos = MIN_PING_TIMEOUT_NANOS;
 
     private volatile long lastPingNanos = System.nanoTime();
 
-    OwnerLink(Supplier<Connection> connection, ScheduledExecutorService scheduler, AtomicInteger pingCount) {
-        this.pingCount = pingCount;
+    OwnerLink(Supplier<Connection> connection, ScheduledExecutorService scheduler, BooleanSupplier isOverloaded) {
+        this.isOverloaded = isOverloaded;
         this.connection = connection;
         this.scheduler = scheduler;
+    }
+
+    boolean isPinging() {
+        return isPinging;
     }
 
     /** Returns whether the owner answered its last ping. If not, it is pinged again from time to time. */
@@ -70,11 +75,14 @@ final class OwnerLink {
 
     /** {@code barrierLatencyNanos} shows how slow the workers or the store are in general, when a fallback would not help. */
     CompletableFuture<OwnerProtocol.Rows> fetchRows(OwnerProtocol.GetRows request, long barrierLatencyNanos) {
+        if (isSilent && request.priority().isInteractive()) {
+            return CompletableFuture.failedFuture(createSilenceError(connection.get()));
+        }
         lateNanos = Math.max(LATENCY_FACTOR * barrierLatencyNanos, MIN_PING_TIMEOUT_NANOS);
         Priority priority = request.priority() == KeyPriority.BULK ? Priority.BULK : Priority.INTERACTIVE;
         CompletableFuture<OwnerProtocol.Rows> response =
                 connection.get().call(OwnerProtocol.GET_ROWS, request, priority, CALL_TIMEOUT);
-        Call call = new Call(response, System.nanoTime());
+        Call call = new Call(response, request.priority().isInteractive(), System.nanoTime());
         calls.add(call);
         scheduleCheck();
         return response.whenComplete((_, failure) -> {
@@ -100,29 +108,46 @@ final class OwnerLink {
         Connection current = connection.get();
         AtomicLong messageCount = new AtomicLong(current.getReceivedMessageCount());
         long timeoutNanos = Math.min(lateNanos, MAX_PING_TIMEOUT_NANOS);
-        pingCount.incrementAndGet();
+        isPinging = true;
         CompletableFuture<?> ping = current.call(
                 OwnerProtocol.PING,
                 new OwnerProtocol.Ping(2 * lateNanos),
                 Duration.ofNanos(timeoutNanos + MAX_OVERLOAD_NANOS));
         Future<?> timer = Timers.scheduleRepeatedly(scheduler, Duration.ofNanos(timeoutNanos), () -> {
             long receivedCount = current.getReceivedMessageCount();
-            if (messageCount.getAndSet(receivedCount) == receivedCount
-                    && pingCount.get() <= MIN_OVERLOADED_OWNER_COUNT) {
-                failCalls(new ZaffreException(ErrorCode.WORKER_LOST, current + " answers no ping"));
+            if (messageCount.getAndSet(receivedCount) == receivedCount) {
+                handleSilence(createSilenceError(current));
             }
         });
-        var _ = ping.whenComplete((_, failure) -> {
-            timer.cancel(false);
-            pingCount.decrementAndGet();
-            lastPingNanos = System.nanoTime();
-            if (failure == null) {
-                isAvailable = true;
-            } else {
-                failCalls(failure);
-            }
-            finishCheck();
-        });
+        var _ = ping.whenCompleteAsync(
+                (_, failure) -> {
+                    timer.cancel(false);
+                    isPinging = false;
+                    isSilent = false;
+                    lastPingNanos = System.nanoTime();
+                    if (failure == null) {
+                        isAvailable = true;
+                    } else {
+                        failCalls(failure);
+                    }
+                    finishCheck();
+                },
+                scheduler);
+    }
+
+    private void handleSilence(ZaffreException failure) {
+        isSilent = true;
+        if (isOverloaded.getAsBoolean()) {
+            calls.stream()
+                    .filter(Call::isInteractive)
+                    .forEach(call -> call.response().completeExceptionally(failure));
+        } else {
+            failCalls(failure);
+        }
+    }
+
+    private static ZaffreException createSilenceError(Connection owner) {
+        return new ZaffreException(ErrorCode.WORKER_LOST, owner + " answers no ping");
     }
 
     private void failCalls(Throwable failure) {

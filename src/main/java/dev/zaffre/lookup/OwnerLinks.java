@@ -6,18 +6,19 @@ import dev.zaffre.transport.Connection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 
 /** A worker's current topology, and its links to the owners. Thread-safe. */
 final class OwnerLinks {
+    /** An owner's silence is due to overload if this many in other racks are late too. */
+    private static final int MIN_OVERLOADED_OWNER_COUNT = 2;
+
     private final Function<NodeAddress, Connection> connections;
     private final ScheduledExecutorService scheduler;
     private final LongAdder fallbackKeyCount;
     private final LongAdder copiedKeyCount;
     private final Map<NodeAddress, OwnerLink> linksByAddress = new ConcurrentHashMap<>();
-    private final AtomicInteger pingCount = new AtomicInteger();
     private volatile PeerTopology topology = PeerTopology.ALONE;
 
     OwnerLinks(Function<NodeAddress, Connection> connections, ScheduledExecutorService scheduler, Metrics metrics) {
@@ -39,7 +40,7 @@ final class OwnerLinks {
 
     OwnerLink getLink(NodeAddress address) {
         return linksByAddress.computeIfAbsent(
-                address, _ -> new OwnerLink(() -> connections.apply(address), scheduler, pingCount));
+                address, _ -> new OwnerLink(() -> connections.apply(address), scheduler, () -> isOverloaded(address)));
     }
 
     Connection connect(NodeAddress address) {
@@ -52,5 +53,13 @@ final class OwnerLinks {
 
     void countFallbackKeys(int keyCount) {
         fallbackKeyCount.add(keyCount);
+    }
+
+    private boolean isOverloaded(NodeAddress silentAddress) {
+        return linksByAddress.entrySet().stream()
+                        .filter(entry ->
+                                entry.getValue().isPinging() && !topology.hasSameRack(silentAddress, entry.getKey()))
+                        .count()
+                >= MIN_OVERLOADED_OWNER_COUNT;
     }
 }

@@ -5,25 +5,31 @@ import dev.zaffre.common.NodeAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The roles of the workers in lookups, which each worker derives from the ids of the members. Workers are ranked by a hash
- * of their id, so a change of membership moves few roles. The first two follow the store's change stream, and a quarter
- * own the keys. A worker's parents precede it in every view, so workers with different views form no cycle. Immutable.
+ * of their id, so a change of membership moves few roles. A quarter own the keys. A worker takes the store's changes from a
+ * coordinator, and else from workers in two racks, the first of which follow the store themselves. A worker's parents precede
+ * it in every view, so workers with different views form no cycle. Immutable.
  */
 public final class PeerTopology {
     public static final PeerTopology ALONE =
-            new PeerTopology(List.of(""), List.of(new NodeAddress("localhost", 1)), 0, 1, List.of());
+            new PeerTopology(List.of(""), List.of(new NodeAddress("localhost", 1)), List.of(), 0, 1, List.of());
 
     static final int SLOT_COUNT = 4096;
 
-    /** Up to this count, all workers follow the first two. */
+    /** Up to this count, no worker relays the changes of the first ones. */
     private static final int MAX_FLAT_WORKER_COUNT = 32;
 
     private static final int ROOT_COUNT = 2;
+    private static final int COORDINATOR_PARENT_COUNT = 2;
 
     private static final int MIN_OWNER_COUNT = 8;
     private static final int WORKERS_PER_OWNER = 4;
@@ -35,6 +41,10 @@ public final class PeerTopology {
     private final List<Optional<NodeAddress>> parents = new ArrayList<>();
     private final List<NodeAddress> owners;
     private final List<NodeAddress> copyAncestors = new ArrayList<>();
+
+    /** Empty unless the workers are in several racks. */
+    private final Map<NodeAddress, String> racksByAddress = new HashMap<>();
+
     private final int workerCount;
     private final int ownIndex;
     private final long fingerprint;
@@ -44,9 +54,11 @@ public final class PeerTopology {
 
     private final int[] successorIndexes = new int[SLOT_COUNT];
 
+    /** {@code racks} is empty if they are unknown. */
     PeerTopology(
             List<String> workerIds,
             List<NodeAddress> addresses,
+            List<String> racks,
             int workerIndex,
             int maxOwnerCount,
             List<NodeAddress> coordinators) {
@@ -56,13 +68,17 @@ public final class PeerTopology {
                 .sorted(Comparator.comparingLong(index -> hashes[index]))
                 .toList();
         int rank = ranking.indexOf(workerIndex);
-        if (usesCoordinators(hashes.length)) {
-            coordinators.stream()
-                    .min(Comparator.comparingLong(
-                            address -> Hashing.combine(Hashing.hashText(address.toString()), hashes[workerIndex])))
-                    .ifPresent(address -> parents.add(Optional.of(address)));
+        if (Set.copyOf(racks).size() > 1) {
+            IntStream.range(0, racks.size())
+                    .filter(index -> !racks.get(index).isEmpty())
+                    .forEach(index -> racksByAddress.put(addresses.get(index), racks.get(index)));
         }
-        parents.addAll(chooseParents(ranking, hashes, workerIndex, addresses));
+        coordinators.stream()
+                .sorted(Comparator.comparingLong(
+                        address -> Hashing.combine(Hashing.hashText(address.toString()), hashes[workerIndex])))
+                .limit(COORDINATOR_PARENT_COUNT)
+                .forEach(address -> parents.add(Optional.of(address)));
+        addWorkerParents(ranking, hashes, workerIndex, addresses);
         int firstOwnerRank = getFirstOwnerRank(hashes.length);
         int ownerCount = Math.min(
                 Math.min(maxOwnerCount, hashes.length), Math.max(MIN_OWNER_COUNT, hashes.length / WORKERS_PER_OWNER));
@@ -84,15 +100,7 @@ public final class PeerTopology {
         }
     }
 
-    /**
-     * Returns whether workers prefer a coordinator for their barriers. Otherwise those would pass two busy workers, which remain the
-     * fallback for a coordinator that is lost, cannot reach the store or has an earlier release.
-     */
-    public static boolean usesCoordinators(int workerCount) {
-        return workerCount > MAX_FLAT_WORKER_COUNT;
-    }
-
-    /** The worker with the lowest result follows the store, and the others follow it. */
+    /** Workers with a lower result are the parents of those with a higher one. */
     public static long computeRank(String workerId) {
         return Hashing.hashText(workerId);
     }
@@ -112,6 +120,13 @@ public final class PeerTopology {
                 .filter(index -> index != ownIndex)
                 .mapToObj(owners::get)
                 .toList();
+    }
+
+    /** Returns whether the workers at two addresses are known to share one of several racks, or are the same. */
+    boolean hasSameRack(NodeAddress first, NodeAddress second) {
+        return first.equals(second)
+                || (racksByAddress.containsKey(first)
+                        && racksByAddress.get(first).equals(racksByAddress.get(second)));
     }
 
     /** Returns whether every worker may be an owner. */
@@ -145,19 +160,23 @@ public final class PeerTopology {
         return successorIndexes[getSlot(keyHash)];
     }
 
-    private static List<Optional<NodeAddress>> chooseParents(
-            List<Integer> ranking, long[] hashes, int workerIndex, List<NodeAddress> addresses) {
+    /** These serve while the coordinators are lost, cannot reach the store or have an earlier release. */
+    private void addWorkerParents(List<Integer> ranking, long[] hashes, int workerIndex, List<NodeAddress> addresses) {
         int rank = ranking.indexOf(workerIndex);
         int relayEnd = hashes.length <= MAX_FLAT_WORKER_COUNT ? hashes.length : getFirstOwnerRank(hashes.length);
         List<Integer> candidates = rank < relayEnd
-                ? ranking.subList(0, Math.min(rank, ROOT_COUNT))
+                ? ranking.subList(0, rank + 1)
                 : rankByAffinity(ranking.subList(ROOT_COUNT, relayEnd), hashes, hashes[workerIndex]);
-        List<Optional<NodeAddress>> parents = new ArrayList<>();
-        candidates.stream().limit(ROOT_COUNT).forEach(index -> parents.add(Optional.of(addresses.get(index))));
-        if (rank < ROOT_COUNT) {
-            parents.add(Optional.empty());
-        }
-        return parents;
+        NodeAddress first = addresses.get(candidates.getFirst());
+        int secondIndex = candidates.stream()
+                .filter(index -> !hasSameRack(first, addresses.get(index)))
+                .findFirst()
+                .orElse(candidates.get(Math.min(1, candidates.size() - 1)));
+        // A worker that would be its own parent follows the store.
+        Stream.of(candidates.getFirst(), secondIndex)
+                .distinct()
+                .forEach(index ->
+                        parents.add(index == workerIndex ? Optional.empty() : Optional.of(addresses.get(index))));
     }
 
     /** In a large cluster, the workers that relay barriers precede the owners. */

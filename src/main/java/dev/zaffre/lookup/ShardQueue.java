@@ -1,6 +1,5 @@
 package dev.zaffre.lookup;
 
-import dev.zaffre.lookup.source.LookupSource;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -9,6 +8,7 @@ import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.lookup.source.LookupSource;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -95,7 +95,8 @@ final class ShardQueue {
     private volatile long lastResponseNanos = System.nanoTime();
 
     ShardQueue(int totalRequestCount, long maxByteCount, LookupSource source, RetryingCall.Policy retryPolicy) {
-        int minTotalCount = source.answersInTurn() ? Math.min(totalRequestCount, MIN_PIPELINE_DEPTH) : totalRequestCount;
+        int minTotalCount =
+                source.answersInTurn() ? Math.min(totalRequestCount, MIN_PIPELINE_DEPTH) : totalRequestCount;
         reservedRequestCount = source.isClustered() ? Math.ceilDiv(minTotalCount, 4) : 0;
         // A limit of 1 cannot be divided, so its reserved permit is additional.
         minRequestCount = Math.max(1, minTotalCount - reservedRequestCount);

@@ -38,8 +38,8 @@ record StoreClient(
         int maxRequestCount = configuration.get(LookupSettings.MAX_IN_FLIGHT_REQUESTS);
         long maxByteCount = configuration.get(LookupSettings.MAX_IN_FLIGHT_BYTES);
         RetryingCall.Policy retryPolicy = RetryingCall.Policy.create(scheduler, configuration, metrics.retries());
-        List<ShardQueue> shardQueues = Stream.generate(() ->
-                        new ShardQueue(maxRequestCount, maxByteCount / shardCount, source, retryPolicy))
+        List<ShardQueue> shardQueues = Stream.generate(
+                        () -> new ShardQueue(maxRequestCount, maxByteCount / shardCount, source, retryPolicy))
                 .limit(shardCount)
                 .toList();
         return new StoreClient(

@@ -17,12 +17,14 @@ import dev.zaffre.dispatch.layout.TaskGroup;
 import dev.zaffre.dispatch.layout.TaskLayout;
 import dev.zaffre.exchange.RetainedOutputs;
 import dev.zaffre.exchange.SendMode;
+import dev.zaffre.lookup.BarrierPrefetcher;
 import dev.zaffre.memory.MemoryArbiter;
 import dev.zaffre.storage.file.MetadataCache;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.RequestType;
 import dev.zaffre.transport.TransportException;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -257,7 +259,7 @@ final class WorkerAttempt {
 
     private LocalAttempt startGroups(
             List<TaskGroup> groups, AttemptSpec spec, WorkerView view, @Nullable OutputRetention retention) {
-        view.announceMembers(services.data().lookups());
+        view.announceMembers(services.data().lookups(), start);
         int taskCount = groups.stream().mapToInt(TaskGroup::taskCount).sum();
         MemoryArbiter memory = services.host().admitTasks(spec.workload(), taskCount, spec.isSmallWrite());
         WorkerBindings bindings = new WorkerBindings(
@@ -265,6 +267,8 @@ final class WorkerAttempt {
                 services.data(),
                 index -> connect(index, view),
                 start.batched() ? SendMode.BATCHED : SendMode.IMMEDIATE,
+                BarrierPrefetcher.isBarrierPushed(
+                        BitSet.valueOf(start.workers()), start.grid().workerCount()),
                 retention);
         LocalAttempt attempt = services.host()
                 .createAttempt(

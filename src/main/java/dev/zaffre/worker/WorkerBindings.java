@@ -31,6 +31,7 @@ record WorkerBindings(
         DataServices services,
         IntFunction<Connection> connections,
         SendMode sendMode,
+        boolean isLookupBarrierPushed,
         @Nullable OutputRetention retention)
         implements NodeBindings {
     @Override
@@ -53,7 +54,8 @@ record WorkerBindings(
             case PlanNode.PartitionedJoin join -> context -> new PartitionedJoinOperator(join, context);
             case PlanNode.CompressStrings compression -> ImageStore.createCompressionFactory(compression);
             case PlanNode.BuildImage build -> services.images().createBuildFactory(build);
-            case PlanNode.LookupJoin join -> services.lookups().createJoinFactory(join, fragment);
+            case PlanNode.LookupJoin join ->
+                services.lookups().createJoinFactory(join, fragment, isLookupBarrierPushed);
             case PlanNode.Export export -> services.storage().getExternalFiles().createExportFactory(export);
             case PlanNode.ExternalScan _, PlanNode.FileScan _, PlanNode.TableWrite _ ->
                 services.storage().getWriteOperators().createFactory(step);

@@ -3,6 +3,7 @@ package dev.zaffre.worker;
 import com.google.common.collect.Lists;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.dispatch.ControlMessages.Members;
+import dev.zaffre.dispatch.ControlMessages.Start;
 import dev.zaffre.dispatch.layout.ScanSpec;
 import dev.zaffre.dispatch.layout.WorkerNumbering;
 import dev.zaffre.lookup.LookupService;
@@ -28,14 +29,9 @@ final class WorkerView {
         return members.ownIndex();
     }
 
-    /** Makes {@code lookups} choose its peers among these workers. */
-    void announceMembers(LookupService lookups) {
-        PeerTopology topology = lookupTopology;
-        if (topology == null) {
-            topology = lookups.createTopology(members.workerIds(), members.addresses(), getOwnIndex());
-            lookupTopology = topology;
-        }
-        lookups.setTopology(topology);
+    /** Lets {@code lookups} choose its peers among these workers, which are the view of {@code start}. */
+    void announceMembers(LookupService lookups, Start start) {
+        lookups.offerTopology(start.coordinator(), start.viewId(), () -> getLookupTopology(lookups));
     }
 
     NodeAddress getAddress(int workerIndex) {
@@ -46,5 +42,14 @@ final class WorkerView {
     CompletableFuture<HeldSplits> getHeldSplits(ScanSpec scan, WorkerStorage storage) {
         return groups.fetchGroups(Lists.transform(scan.groups(), ScanSpec.GroupRanges::groupId))
                 .thenApply(files -> new HeldSplits(scan, files, numbering, getOwnIndex(), storage));
+    }
+
+    private PeerTopology getLookupTopology(LookupService lookups) {
+        PeerTopology topology = lookupTopology;
+        if (topology == null) {
+            topology = lookups.createTopology(members.workerIds(), members.addresses(), members.racks(), getOwnIndex());
+            lookupTopology = topology;
+        }
+        return topology;
     }
 }

@@ -352,7 +352,7 @@ class CacheCopyTest {
                 .mapToObj(index -> new NodeAddress("localhost", index + 1))
                 .toList();
         List<PeerTopology> topologies = IntStream.range(0, 300)
-                .mapToObj(index -> new PeerTopology(workerIds, addresses, index, 64, List.of()))
+                .mapToObj(index -> new PeerTopology(workerIds, addresses, List.of(), index, 64, List.of()))
                 .toList();
 
         assertThat(topologies)

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Runs queries on several workers while rows change, messages are delayed and reordered, barriers fail, the stream has gaps
- * and workers restart. A row's value is the number of its changes, and it is absent while that is a multiple of 5.
+ * workers restart and coordinators pause. A row's value is the number of its changes, and it is absent while that is a multiple of 5.
  */
 @Tag("slow")
 class FreshnessStressTest {
@@ -48,19 +48,28 @@ class FreshnessStressTest {
 
     @ParameterizedTest
     @CsvSource({
-        "1, BIGINT, true, false",
-        "2, BIGINT, false, false",
-        "3, VARCHAR, true, false",
-        "4, VARCHAR, false, false",
-        "5, BIGINT, true, true",
-        "6, BIGINT, false, true"
+        "1, BIGINT, true, false, false",
+        "2, BIGINT, false, false, false",
+        "3, VARCHAR, true, false, false",
+        "4, VARCHAR, false, false, false",
+        "5, BIGINT, true, true, false",
+        "6, BIGINT, false, true, false",
+        "7, BIGINT, true, false, true",
+        "8, VARCHAR, true, false, true"
     })
     void noQuerySeesARowThatWasSupersededBeforeItBegan(
-            long seed, String keyTypeName, boolean pushesRows, boolean copiesCaches) throws Exception {
+            long seed, String keyTypeName, boolean pushesRows, boolean copiesCaches, boolean hasCoordinators)
+            throws Exception {
         Type keyType = keyTypeName.equals("BIGINT") ? Type.BIGINT : Type.VARCHAR;
         Random random = new Random(seed);
         configureStore(random, pushesRows);
-        try (LookupWorkers workers = new LookupWorkers(store, WORKER_COUNT, Map.of("lookup.owner_count", "3"));
+        try (LookupWorkers first = new LookupWorkers(store, 1, Map.of());
+                LookupWorkers second = new LookupWorkers(store, 1, Map.of());
+                LookupWorkers workers = new LookupWorkers(
+                        store,
+                        WORKER_COUNT,
+                        Map.of("lookup.owner_count", "3"),
+                        hasCoordinators ? List.of(first.getAddress(0), second.getAddress(0)) : List.of());
                 ExecutorService clients = Executors.newCachedThreadPool()) {
             // Worker 0 and 1 are restarted, so they run no queries.
             CompletableFuture<Void> queries = Futures.whenAllSucceed(IntStream.range(0, 6)
@@ -75,6 +84,11 @@ class FreshnessStressTest {
                 switch (random.nextInt(1_500)) {
                     case 0 -> store.changeLog.startEpoch();
                     case 1, 2 -> workers.restartWorker(random.nextInt(2));
+                    case 3, 4, 5 ->
+                        (random.nextBoolean() ? first : second)
+                                .pauseWorker(
+                                        0,
+                                        new CompletableFuture<>().completeOnTimeout(true, 100, TimeUnit.MILLISECONDS));
                     default -> LockSupport.parkNanos(300_000);
                 }
             }
@@ -131,13 +145,15 @@ class FreshnessStressTest {
 
             long submissionNanos = System.nanoTime();
             Submission submission = new Submission(/* clockId= */ 1 + random.nextInt(2), submissionNanos / 1000);
-            if (random.nextInt(4) > 0) {
-                workers.prefetchBarrier(keyType, submission);
+            boolean isPushed = random.nextInt(3) > 0;
+            // A push that is expected may also be lost.
+            if (random.nextInt(isPushed ? 50 : 4) > 0) {
+                workers.prefetchBarrier(keyType, submission, isPushed);
             }
             LockSupport.parkNanos(random.nextInt(3_000_000));
             long ageNanos = random.nextBoolean() ? 0 : System.nanoTime() - submissionNanos;
             List<List<Object>> rows = workers.getWorker(workerIndex)
-                    .runJoin(join, keys, 32, LookupFixture.createWorkload(submission, ageNanos));
+                    .runJoin(join, keys, 32, LookupFixture.createWorkload(submission, ageNanos), isPushed);
 
             assertThat(rows).map(List::getFirst).isEqualTo(keys);
             for (List<Object> row : rows) {

@@ -102,8 +102,14 @@ final class LookupFixture implements AutoCloseable {
     }
 
     List<List<Object>> runJoin(PlanNode.LookupJoin join, List<?> keys, int batchSize, Workload workload) {
+        return runJoin(join, keys, batchSize, workload, /* isBarrierPushed= */ false);
+    }
+
+    List<List<Object>> runJoin(
+            PlanNode.LookupJoin join, List<?> keys, int batchSize, Workload workload, boolean isBarrierPushed) {
         try (OperatorHarness harness = new OperatorHarness(batchSize)) {
-            OperatorFactory factory = service.createJoinFactory(join, createFragment(harness, workload));
+            OperatorFactory factory =
+                    service.createJoinFactory(join, createFragment(harness, workload), isBarrierPushed);
             try {
                 return harness.run(OperatorHarness.createSource(join.input().getOutputTypes(), toRows(keys)), factory);
             } finally {

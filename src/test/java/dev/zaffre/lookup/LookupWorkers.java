@@ -23,6 +23,7 @@ final class LookupWorkers implements AutoCloseable {
     private final Map<String, String> settings;
     private final List<String> workerIds;
     private final List<NodeAddress> coordinators;
+    private List<String> racks = List.of();
     private final List<Member> members = new CopyOnWriteArrayList<>();
 
     /** Worker 0 and 1 follow the store, and the first {@code lookup.owner_count} own the keys. */
@@ -50,14 +51,21 @@ final class LookupWorkers implements AutoCloseable {
         return members.get(workerIndex).transport().getAddress();
     }
 
-    /** Sends a coordinator's message to worker 0, from the last worker. */
-    void prefetchBarrier(Type keyType, Submission submission) {
-        members.getLast()
-                .transport()
-                .connect(members.getFirst().transport().getAddress())
-                .send(
-                        BarrierPrefetcher.PREFETCH_BARRIER,
-                        new BarrierPrefetcher.Prefetch(new FeedId("profiles", keyType), submission));
+    /** Sends a coordinator's message to each coordinator, or without any to worker 0, from the last worker. */
+    void prefetchBarrier(Type keyType, Submission submission, boolean isPushed) {
+        for (NodeAddress address : coordinators.isEmpty() ? List.of(getAddress(0)) : coordinators) {
+            members.getLast()
+                    .transport()
+                    .connect(address)
+                    .send(
+                            BarrierPrefetcher.PREFETCH_BARRIER,
+                            new BarrierPrefetcher.Prefetch(new FeedId("profiles", keyType), submission, isPushed));
+        }
+    }
+
+    void setRacks(List<String> workerRacks) {
+        racks = workerRacks;
+        announceMembers();
     }
 
     /** Closes the sockets of a worker, without telling the others. */
@@ -97,7 +105,7 @@ final class LookupWorkers implements AutoCloseable {
                 members.stream().map(member -> member.transport().getAddress()).toList();
         for (int index = 0; index < members.size(); index++) {
             LookupService service = getWorker(index).service;
-            service.setTopology(service.createTopology(workerIds, addresses, index));
+            service.setTopology(service.createTopology(workerIds, addresses, racks, index));
         }
     }
 }

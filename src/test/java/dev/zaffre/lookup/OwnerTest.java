@@ -167,6 +167,48 @@ class OwnerTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void severalSilentOwnersAreNoOverloadIfTheyShareARackOrTheJoinIsInteractive(boolean isInteractive) {
+        // An overload is awaited for longer.
+        CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+        try (LookupWorkers workers = new LookupWorkers(store, 6, Map.of())) {
+            workers.setRacks(isInteractive ? List.of() : List.of("a", "a", "a", "b", "b", "b"));
+            LookupFixture worker = workers.getWorker(0);
+            worker.runJoin(createKeys(-1_000, 0));
+            awaitPolls();
+            var _ = resumption.completeOnTimeout(true, 5, TimeUnit.SECONDS);
+            IntStream.range(3, 6).forEach(index -> workers.pauseWorker(index, resumption));
+
+            try (LookupFixture.Query query = worker.startQuery(4096, LookupFixture.createWorkload(1, isInteractive))) {
+                query.addKeys(KEYS);
+
+                assertThat(query.readRows()).isEqualTo(createExpectedRows("v1", KEYS));
+                assertThat(worker.readCounter("zaffre_lookup_fallback_keys_total"))
+                        .isPositive();
+            } finally {
+                resumption.complete(true);
+            }
+        }
+    }
+
+    @Test
+    void aFewKeysOfADashboardBypassTheOwnersOfALargeCluster() {
+        try (LookupWorkers workers = new LookupWorkers(store, 9, Map.of())) {
+            workers.getWorker(8)
+                    .service
+                    .getRegistry()
+                    .openFeed(new FeedId("profiles", Type.BIGINT))
+                    .whenStarted()
+                    .join();
+            List<Long> keys = createKeys(0, 20);
+
+            assertThat(workers.getWorker(8).runJoin(keys)).isEqualTo(createExpectedRows("v1", keys));
+            assertThat(IntStream.range(0, 9))
+                    .allMatch(index -> workers.getWorker(index).readCounter("zaffre_lookup_served_keys_total") == 0);
+        }
+    }
+
     @Test
     void aLateRootIsAwaitedWhileTheOtherWouldEmptyTheCache() {
         try (LookupWorkers workers = new LookupWorkers(store, 3, Map.of("lookup.owner_count", "0"))) {
@@ -237,7 +279,7 @@ class OwnerTest {
         try (LookupWorkers workers = new LookupWorkers(store, 3, Map.of("lookup.timeout", "10m"))) {
             workers.getWorker(2).runJoin(KEYS);
             awaitPolls();
-            workers.prefetchBarrier(Type.BIGINT, new Submission(1, 100));
+            workers.prefetchBarrier(Type.BIGINT, new Submission(1, 100), /* isPushed= */ false);
             awaitPolls();
             CompletableFuture<Boolean> gate = store.holdBarriers();
             store.isPresent = key -> !key.equals(7L);
@@ -304,7 +346,7 @@ class OwnerTest {
         List<NodeAddress> addresses = IntStream.range(0, 300)
                 .mapToObj(index -> new NodeAddress("localhost", index + 1))
                 .toList();
-        PeerTopology before = new PeerTopology(workerIds, addresses, 0, 8, List.of());
+        PeerTopology before = new PeerTopology(workerIds, addresses, List.of(), 0, 8, List.of());
         NodeAddress lostAddress = before.listOwners().get(3);
         List<String> remainingIds = new ArrayList<>(workerIds);
         remainingIds.remove(addresses.indexOf(lostAddress));
@@ -313,6 +355,7 @@ class OwnerTest {
                 addresses.stream()
                         .filter(address -> !address.equals(lostAddress))
                         .toList(),
+                List.of(),
                 0,
                 8,
                 List.of());

@@ -27,7 +27,8 @@ class PipelineDepthTest {
         long lastResponseNanos = TimeUnit.SECONDS.toNanos(1);
         for (int step = 0; step < 2_000; step++) {
             while (requests.size() < 0.75 * depth.getDepth()) {
-                lastResponseNanos = Math.max(lastResponseNanos, nowNanos + 1000 * roundTripMicros) + 1000 * serviceMicros;
+                lastResponseNanos =
+                        Math.max(lastResponseNanos, nowNanos + 1000 * roundTripMicros) + 1000 * serviceMicros;
                 requests.add(new Request(nowNanos, lastResponseNanos));
             }
             Request request = requests.remove();

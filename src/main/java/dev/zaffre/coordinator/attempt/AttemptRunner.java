@@ -7,6 +7,7 @@ import dev.zaffre.dispatch.ControlMessages.AttemptIds;
 import dev.zaffre.dispatch.ControlMessages.AttemptSpec;
 import dev.zaffre.dispatch.ControlMessages.Usage;
 import dev.zaffre.dispatch.FinishedAttempts;
+import dev.zaffre.lookup.BarrierPrefetcher;
 import dev.zaffre.transport.HandlerRegistry;
 import java.util.BitSet;
 import java.util.Map;
@@ -19,6 +20,7 @@ public final class AttemptRunner {
     private record Registration(AttemptGroup group, int attemptIndex, BitSet workerIndexes) {}
 
     private final RootTask.Factory rootTasks;
+    private final BarrierPrefetcher lookupBarriers;
     private final long incarnation;
     private final AtomicLong attemptCount = new AtomicLong();
     private final Map<String, Registration> registrationsById = new ConcurrentHashMap<>();
@@ -31,7 +33,9 @@ public final class AttemptRunner {
             long incarnation,
             StartFlusher startFlusher,
             RootTask.Factory rootTasks,
+            BarrierPrefetcher lookupBarriers,
             Membership membership) {
+        this.lookupBarriers = lookupBarriers;
         this.rootTasks = rootTasks;
         this.incarnation = incarnation;
         this.startFlusher = startFlusher;
@@ -72,6 +76,10 @@ public final class AttemptRunner {
             Attempt.SinkFactory sinks) {
         Attempt attempt = new Attempt(
                 incarnation, attemptCount.incrementAndGet(), finishedAttempts, placement, spec, rootTasks, sinks);
+        if (BarrierPrefetcher.isBarrierPushed(
+                attempt.getWorkerIndexes(), placement.dispatchSpec().getGrid().workerCount())) {
+            lookupBarriers.pushBarriers(spec.layout().fragments(), spec.workload());
+        }
         attempt.recordLaunch(group.getQueryId());
         group.getRetries().recordAttempt(attempt.getId());
         registrationsById.put(attempt.getId(), new Registration(group, attemptIndex, attempt.getWorkerIndexes()));

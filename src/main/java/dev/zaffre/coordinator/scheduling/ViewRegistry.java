@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Keeps a coordinator's current {@link ClusterView}, and serves the views and the placements that attempts use to workers. */
@@ -42,6 +43,7 @@ public final class ViewRegistry {
     private static final int MAX_INLINE_GROUP_COUNT = 16;
 
     private final Membership membership;
+    private final UnaryOperator<String> getRack;
     private final EventClock clock;
 
     @GuardedBy("this")
@@ -56,7 +58,10 @@ public final class ViewRegistry {
     @GuardedBy("this")
     private long createdNanos;
 
-    public ViewRegistry(HandlerRegistry transport, Membership membership, EventClock clock) {
+    /** {@code getRack} takes the id of a worker. */
+    public ViewRegistry(
+            HandlerRegistry transport, Membership membership, UnaryOperator<String> getRack, EventClock clock) {
+        this.getRack = getRack;
         this.clock = clock;
         view = new ClusterView(0, List.of(), clock);
         this.membership = membership;
@@ -98,7 +103,8 @@ public final class ViewRegistry {
         return new Members(
                 Lists.transform(requested.getMembers(), WorkerSession::getId),
                 requested.getMembers().stream().map(WorkerSession::getAddress).toList(),
-                findIndex(requested, worker));
+                findIndex(requested, worker),
+                Lists.transform(requested.getMembers(), member -> getRack.apply(member.getId())));
     }
 
     private static HeldFiles listFiles(Connection worker, ControlMessages.GroupIds request) {

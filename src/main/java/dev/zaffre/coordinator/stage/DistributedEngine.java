@@ -27,6 +27,7 @@ import dev.zaffre.coordinator.scheduling.SchedulingSettings;
 import dev.zaffre.coordinator.scheduling.ViewRegistry;
 import dev.zaffre.coordinator.stage.DistributedQuery.PinnedPlan;
 import dev.zaffre.dispatch.TaskHost;
+import dev.zaffre.lookup.BarrierPrefetcher;
 import dev.zaffre.lookup.LookupCatalog;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.QueryPlan;
@@ -58,6 +59,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
             Membership membership,
             CoordinatorStorage storage,
             LookupCatalog lookups,
+            BarrierPrefetcher lookupBarriers,
             Authenticator authenticator,
             SystemTables systemTables,
             Configuration configuration,
@@ -77,7 +79,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
                 images,
                 lookups.getTimeout(),
                 health,
-                new ViewRegistry(transport, membership, clock),
+                new ViewRegistry(transport, membership, workerId -> findRack(storage, workerId), clock),
                 new AttemptPlanner(
                         storage.getReplicaLocations()::getPlacement,
                         configuration,
@@ -88,6 +90,7 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
                         transport.getSelf().incarnation(),
                         new StartFlusher(transport::flushBatches, clock::getNanos),
                         HostedRootTask.createFactory(host),
+                        lookupBarriers,
                         membership),
                 new Hedging(configuration, metrics, clock),
                 memoryPressure,

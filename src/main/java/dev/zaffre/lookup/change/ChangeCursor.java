@@ -55,6 +55,12 @@ abstract class ChangeCursor {
         return position;
     }
 
+    /** Omits the changes before {@code target}, which the caller has from another stream. */
+    final void skipChanges(StreamPosition target, String targetServerSetId) {
+        position = target;
+        serverSetId = targetServerSetId;
+    }
+
     /** Returns the result of {@link #acceptResponse}. */
     abstract CompletableFuture<Void> sendRequest(
             @Nullable StreamPosition start, List<Column> columns, long barrierNanos, @Nullable Submission submission);

@@ -9,6 +9,7 @@ import dev.zaffre.common.Timers;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.change.BarrierRounds.Round;
 import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.transport.Connection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,8 +31,10 @@ import org.slf4j.LoggerFactory;
  * Applies the changes of one table to a worker's caches, and passes them on to the workers that follow this one. A barrier
  * is a request to a parent for all changes so far, which the parent answers behind a barrier of its own.
  *
- * <p>The feed takes changes from one parent, the active one, and keeps a position at the other. It switches when the active
- * one fails, is late or reports a gap, so only a gap at both empties the caches. Times are values of System.nanoTime.
+ * <p>For an attempt on most workers, the coordinators push that answer to their followers, which then request nothing.
+ *
+ * <p>The feed takes changes from one parent, the active one, and keeps a position at the others. It switches when the active
+ * one fails, is late or reports a gap, so only a gap at all empties the caches. Times are values of System.nanoTime.
  * Public methods are thread-safe, and the others run on the executor.
  */
 public final class ChangeFeed {
@@ -40,15 +43,21 @@ public final class ChangeFeed {
     /** The store is polled this often, because it retains few changes. */
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-    /** Workers are polled on one tick in this many, which bounds the changes that a switch invalidates again. */
+    /** The active node is polled on one tick in this many. */
     private static final int PEER_POLL_TICK_COUNT = 4;
+
+    /** The other nodes are polled on one tick in this many, which bounds the changes that a switch invalidates again. */
+    private static final int POSITION_POLL_TICK_COUNT = 8;
 
     /** A round is late after this many average round trips, but not before {@link #MIN_HEDGE_NANOS}. */
     private static final int LATENCY_FACTOR = 3;
 
     private static final long MIN_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** It waits this much longer if a switch to the other parent would empty the caches. */
+    /** The first round also opens connections. */
+    private static final long FIRST_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** A round waits this much longer if a switch to any other parent would empty the caches. */
     private static final long GAP_HEDGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final int MAX_ATTEMPT_COUNT = 6;
@@ -60,10 +69,20 @@ public final class ChangeFeed {
     private final RecentChanges recentChanges = new RecentChanges();
     private final SubmissionNotices notices = new SubmissionNotices();
     private final RelayLog log = new RelayLog();
+    private final Followers followers = new Followers();
+    private final PushedBarriers pushedBarriers = new PushedBarriers(this::requestBarrier);
+
+    /** The confirmed submissions of the next push. */
+    private final List<Submission> unsentSubmissions = new ArrayList<>();
+
     private final CompletableFuture<Boolean> start = new CompletableFuture<>();
     private final Map<Optional<NodeAddress>, Upstream> upstreamsByAddress = new LinkedHashMap<>();
     private final Map<Column, Long> requestNanosByColumn = new ConcurrentHashMap<>();
     private @Nullable Upstream active;
+
+    /** When {@link #active} was last replaced. */
+    private long switchNanos;
+
     private long tickCount;
     private boolean hasBarrier;
     private volatile boolean isAvailable = true;
@@ -75,6 +94,7 @@ public final class ChangeFeed {
         this.listener = listener;
         rounds = new BarrierRounds(
                 services.executor(), () -> chooseUpstream(listUpstreams()).isStore(), this::sendRound);
+        switchNanos = rounds.getConfirmedNanos();
         var _ = Timers.scheduleRepeatedly(services.executor(), Duration.ZERO, POLL_INTERVAL, this::pollParents);
     }
 
@@ -107,20 +127,41 @@ public final class ChangeFeed {
      * precedes that time. The future never fails.
      */
     public CompletableFuture<Boolean> requestBarrier(long nanos, @Nullable Submission submission) {
-        return isAvailable
-                ? rounds.joinRound(notices.findEarliestNanos(submission, nanos), submission)
-                : CompletableFuture.completedFuture(false);
+        if (!isAvailable) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return pushedBarriers.isConfirmed(submission)
+                ? CompletableFuture.completedFuture(true)
+                : rounds.joinRound(notices.findEarliestNanos(submission, nanos), submission);
     }
 
-    /** Starts the barrier for which the workers of a query that has just been submitted will ask. */
-    public void prefetchBarrier(Submission submission) {
+    /** Like {@link #requestBarrier}, for an attempt whose coordinator has called {@link #prefetchBarrier} with {@code isPushed}. */
+    public CompletableFuture<Boolean> awaitPushedBarrier(long nanos, Submission submission) {
+        return pushedBarriers.awaitPush(nanos, submission);
+    }
+
+    /** Starts the barrier that the workers of a query will need. With {@code isPushed}, the followers get it without asking. */
+    public void prefetchBarrier(Submission submission, boolean isPushed) {
         long nowNanos = System.nanoTime();
         notices.addNotice(submission, nowNanos);
-        var _ = requestBarrier(nowNanos, null);
+        CompletableFuture<Boolean> barrier = requestBarrier(notices.findEarliestNanos(submission, nowNanos), null);
+        if (isPushed) {
+            var _ = barrier.thenAcceptAsync(
+                    isConfirmed -> {
+                        if (isConfirmed) {
+                            schedulePush(submission);
+                        }
+                    },
+                    services.executor());
+        }
     }
 
-    /** Answers a worker that follows this one. */
-    public CompletableFuture<RelayLog.Suffix> relayChanges(RelayLog.GetChanges request) {
+    public void acceptPush(RelayLog.Push push) {
+        services.executor().execute(() -> applyPush(push));
+    }
+
+    /** Answers the worker at the other end of {@code connection}. */
+    public CompletableFuture<RelayLog.Suffix> relayChanges(Connection connection, RelayLog.GetChanges request) {
         long arrivalNanos = System.nanoTime();
         request.columns().forEach(column -> requestNanosByColumn.put(column, arrivalNanos));
         return requestBarrier(Ages.toLocalNanos(request.ageNanos()), request.submission())
@@ -130,38 +171,79 @@ public final class ChangeFeed {
                                 throw new ZaffreException(
                                         ErrorCode.UNSUPPORTED, "The worker has no change stream for " + id.tableName());
                             }
-                            return log.readSuffix(request, serverSetId, getLatencyNanos());
+                            RelayLog.Suffix suffix = log.readSuffix(
+                                    request.start(), request.maxByteCount(), serverSetId, getLatencyNanos());
+                            followers.recordResponse(connection, request, suffix);
+                            return suffix;
                         },
                         services.executor());
     }
 
+    /** The submissions that one barrier has confirmed share a push. */
+    private void schedulePush(Submission submission) {
+        unsentSubmissions.add(submission);
+        if (unsentSubmissions.size() == 1) {
+            services.executor().execute(() -> {
+                List<Submission> submissions = List.copyOf(unsentSubmissions);
+                unsentSubmissions.clear();
+                followers.pushChanges(id, log, serverSetId, submissions);
+            });
+        }
+    }
+
+    private void applyPush(RelayLog.Push push) {
+        PeerCursor cursor = active == null ? null : active.findCursor(push);
+        if (cursor == null) {
+            return;
+        }
+        // A gap among the sets leaves no parent active.
+        if (cursor.acceptPush(push) && active != null) {
+            pushedBarriers.confirmSubmissions(push.submissions());
+        } else {
+            pushedBarriers.stopWaiting();
+        }
+    }
+
     private void pollParents() {
+        followers.removeSilentFollowers();
+        // A timer for each query would wake this thread twice more.
+        if (pushedBarriers.hasLateWaiter(getHedgeNanos())) {
+            pushedBarriers.stopWaiting();
+        }
         List<Upstream> upstreams = listUpstreams();
         Upstream preferred = chooseUpstream(upstreams);
         tickCount++;
-        boolean isSettled = isAvailable && upstreams.stream().allMatch(Upstream::isContinuous);
-        if (isSettled && tickCount % PEER_POLL_TICK_COUNT != 0 && !upstreamsByAddress.containsKey(Optional.empty())) {
-            return;
-        }
+        boolean isSettled = isAvailable && !preferred.isSuspected() && preferred.equals(active);
         for (Upstream upstream : upstreams) {
-            if (!upstream.equals(preferred)) {
-                services.counters().barriers().increment();
-                var _ = upstream.fetchChanges(List.of(), System.nanoTime(), null)
-                        .whenCompleteAsync(
-                                (_, failure) -> {
-                                    if (failure == null) {
-                                        upstream.recordResponse();
-                                    } else {
-                                        upstream.recordSuspicion();
-                                    }
-                                },
-                                services.executor());
+            boolean lacksPosition = !upstream.isContinuous() && !upstream.isSuspected();
+            isSettled &= !lacksPosition;
+            boolean isDue = lacksPosition
+                    || upstream.isStore()
+                    || preferred.isSuspected()
+                    || tickCount % POSITION_POLL_TICK_COUNT == 0;
+            if (isDue && !upstream.equals(preferred)) {
+                pollPosition(upstream);
             }
         }
-        if (!isSettled || System.nanoTime() - rounds.getConfirmedNanos() > POLL_INTERVAL.toNanos() / 2) {
+        boolean isDue = preferred.isStore() || tickCount % PEER_POLL_TICK_COUNT == 0;
+        if (!isSettled || (isDue && System.nanoTime() - rounds.getConfirmedNanos() > POLL_INTERVAL.toNanos() / 2)) {
             // Any newer barrier of a parent ends an outage, which saves the round trip of a slow store.
             var _ = rounds.joinRound(isAvailable ? System.nanoTime() : rounds.getConfirmedNanos() + 1, null);
         }
+    }
+
+    private void pollPosition(Upstream upstream) {
+        services.counters().barriers().increment();
+        var _ = upstream.fetchPosition()
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            if (failure == null) {
+                                upstream.recordResponse();
+                            } else {
+                                upstream.recordSuspicion();
+                            }
+                        },
+                        services.executor());
     }
 
     /** Returns the parents in order of preference. A former parent stays while it is active. */
@@ -189,28 +271,40 @@ public final class ChangeFeed {
                         .thenComparing(upstream -> !upstream.equals(active) && !upstream.isContinuous()));
     }
 
+    private long getHedgeNanos() {
+        return start.isDone() ? Math.max(MIN_HEDGE_NANOS, LATENCY_FACTOR * getLatencyNanos()) : FIRST_HEDGE_NANOS;
+    }
+
     private void sendRound(Round round) {
-        CompletableFuture<Boolean> result = round.result();
-        long lateNanos = LATENCY_FACTOR * rounds.getLatencyNanos();
-        runUnlessDone(result, services.timeout().toNanos() / 2, () -> failRound(result));
-        List<Upstream> upstreams = listUpstreams();
-        Upstream upstream = chooseUpstream(upstreams);
-        if (upstreams.size() > 1) {
-            runUnlessDone(result, Math.max(MIN_HEDGE_NANOS, lateNanos), () -> {
+        runUnlessDone(round.result(), services.timeout().toNanos() / 2, () -> failRound(round.result()));
+        sendHedgedAttempt(chooseUpstream(listUpstreams()), round, new ArrayList<>());
+    }
+
+    /** While the round is late, it goes to each further parent in turn. {@code askedUpstreams} have it already. */
+    private void sendHedgedAttempt(Upstream upstream, Round round, List<Upstream> askedUpstreams) {
+        askedUpstreams.add(upstream);
+        if (askedUpstreams.size() < upstreamsByAddress.size()) {
+            runUnlessDone(round.result(), getHedgeNanos(), () -> {
                 boolean avoidsGap = !start.isDone()
-                        || listUpstreams().stream().anyMatch(other -> !other.equals(upstream) && other.isContinuous());
-                runUnlessDone(result, avoidsGap ? 0 : GAP_HEDGE_NANOS, () -> hedgeRound(upstream, round));
+                        || listOtherUpstreams(askedUpstreams).stream().anyMatch(Upstream::isContinuous);
+                runUnlessDone(round.result(), avoidsGap ? 0 : GAP_HEDGE_NANOS, () -> hedgeRound(round, askedUpstreams));
             });
         }
         sendAttempt(upstream, round, 1);
     }
 
-    private void hedgeRound(Upstream lateUpstream, Round round) {
-        lateUpstream.recordSuspicion();
-        Upstream alternative = chooseUpstream(listUpstreams());
-        if (!alternative.equals(lateUpstream)) {
-            sendAttempt(alternative, round, 1);
+    private void hedgeRound(Round round, List<Upstream> askedUpstreams) {
+        askedUpstreams.getLast().recordSuspicion();
+        List<Upstream> others = listOtherUpstreams(askedUpstreams);
+        if (!others.isEmpty()) {
+            sendHedgedAttempt(chooseUpstream(others), round, askedUpstreams);
         }
+    }
+
+    private List<Upstream> listOtherUpstreams(List<Upstream> excludedUpstreams) {
+        return listUpstreams().stream()
+                .filter(upstream -> !excludedUpstreams.contains(upstream))
+                .toList();
     }
 
     private void runUnlessDone(CompletableFuture<Boolean> result, long delayNanos, Runnable action) {
@@ -226,8 +320,11 @@ public final class ChangeFeed {
                         (_, failure) -> {
                             if (failure == null) {
                                 upstream.recordResponse();
-                                rounds.recordLatency(
-                                        Math.max(System.nanoTime() - sendNanos, upstream.getParentLatencyNanos()));
+                                // The response of a parent that was paused would delay the next hedges.
+                                if (upstream.isStore() || !round.result().isDone()) {
+                                    rounds.recordLatency(
+                                            Math.max(System.nanoTime() - sendNanos, upstream.getParentLatencyNanos()));
+                                }
                                 acceptBarrier(upstream, round);
                             } else {
                                 upstream.recordSuspicion();
@@ -261,6 +358,7 @@ public final class ChangeFeed {
     private void failRound(CompletableFuture<Boolean> result) {
         isAvailable = false;
         start.complete(false);
+        pushedBarriers.stopWaiting();
         result.complete(false);
     }
 
@@ -279,7 +377,9 @@ public final class ChangeFeed {
             if (set.isGap()) {
                 active = null;
             } else {
-                applySet(set);
+                // Until a barrier follows the switch, a row may be older than one that the former parent gave a running
+                // query.
+                applySet(rounds.getConfirmedNanos() - switchNanos < 0 ? set.withoutRows() : set);
             }
         }
     }
@@ -298,6 +398,7 @@ public final class ChangeFeed {
         if (barrierNanos - rounds.getConfirmedNanos() <= 0) {
             return;
         }
+        boolean isSwitch = start.isDone() && !upstream.equals(active);
         if (!upstream.equals(active)) {
             List<Upstream> upstreams = listUpstreams();
             Upstream alternative = chooseUpstream(upstreams);
@@ -325,6 +426,11 @@ public final class ChangeFeed {
         isAvailable = true;
         start.complete(true);
         rounds.completeRounds(barrierNanos);
+        if (isSwitch) {
+            switchNanos = System.nanoTime();
+            var _ = rounds.joinRound(switchNanos, null);
+            pushedBarriers.stopWaiting();
+        }
     }
 
     private void applySet(ChangeSet set) {

@@ -2,6 +2,7 @@ package dev.zaffre.lookup.change;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.lookup.source.StreamPosition;
+import dev.zaffre.transport.MessageType;
 import dev.zaffre.transport.RequestType;
 import dev.zaffre.transport.codec.Ignorable;
 import java.util.ArrayDeque;
@@ -15,6 +16,9 @@ public final class RelayLog {
     /** The response has every change that the store confirmed at least {@link GetChanges#ageNanos} before the request, or else before its submission. */
     public static final RequestType<GetChanges, Suffix> GET_CHANGES =
             new RequestType<>("lookup.relay_changes", GetChanges.class, Suffix.class);
+
+    /** To each follower, for an attempt that involves most workers. */
+    public static final MessageType<Push> PUSH_CHANGES = new MessageType<>("lookup.push_changes", Push.class);
 
     private static final long MAX_BYTE_COUNT = 4 << 20;
     private static final int SET_OVERHEAD_BYTES = 80;
@@ -37,6 +41,9 @@ public final class RelayLog {
             long latencyNanos,
             boolean areSetsOmitted) {}
 
+    /** Every change that the store confirmed before one of {@code submissions} precedes the end of {@code suffix}. */
+    public record Push(FeedId id, StreamPosition start, Suffix suffix, List<Submission> submissions) {}
+
     private final Deque<ChangeSet> sets = new ArrayDeque<>();
     private final String epoch = UUID.randomUUID().toString();
     private long setCount;
@@ -56,8 +63,8 @@ public final class RelayLog {
         }
     }
 
-    Suffix readSuffix(GetChanges request, String serverSetId, long latencyNanos) {
-        StreamPosition start = request.start();
+    /** See {@link GetChanges} for {@code start} and {@code maxByteCount}. */
+    Suffix readSuffix(@Nullable StreamPosition start, int maxByteCount, String serverSetId, long latencyNanos) {
         hasReaders = true;
         StreamPosition end = new StreamPosition(epoch, setCount);
         if (start == null || !start.epoch().equals(epoch) || setCount - start.changeCount() > sets.size()) {
@@ -66,11 +73,11 @@ public final class RelayLog {
         }
         List<ChangeSet> suffix =
                 sets.reversed().stream().limit(setCount - start.changeCount()).toList();
-        boolean isOmitted = request.maxByteCount() > 0
+        boolean isOmitted = maxByteCount > 0
                 && suffix.stream()
                                 .mapToLong(set -> SET_OVERHEAD_BYTES + set.getByteCount())
                                 .sum()
-                        > request.maxByteCount();
+                        > maxByteCount;
         return new Suffix(
                 end,
                 serverSetId,

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One parent of a feed: the store or a worker. Its backlog has every change before its position that the feed's last barrier
+ * One parent of a feed: the store or a node. Its backlog has every change before its position that the feed's last barrier
  * may not cover, so the feed can continue from here without a gap. Confined to the executor of the feed.
  */
 final class Upstream {
@@ -25,7 +25,6 @@ final class Upstream {
 
     private final List<ChangeCursor> cursors;
     private final Deque<Entry> backlog = new ArrayDeque<>();
-    private boolean hasResponded;
     private boolean isSuspected;
 
     Upstream(FeedServices services, FeedId id, Optional<NodeAddress> address, BiConsumer<Upstream, ChangeSet> sink) {
@@ -51,6 +50,19 @@ final class Upstream {
                 .toList());
     }
 
+    /** Keeps a recent position at a parent that is not in use. The store retains few changes, so they are fetched. */
+    CompletableFuture<Void> fetchPosition() {
+        return cursors.getFirst() instanceof PeerCursor peer
+                ? peer.fetchCheckpoint()
+                : fetchChanges(List.of(), System.nanoTime(), null);
+    }
+
+    /** Returns the cursor at this parent if it has sent {@code push}. */
+    @Nullable
+    PeerCursor findCursor(RelayLog.Push push) {
+        return cursors.getFirst() instanceof PeerCursor peer && peer.isSenderOf(push) ? peer : null;
+    }
+
     boolean isStore() {
         return !(cursors.getFirst() instanceof PeerCursor);
     }
@@ -65,7 +77,6 @@ final class Upstream {
     }
 
     void recordResponse() {
-        hasResponded = true;
         isSuspected = false;
     }
 
@@ -80,7 +91,9 @@ final class Upstream {
 
     /** Returns whether the feed would lose no cached row by continuing from here. */
     boolean isContinuous() {
-        return hasResponded && backlog.stream().noneMatch(entry -> entry.set().isGap());
+        return cursors.stream().allMatch(cursor -> cursor.getPosition() != null)
+                && !(cursors.getFirst() instanceof PeerCursor peer && peer.hasOutdatedEpoch())
+                && backlog.stream().noneMatch(entry -> entry.set().isGap());
     }
 
     List<ChangeSet> listBacklog() {
@@ -89,6 +102,9 @@ final class Upstream {
 
     /** A change that arrived before {@code barrierNanos} happened before it, so a barrier of that time has covered it. */
     void trimBacklog(long barrierNanos) {
+        if (cursors.getFirst() instanceof PeerCursor peer && peer.skipCoveredChanges(barrierNanos)) {
+            backlog.clear();
+        }
         while (!backlog.isEmpty() && barrierNanos - backlog.element().arrivalNanos() > 0) {
             backlog.remove();
         }

@@ -340,7 +340,8 @@ final class HashReader implements AutoCloseable {
                 limiter.recordReply(sendNanos);
                 replyListener.run();
             };
-            serverCommands.forEach(command -> ((MonitoredOutput) command.getOutput()).setProgressListener(progressListener));
+            serverCommands.forEach(
+                    command -> ((MonitoredOutput) command.getOutput()).setProgressListener(progressListener));
             // A redirected command may end after the last one.
             trackReply(limiter, Futures.whenAllEnd(serverCommands), /* isSent= */ true);
         });

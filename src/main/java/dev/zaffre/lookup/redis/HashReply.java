@@ -1,8 +1,6 @@
 package dev.zaffre.lookup.redis;
 
 import dev.zaffre.lookup.source.LookupResult;
-import io.lettuce.core.codec.ByteArrayCodec;
-import io.lettuce.core.output.CommandOutput;
 import io.lettuce.core.protocol.CommandType;
 import java.nio.ByteBuffer;
 import java.util.List;

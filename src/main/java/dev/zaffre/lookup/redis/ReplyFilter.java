@@ -1,11 +1,11 @@
 package dev.zaffre.lookup.redis;
 
-import io.lettuce.core.protocol.RedisCommand;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.net.InetAddresses;
 import io.lettuce.core.protocol.CommandHandler;
+import io.lettuce.core.protocol.RedisCommand;
 import io.lettuce.core.resource.ClientResources;
 import io.lettuce.core.resource.NettyCustomizer;
 import io.netty.buffer.ByteBuf;
@@ -63,7 +63,8 @@ final class ReplyFilter extends ByteToMessageDecoder {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
         CommandHandler client = context.pipeline().get(CommandHandler.class);
-        RedisCommand<?, ?, ?> command = client == null ? null : client.getStack().peek();
+        RedisCommand<?, ?, ?> command =
+                client == null ? null : client.getStack().peek();
         if (command != null && command.getOutput() instanceof MonitoredOutput output) {
             output.reportProgress();
         }

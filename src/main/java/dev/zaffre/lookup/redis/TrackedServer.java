@@ -1,9 +1,9 @@
 package dev.zaffre.lookup.redis;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.lettuce.core.RedisException;
 import io.lettuce.core.ScriptOutputType;
 import io.lettuce.core.api.push.PushMessage;
@@ -133,8 +133,7 @@ final class TrackedServer {
     private boolean recordClock(Map<String, String> properties, long sendNanos, long arrivalNanos) {
         long serverNanos =
                 TimeUnit.MICROSECONDS.toNanos(Long.parseLong(requireProperty(properties, "server_time_usec")));
-        boolean hasStep =
-                runId.isEmpty() || serverNanos - arrivalNanos - minClockOffsetNanos > MAX_CLOCK_STEP_NANOS;
+        boolean hasStep = runId.isEmpty() || serverNanos - arrivalNanos - minClockOffsetNanos > MAX_CLOCK_STEP_NANOS;
         minClockOffsetNanos =
                 hasStep ? serverNanos - sendNanos : Math.min(minClockOffsetNanos, serverNanos - sendNanos);
         return hasStep;

@@ -20,6 +20,7 @@ import dev.zaffre.coordinator.retry.WorkerHealth;
 import dev.zaffre.coordinator.scheduling.AttemptPlanner;
 import dev.zaffre.coordinator.scheduling.ViewRegistry;
 import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.lookup.BarrierPrefetcher;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
@@ -91,7 +92,7 @@ final class ControlSimulation implements AutoCloseable {
         Membership membership = new Membership(coordinator, clock, configuration, metrics, _ -> false, _ -> false);
         WorkerHealth health = new WorkerHealth(clock);
         membership.trackHealth(health, id -> "rack-" + Integer.parseInt(id.substring(1)) % RACK_COUNT);
-        ViewRegistry views = new ViewRegistry(coordinator, membership, clock);
+        ViewRegistry views = new ViewRegistry(coordinator, membership, _ -> "", clock);
         Map<PartIndex, PartPlacement> placements = new HashMap<>();
         MemoryPressure memoryPressure = new MemoryPressure(clock::getNanos);
         RootTask.Factory rootTasks = (attemptId, layout, spec, openSink) -> {
@@ -117,7 +118,13 @@ final class ControlSimulation implements AutoCloseable {
                         configuration,
                         clock,
                         new Random(seed)::nextLong),
-                new AttemptRunner(coordinator, 1, new StartFlusher(() -> {}, clock::getNanos), rootTasks, membership),
+                new AttemptRunner(
+                        coordinator,
+                        1,
+                        new StartFlusher(() -> {}, clock::getNanos),
+                        rootTasks,
+                        new BarrierPrefetcher(List::of),
+                        membership),
                 new Hedging(configuration, metrics, clock),
                 memoryPressure,
                 new AdmissionController(configuration, memoryPressure, clock),

@@ -2,7 +2,6 @@ package dev.zaffre.lookup.change;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.zaffre.columnar.Type;
 import dev.zaffre.lookup.source.StreamPosition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,6 @@ class RelayLogTest {
     }
 
     private RelayLog.Suffix readSuffix(@Nullable StreamPosition start, int maxByteCount) {
-        FeedId id = new FeedId("profiles", Type.BIGINT);
-        return log.readSuffix(new RelayLog.GetChanges(id, start, List.of(), 0, null, maxByteCount), "servers", 0);
+        return log.readSuffix(start, maxByteCount, "servers", 0);
     }
 }

@@ -1,8 +1,5 @@
 package dev.zaffre.lookup.redis;
 
-import dev.zaffre.memory.MemoryPool;
-import dev.zaffre.memory.MemoryContext;
-import dev.zaffre.lookup.source.ChangeRequest;
 import static dev.zaffre.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +8,9 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.lookup.redis.RedisConnector.Session;
+import dev.zaffre.lookup.source.ChangeRequest;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.TableSchema;
 import io.lettuce.core.cluster.SlotHash;
 import java.io.IOException;
@@ -78,7 +78,8 @@ class RedisPipelineTest extends RedisSourceFixture {
             waitUntil("the client has connected", this::canLookUp);
             proxy.replyDelay = Duration.ofMillis(100);
 
-            assertThat((String) joinProfiles(List.of(1L), "name").getFirst().getFirst()).hasSize(50 * 65536);
+            assertThat((String) joinProfiles(List.of(1L), "name").getFirst().getFirst())
+                    .hasSize(50 * 65536);
         }
     }
 
@@ -92,7 +93,12 @@ class RedisPipelineTest extends RedisSourceFixture {
             try (RedisSource source = new RedisSource(configuration, 1 << 20);
                     MemoryContext memory = new MemoryPool("test", 1 << 20).createContext()) {
                 ChangeRequest request = new ChangeRequest("profiles", Type.BIGINT, 0, null);
-                waitUntil("the stream is open", () -> source.fetchChanges(request, memory, READ_TIMEOUT).join().barrier() != null);
+                waitUntil(
+                        "the stream is open",
+                        () -> source.fetchChanges(request, memory, READ_TIMEOUT)
+                                        .join()
+                                        .barrier()
+                                != null);
                 long sentCount = proxy.countRequests("commandstats");
                 server.pauseProcess();
 
