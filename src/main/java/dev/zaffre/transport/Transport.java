@@ -17,6 +17,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -24,6 +25,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,12 @@ public final class Transport implements HandlerRegistry, AutoCloseable {
 
     /** Covers three lost SYN packets, which the kernel repeats after 1, 3 and 7 s. */
     private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+
+    /**
+     * The kernel probes a connection after this much silence. Neighbor tables, NAT gateways and overlay networks forget a route after as
+     * little as 30 s without a packet, and the next query on it would wait until it is set up again.
+     */
+    private static final int KEEP_ALIVE_IDLE_SECONDS = 15;
 
     private static final String CLOSE_REASON = "the transport is closed";
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(64 << 10, 192 << 10);
@@ -195,6 +203,7 @@ public final class Transport implements HandlerRegistry, AutoCloseable {
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.ALLOCATOR, Payloads.ALLOCATOR)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .option(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEP_ALIVE_IDLE_SECONDS)
                 .handler(Listener.createInitializer(channel -> {
                     if (tlsConnector != null) {
                         addTls(channel, tlsConnector.createHandler(remoteAddress));

@@ -55,7 +55,10 @@ record HeldSplits(
                     index,
                     file.splitRowCounts().get(index));
             if (ranges.intersects(indexInGroup, indexInGroup + 1)
-                    && assignment.chooseReader(holders, ReadUnit.of(split, file.bucket(), spec.keepsFilesWhole()))
+                    && assignment.chooseReader(
+                                    holders,
+                                    ReadUnit.of(
+                                            split, file.bucket(), spec.keepsFilesWhole(), spec.holderIndexesByBucket()))
                             == ownIndex) {
                 ownSplits.add(split);
             }

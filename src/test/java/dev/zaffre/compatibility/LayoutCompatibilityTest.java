@@ -121,7 +121,8 @@ class LayoutCompatibilityTest {
                             ReadUnit.of(
                                     new Split(id, id / 4, id % 4, 1),
                                     id % 3 == 0 ? id % 16 : FileDistribution.NO_BUCKET,
-                                    false)))
+                                    false,
+                                    Map.of())))
                     .toList();
             addLine("readers on " + workerCount + " workers", ContentHash.compute(readers.toString()));
         }

@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.QueryRows;
 import dev.zaffre.testing.TestCluster;
+import dev.zaffre.transport.RequestInterceptor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -98,6 +102,37 @@ final class BucketExecutionTest {
             verifyStatements(client, 0);
 
             cluster.stopNode("worker-2");
+            verifyStatements(client, 0);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"off", "always"})
+    void theScansOfFewBucketsRotateAmongTheirHolders(String hedging) throws Exception {
+        Map<String, String> settings =
+                Map.of("query.hedging", hedging, "exchange.fan_in", "2", "exchange.rows_per_task", "1000");
+        try (TestCluster cluster = TestCluster.start(
+                        dataDirectory, stateDirectory, WORKER_COUNT, List.of("profile:id"), settings);
+                ZaffreClient client = cluster.createClient()) {
+            QueryRows.fetchAll(
+                    client,
+                    "CREATE TABLE hashed WITH (distribute_by = 'hash(code)', bucket_count = '2') AS SELECT * FROM facts");
+            Set<Integer> startedWorkers = ConcurrentHashMap.newKeySet();
+            for (int index = 0; index < WORKER_COUNT; index++) {
+                int workerIndex = index;
+                RequestInterceptor.wrapHandler(
+                        cluster.getNode("worker-" + index), ControlMessages.START, handler -> (parent, start, spec) -> {
+                            startedWorkers.add(workerIndex);
+                            return handler.handleRequest(parent, start, spec);
+                        });
+            }
+
+            for (int run = 0; run < 10; run++) {
+                assertThat(QueryRows.fetchAll(
+                                client, "SELECT count(*), max(id + code) > 0 FROM hashed WHERE id % 2 = 0"))
+                        .containsExactly("[60000,true]");
+            }
+            assertThat(startedWorkers).hasSizeGreaterThanOrEqualTo(4);
             verifyStatements(client, 0);
         }
     }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Where an attempt runs, and how its control messages travel.
  *
  * @param workers the members of {@code view} that have a task in {@code layout}
- * @param dispatchSpec the specification whose column relays the control messages
+ * @param dispatchSpec the specification whose grid and column relay the control messages
  * @param batched whether the attempt's small messages wait to share packets with those of others
  */
 public record AttemptPlacement(
@@ -63,9 +63,10 @@ public record AttemptPlacement(
         return replicaScans;
     }
 
-    /** A backup is late already, so its messages wait for no others. */
+    /** A backup is late already, so its messages wait for no others and pass no relay. */
     public AttemptPlacement placeBackup(BackupSpec backup) {
-        return new AttemptPlacement(view, new TaskLayout(layout, backup), dispatchSpec, false, scansByFragment);
+        return new AttemptPlacement(
+                view, new TaskLayout(layout, backup), dispatchSpec.withoutRelays(), false, scansByFragment);
     }
 
     AttemptPlacement(

@@ -2,6 +2,7 @@ package dev.zaffre.coordinator.scheduling;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.EventClock;
 import dev.zaffre.dispatch.layout.LayoutSpec;
@@ -42,6 +43,7 @@ public final class AttemptPlanner {
     private final Limits limits;
     private final int maxListedSplitCount;
     private final BurstSeeds burstSeeds;
+    private final BucketRotation bucketRotation = new BucketRotation();
 
     /** {@code seeds} gives random numbers, and is thread-safe. */
     public AttemptPlanner(
@@ -72,7 +74,7 @@ public final class AttemptPlanner {
             boolean small,
             int concurrentCount) {
         WorkerStates workers = view.captureStates(request.plan().requiresWorkers(), faultyWorkerIds, avoidedWorkerIds);
-        Map<Integer, ScanPlacement> scans = placeScans(request, view);
+        Map<Integer, ScanPlacement> scans = placeScans(request, view, workers);
         LayoutSpec spec =
                 createSpec(request, scans, view, workers, Math.clamp(concurrentCount, 1, MAX_TASK_SIZE_FACTOR));
         boolean batched = small && view.getMembers().size() > limits.fanIn();
@@ -81,10 +83,12 @@ public final class AttemptPlanner {
         boolean hasShuffle =
                 spec.fragments().stream().anyMatch(fragment -> fragment.placement() == Placement.PARTITIONED);
         TaskLayout layout = new TaskLayout(hasShuffle ? spec : dispatchSpec);
-        return new AttemptPlacement(view, layout, dispatchSpec, batched, scans);
+        boolean isNarrow = layout.findWorkers().cardinality() <= limits.fanIn();
+        return new AttemptPlacement(
+                view, layout, isNarrow ? dispatchSpec.withoutRelays() : dispatchSpec, batched, scans);
     }
 
-    private Map<Integer, ScanPlacement> placeScans(LayoutRequest request, ClusterView view) {
+    private Map<Integer, ScanPlacement> placeScans(LayoutRequest request, ClusterView view, WorkerStates workers) {
         Map<Integer, ScanPlacement> scans = new HashMap<>();
         for (Fragment fragment : request.plan().fragments()) {
             if (fragment.getSource() instanceof PlanNode.Scan scan) {
@@ -92,9 +96,21 @@ public final class AttemptPlanner {
                 SplitSelection selection = splits == null
                         ? request.tables().listSplits(scan)
                         : request.tables().selectSplits(scan, splits);
+                List<List<String>> workerIdsByBucket = view.supportsVersion(ClusterVersions.SECOND)
+                        ? request.tables()
+                                .getManifestIndex(scan)
+                                .getManifest()
+                                .properties()
+                                .listBucketWorkers()
+                        : List.of();
                 scans.put(
                         fragment.id(),
-                        new ScanPlacement(selection, getPlacement, view.getNumbering(), request.keepsFilesWhole()));
+                        new ScanPlacement(
+                                selection,
+                                getPlacement,
+                                view.getNumbering(),
+                                request.keepsFilesWhole(),
+                                bucketRotation.chooseHolders(workerIdsByBucket, view.getNumbering(), workers)));
             }
         }
         return scans;

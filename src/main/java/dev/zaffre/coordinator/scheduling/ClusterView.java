@@ -32,6 +32,7 @@ public final class ClusterView {
     private final List<WorkerSession> members;
     private final WorkerNumbering numbering;
     private final long medianJoinNanos;
+    private final int protocolVersion;
     private final EventClock clock;
     private volatile @Nullable SlowWorkers slowWorkers;
 
@@ -44,6 +45,15 @@ public final class ClusterView {
         this.members = members;
         numbering = new WorkerNumbering(Lists.transform(members, WorkerSession::getId));
         medianJoinNanos = WorkerSession.computeMedian(members, WorkerSession::getJoinNanos);
+        protocolVersion = members.stream()
+                .mapToInt(member -> member.getConnection().getProtocolVersion())
+                .min()
+                .orElse(0);
+    }
+
+    /** Returns whether the releases of all members support the cluster version {@code version}. */
+    public boolean supportsVersion(int version) {
+        return protocolVersion >= version;
     }
 
     public long getId() {

@@ -23,10 +23,10 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,13 +88,16 @@ public final class ScanPlacement {
     private final SplitSelection selection;
     private final WorkerNumbering numbering;
     private final boolean keepsFilesWhole;
+    private final Map<Integer, Integer> holderIndexesByBucket;
     private final List<Group> groups = new ArrayList<>();
 
     ScanPlacement(
             SplitSelection candidates,
             Function<PartIndex, PartPlacement> getPlacement,
             WorkerNumbering numbering,
-            boolean keepsFilesWhole) {
+            boolean keepsFilesWhole,
+            Map<Integer, Integer> holderIndexesByBucket) {
+        this.holderIndexesByBucket = holderIndexesByBucket;
         this.keepsFilesWhole = keepsFilesWhole;
         selection = candidates.getRangeCount() > MAX_EXACT_RANGE_COUNT ? candidates.widenToFiles() : candidates;
         this.numbering = numbering;
@@ -143,30 +146,30 @@ public final class ScanPlacement {
                 ranges,
                 expectedSplits,
                 keepsFilesWhole,
-                buckets == null ? null : buckets.chooseOwners());
+                buckets == null ? null : buckets.chooseOwners(),
+                holderIndexesByBucket);
     }
 
     /** Returns the workers that read, under {@code assignment}, the splits of its primary {@code workerId}; absent if a file has none. */
     @Nullable
     Set<Integer> findReplicas(String workerId, SplitAssignment assignment) {
-        Set<List<Integer>> holderLists = new HashSet<>();
+        Set<Integer> readers = new HashSet<>();
         for (Group group : groups) {
-            group.placement().listFileIndexes(workerId).forEach(fileIndex -> {
+            for (int fileIndex : group.placement().listFileIndexes(workerId).toArray()) {
                 List<Integer> holders = listHolders(group, fileIndex);
-                if (!holderLists.contains(holders)
-                        && group.listSplits(fileIndex).stream()
-                                .anyMatch(split ->
-                                        assignment.workers().chooseHolder(holders, getReadUnit(group, fileIndex, split))
-                                                == assignment.primaryIndex())) {
-                    holderLists.add(holders);
+                List<Integer> replicas = assignment.listReplicas(holders);
+                if (!replicas.isEmpty() && readers.containsAll(replicas)) {
+                    continue;
                 }
-            });
+                for (Split split : group.listSplits(fileIndex)) {
+                    ReadUnit unit = getReadUnit(group, fileIndex, split);
+                    if (assignment.workers().chooseHolder(holders, unit) == assignment.primaryIndex()) {
+                        readers.add(assignment.chooseReader(holders, unit));
+                    }
+                }
+            }
         }
-        List<List<Integer>> replicaLists =
-                holderLists.stream().map(assignment::listReplicas).toList();
-        return replicaLists.contains(List.of())
-                ? null
-                : replicaLists.stream().flatMap(List::stream).collect(Collectors.toSet());
+        return readers.contains(WorkerStates.NO_WORKER) ? null : readers;
     }
 
     private void addSplits(Group group, int fileIndex, WorkerLoads loads) {
@@ -245,7 +248,7 @@ public final class ScanPlacement {
     }
 
     private ReadUnit getReadUnit(Group group, int fileIndex, Split split) {
-        return ReadUnit.of(split, group.getDistribution(fileIndex).bucket(), keepsFilesWhole);
+        return ReadUnit.of(split, group.getDistribution(fileIndex).bucket(), keepsFilesWhole, holderIndexesByBucket);
     }
 
     private List<Integer> listHolders(Group group, int fileIndex) {

@@ -35,6 +35,13 @@ public record LayoutSpec(
         return new LayoutSpec(otherFragments, scansByFragment, workersByFragment, workers, limits, seed);
     }
 
+    /** Returns a specification in whose grid each row is one worker. */
+    public LayoutSpec withoutRelays() {
+        Limits flatLimits = new Limits(
+                Math.max(limits.fanIn(), workers.shares().length), limits.maxPartitionCount(), limits.rowsPerTask());
+        return new LayoutSpec(fragments, scansByFragment, workersByFragment, workers, flatLimits, seed);
+    }
+
     public WorkerGrid getGrid() {
         return new WorkerGrid(workers.shares().length, limits.fanIn());
     }

@@ -3,6 +3,7 @@ package dev.zaffre.dispatch.layout;
 import dev.zaffre.exchange.SplitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param expectedSplits the splits that the end markers must account for
  * @param keepsFilesWhole see {@link ReadUnit#of}
  * @param bucketOwners present if the consumers of the scan run on the workers that read their buckets
+ * @param holderIndexesByBucket the {@link ReadUnit#holderIndex} of the buckets for which it is not 0
  */
 @SuppressWarnings("ArrayRecordComponent") // Each worker parses these for each query; instances are never compared.
 public record ScanSpec(
@@ -20,9 +22,10 @@ public record ScanSpec(
         List<GroupRanges> groups,
         SplitSet expectedSplits,
         boolean keepsFilesWhole,
-        @Nullable BucketOwners bucketOwners) {
+        @Nullable BucketOwners bucketOwners,
+        Map<Integer, Integer> holderIndexesByBucket) {
     public ScanSpec(byte[] taskCounts, List<GroupRanges> groups, SplitSet expectedSplits) {
-        this(taskCounts, groups, expectedSplits, false, null);
+        this(taskCounts, groups, expectedSplits, false, null, Map.of());
     }
 
     /**

@@ -38,7 +38,7 @@ public record WorkerStates(byte[] shares, byte[] taskLimits, byte[] slowWorkers)
         return shares[workerIndex] == LOST;
     }
 
-    boolean isSlow(int workerIndex) {
+    public boolean isSlow(int workerIndex) {
         int byteIndex = workerIndex / Byte.SIZE;
         return byteIndex < slowWorkers.length && (slowWorkers[byteIndex] >> (workerIndex % Byte.SIZE) & 1) != 0;
     }

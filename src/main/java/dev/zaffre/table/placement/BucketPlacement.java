@@ -13,12 +13,16 @@ import java.util.stream.IntStream;
 public final class BucketPlacement {
     private BucketPlacement() {}
 
-    /** Returns the workers of each bucket of a new layout. Consecutive buckets start at consecutive workers. */
+    /**
+     * Returns the workers of each bucket of a new layout. Consecutive buckets start at consecutive workers. Fewer buckets than
+     * workers are spaced evenly around the ring, so that their replicas are on further workers, which can share their scans.
+     */
     public static List<List<String>> assignBuckets(String tableName, int bucketCount, int replicaCount, CopySets ring) {
         List<String> workerIds = ring.listWorkersFromOffset(tableName);
+        int stride = Math.max(1, workerIds.size() / Math.max(1, bucketCount));
         return IntStream.range(0, bucketCount)
                 .mapToObj(bucket -> ring.selectWorkers(
-                        workerIds.get(bucket % workerIds.size()), bucket / workerIds.size(), replicaCount))
+                        workerIds.get(bucket * stride % workerIds.size()), bucket / workerIds.size(), replicaCount))
                 .toList();
     }
 

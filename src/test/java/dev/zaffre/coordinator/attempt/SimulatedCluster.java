@@ -277,7 +277,7 @@ final class SimulatedCluster implements AttemptRace.Cluster {
 
     private int chooseReader(Split split, int primary, Set<Integer> replacedWorkers) {
         return new SplitAssignment(layout.getSpec().workers(), primary, replacedWorkers)
-                .chooseReader(listHolders(split), ReadUnit.of(split, FileDistribution.NO_BUCKET, false));
+                .chooseReader(listHolders(split), ReadUnit.of(split, FileDistribution.NO_BUCKET, false, Map.of()));
     }
 
     /** Returns a scan, up to two shuffles or single tasks, and a root, on a flat cluster or a tree. */

@@ -15,6 +15,7 @@ import dev.zaffre.table.metadata.TestManifests;
 import dev.zaffre.table.placement.PartPlacement;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -112,7 +113,8 @@ class ScanPlacementTest {
                                 .mapToObj(part::getWorkerIds)
                                 .toList()),
                 new WorkerNumbering(WORKER_IDS),
-                false);
+                false,
+                Map.of());
     }
 
     private static WorkerStates createStates(int... lostIndexes) {

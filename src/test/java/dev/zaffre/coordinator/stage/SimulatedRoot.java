@@ -140,7 +140,7 @@ final class SimulatedRoot implements RootTask {
             List<Integer> members = holders.stream()
                     .filter(index -> index != WorkerStates.NO_WORKER)
                     .toList();
-            ReadUnit unit = ReadUnit.of(split, FileDistribution.NO_BUCKET, false);
+            ReadUnit unit = ReadUnit.of(split, FileDistribution.NO_BUCKET, false, Map.of());
             int reader = new SplitAssignment(states, states.chooseHolder(members, unit), replaced)
                     .chooseReader(members, unit);
             // An inner task of the primary attempt that a backup replays has the rows of workers without a part in that

@@ -88,8 +88,8 @@ class TaskLayoutTest {
                 List.of(0), null, 1_000, new Output.Buckets(0, List.of(0), List.of("key"), owners.length));
         WorkerStates workers = createStates(workerCount);
         Limits limits = new Limits(2 + random.nextInt(8), 64, 1_000);
-        ScanSpec scan =
-                new ScanSpec(taskCounts, List.of(), SplitSet.EMPTY, false, new BucketOwners(owners, shufflingWorkers));
+        ScanSpec scan = new ScanSpec(
+                taskCounts, List.of(), SplitSet.EMPTY, false, new BucketOwners(owners, shufflingWorkers), Map.of());
         TaskLayout primary = new TaskLayout(new LayoutSpec(
                 createSpec(output, 1_000, workers, limits, seed).fragments(),
                 Map.of(0, scan),
@@ -208,7 +208,7 @@ class TaskLayoutTest {
         byte[] shares = {WorkerStates.LOST, WorkerStates.UNRESPONSIVE, WorkerStates.AVOIDED, 1};
         WorkerStates workers = new WorkerStates(shares, shares, new byte[0]);
         for (int splitId = 0; splitId < 12; splitId++) {
-            ReadUnit unit = ReadUnit.of(new Split(splitId, 0, splitId, 1), NO_BUCKET, false);
+            ReadUnit unit = ReadUnit.of(new Split(splitId, 0, splitId, 1), NO_BUCKET, false, Map.of());
             assertThat(workers.chooseHolder(List.of(0), unit)).isEqualTo(WorkerStates.NO_WORKER);
             assertThat(workers.chooseHolder(List.of(0, 1), unit)).isEqualTo(1);
             assertThat(workers.chooseHolder(List.of(0, 1, 2), unit)).isEqualTo(2);
