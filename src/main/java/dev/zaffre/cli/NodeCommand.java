@@ -9,7 +9,7 @@ import dev.zaffre.common.NodeSettings;
 import dev.zaffre.common.ScratchDirectories;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.Coordinator;
-import dev.zaffre.execution.CompilerThread;
+import dev.zaffre.execution.ThreadPriorities;
 import dev.zaffre.simulator.LookupSimulator;
 import dev.zaffre.worker.Worker;
 import java.io.Closeable;
@@ -219,12 +219,13 @@ abstract class NodeCommand implements Callable<Integer> {
             if (coordinators.isEmpty()) {
                 throw Arguments.createError("A worker requires --coordinators");
             }
-            return new Worker(options, jitWarmUp);
+            ThreadPriorities.enablePriorities();
+return new Worker(options, jitWarmUp);
         }
 
         @Override
         void handleWarmUpEnd() {
-            CompilerThread.enablePriorityChanges();
+            ThreadPriorities.enableBursts();
         }
     }
 

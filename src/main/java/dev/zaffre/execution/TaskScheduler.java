@@ -1,5 +1,6 @@
 package dev.zaffre.execution;
 
+import java.util.function.IntConsumer;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.Workload;
 import java.util.ArrayDeque;
@@ -32,8 +33,7 @@ public final class TaskScheduler implements AutoCloseable {
     /** Of batch work whose rows leave as they are scanned, against 1 for the user's other applications. */
     private static final double STREAMING_WEIGHT = 0.25;
 
-    /** Interactive tasks that wait for more of the time are a steady load, which must not starve the {@link CompilerThread}. */
-    private static final double MAX_BURST_FRACTION = 0.5;
+    
 
     private record Entry(
             Task task,
@@ -50,7 +50,7 @@ public final class TaskScheduler implements AutoCloseable {
 
     private final ReentrantLock lock = new ReentrantLock();
     private final int threadCount;
-    private final Supplier<@Nullable CompilerThread> compilerThread;
+    
     private final AllocationMeter allocations = new AllocationMeter();
     private final AtomicInteger queuedInteractiveCount = new AtomicInteger();
     private volatile Runnable burstEndListener = () -> {};
@@ -73,7 +73,10 @@ public final class TaskScheduler implements AutoCloseable {
     private final BatchThreadLimit batchLimit;
 
     @GuardedBy("lock")
-    private int runningBatchCount;
+private final BurstPriority burstPriority = new BurstPriority(System.nanoTime());
+
+@GuardedBy("lock")
+private int runningBatchCount;
 
     private volatile boolean exceedsBatchLimit;
 
@@ -84,15 +87,15 @@ public final class TaskScheduler implements AutoCloseable {
     private boolean closed;
 
     public TaskScheduler(int threadCount) {
-        this(threadCount, CompilerThread::getInstance);
+        this(threadCount, ThreadPriorities::createNiceValueSetter);
     }
 
-    TaskScheduler(int threadCount, Supplier<@Nullable CompilerThread> compilerThread) {
-        this.compilerThread = compilerThread;
+    /** Each thread calls {@code createNiceValueSetter} for itself. */
+TaskScheduler(int threadCount, Supplier<IntConsumer> createNiceValueSetter) {
         this.threadCount = threadCount;
         batchLimit = new BatchThreadLimit(threadCount, System.nanoTime());
         for (int index = 0; index < threadCount; index++) {
-            Thread.ofPlatform().name("execution-" + index).daemon().start(this::runTasks);
+            Thread.ofPlatform().name("execution-" + index).daemon().start(() -> runTasks(createNiceValueSetter.get()));
         }
     }
 
@@ -151,6 +154,7 @@ public final class TaskScheduler implements AutoCloseable {
         lock.lock();
         try {
             closed = true;
+burstPriority.removeThreads();
             idleThreads.forEach(LockSupport::unpark);
         } finally {
             lock.unlock();
@@ -213,7 +217,7 @@ public final class TaskScheduler implements AutoCloseable {
     private void addQueuedInteractiveCount(int addedCount) {
         interactiveBacklog.recordState(queuedInteractiveCount.getAndAdd(addedCount) > 0, System.nanoTime());
         if (addedCount > 0) {
-            setCompilerLowered(interactiveBacklog.getFraction() < MAX_BURST_FRACTION);
+            burstPriority.recordState(/* hasInteractiveWork= */ true, System.nanoTime());
         }
     }
 
@@ -225,7 +229,15 @@ public final class TaskScheduler implements AutoCloseable {
         return runningBatchCount >= limit ? WorkClass.BATCH : null;
     }
 
-    private void runTasks() {
+    private void runTasks(IntConsumer niceValueSetter) {
+lock.lock();
+try {
+if (!closed) {
+burstPriority.addThread(niceValueSetter);
+}
+} finally {
+lock.unlock();
+}
         AllocationMeter.ThreadMeter meter = allocations.addThread();
         Entry entry = takeEntry(null, 0, false);
         while (entry != null) {
@@ -269,12 +281,7 @@ public final class TaskScheduler implements AutoCloseable {
         idleThreads.remove(Thread.currentThread());
     }
 
-    private void setCompilerLowered(boolean shouldLower) {
-        CompilerThread thread = compilerThread.get();
-        if (thread != null) {
-            thread.setLowered(shouldLower);
-        }
-    }
+    
 
     private long getSliceNanos() {
         return queuedInteractiveCount.get() > 0 || exceedsBatchLimit ? SHORT_SLICE_NANOS : LONG_SLICE_NANOS;
@@ -300,7 +307,7 @@ public final class TaskScheduler implements AutoCloseable {
                     continue;
                 }
                 if (queuedInteractiveCount.get() == 0) {
-                    setCompilerLowered(false);
+                    burstPriority.recordState(/* hasInteractiveWork= */ false, System.nanoTime());
                 }
                 WorkClass heldClass = updateBatchLimit();
                 if (queue.hasElementExcept(heldClass)) {

@@ -1,5 +1,7 @@
 package dev.zaffre.worker;
 
+import dev.zaffre.execution.ThreadPriorities;
+import io.netty.channel.EventLoopGroup;
 import com.google.common.annotations.VisibleForTesting;
 import dev.zaffre.broadcast.ImageStore;
 import dev.zaffre.common.Configuration;
@@ -51,6 +53,7 @@ public final class Worker implements Node {
         Configuration configuration = options.configuration();
         Metrics metrics = new Metrics();
         transport = new Transport(options, metrics);
+((EventLoopGroup) transport.getScheduler()).forEach(eventLoop -> eventLoop.execute(ThreadPriorities::raiseCurrentThread));
         int threadCount = configuration.get(WorkerSettings.THREADS);
         MemoryPool queryPool =
                 new MemoryPool(WorkerSettings.MEMORY_LIMIT.key(), configuration.get(WorkerSettings.MEMORY_LIMIT));
