@@ -220,7 +220,7 @@ abstract class NodeCommand implements Callable<Integer> {
                 throw Arguments.createError("A worker requires --coordinators");
             }
             ThreadPriorities.enablePriorities();
-return new Worker(options, jitWarmUp);
+            return new Worker(options, jitWarmUp);
         }
 
         @Override

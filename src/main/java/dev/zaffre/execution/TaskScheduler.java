@@ -1,6 +1,5 @@
 package dev.zaffre.execution;
 
-import java.util.function.IntConsumer;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.Workload;
 import java.util.ArrayDeque;
@@ -9,6 +8,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +33,6 @@ public final class TaskScheduler implements AutoCloseable {
     /** Of batch work whose rows leave as they are scanned, against 1 for the user's other applications. */
     private static final double STREAMING_WEIGHT = 0.25;
 
-    
-
     private record Entry(
             Task task,
             CpuAccount account,
@@ -50,7 +48,7 @@ public final class TaskScheduler implements AutoCloseable {
 
     private final ReentrantLock lock = new ReentrantLock();
     private final int threadCount;
-    
+
     private final AllocationMeter allocations = new AllocationMeter();
     private final AtomicInteger queuedInteractiveCount = new AtomicInteger();
     private volatile Runnable burstEndListener = () -> {};
@@ -73,10 +71,10 @@ public final class TaskScheduler implements AutoCloseable {
     private final BatchThreadLimit batchLimit;
 
     @GuardedBy("lock")
-private final BurstPriority burstPriority = new BurstPriority(System.nanoTime());
+    private final BurstPriority burstPriority = new BurstPriority(System.nanoTime());
 
-@GuardedBy("lock")
-private int runningBatchCount;
+    @GuardedBy("lock")
+    private int runningBatchCount;
 
     private volatile boolean exceedsBatchLimit;
 
@@ -91,7 +89,7 @@ private int runningBatchCount;
     }
 
     /** Each thread calls {@code createNiceValueSetter} for itself. */
-TaskScheduler(int threadCount, Supplier<IntConsumer> createNiceValueSetter) {
+    TaskScheduler(int threadCount, Supplier<IntConsumer> createNiceValueSetter) {
         this.threadCount = threadCount;
         batchLimit = new BatchThreadLimit(threadCount, System.nanoTime());
         for (int index = 0; index < threadCount; index++) {
@@ -154,7 +152,7 @@ TaskScheduler(int threadCount, Supplier<IntConsumer> createNiceValueSetter) {
         lock.lock();
         try {
             closed = true;
-burstPriority.removeThreads();
+            burstPriority.removeThreads();
             idleThreads.forEach(LockSupport::unpark);
         } finally {
             lock.unlock();
@@ -230,14 +228,14 @@ burstPriority.removeThreads();
     }
 
     private void runTasks(IntConsumer niceValueSetter) {
-lock.lock();
-try {
-if (!closed) {
-burstPriority.addThread(niceValueSetter);
-}
-} finally {
-lock.unlock();
-}
+        lock.lock();
+        try {
+            if (!closed) {
+                burstPriority.addThread(niceValueSetter);
+            }
+        } finally {
+            lock.unlock();
+        }
         AllocationMeter.ThreadMeter meter = allocations.addThread();
         Entry entry = takeEntry(null, 0, false);
         while (entry != null) {
@@ -280,8 +278,6 @@ lock.unlock();
         lock.lock();
         idleThreads.remove(Thread.currentThread());
     }
-
-    
 
     private long getSliceNanos() {
         return queuedInteractiveCount.get() > 0 || exceedsBatchLimit ? SHORT_SLICE_NANOS : LONG_SLICE_NANOS;

@@ -52,7 +52,9 @@ public final class ThreadPriorities {
         isEnabled = Runtime.getRuntime().availableProcessors() == 1
                 && CompletableFuture.supplyAsync(
                                 () -> tryRaisePriority(CALLING_THREAD_ID),
-                                task -> Thread.ofPlatform().name("priority-probe").start(task))
+                                task -> Thread.ofPlatform()
+                                        .name("priority-probe")
+                                        .start(task))
                         .join();
         if (isEnabled) {
             raisePauseThreads();
@@ -97,7 +99,8 @@ public final class ThreadPriorities {
         try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
             for (Path thread : threads) {
                 String name = readName(thread);
-                var _ = (name.startsWith("VM Thread") || name.startsWith("GC Thread")) && tryRaisePriority(parseThreadId(thread));
+                var _ = (name.startsWith("VM Thread") || name.startsWith("GC Thread"))
+                        && tryRaisePriority(parseThreadId(thread));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -1,7 +1,5 @@
 package dev.zaffre.worker;
 
-import dev.zaffre.execution.ThreadPriorities;
-import io.netty.channel.EventLoopGroup;
 import com.google.common.annotations.VisibleForTesting;
 import dev.zaffre.broadcast.ImageStore;
 import dev.zaffre.common.Configuration;
@@ -14,6 +12,7 @@ import dev.zaffre.dispatch.ControlMessages.Join;
 import dev.zaffre.dispatch.DispatchSettings;
 import dev.zaffre.dispatch.TaskHost;
 import dev.zaffre.exchange.PeerMonitor;
+import dev.zaffre.execution.ThreadPriorities;
 import dev.zaffre.lookup.LookupService;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.storage.StorageSettings;
@@ -24,6 +23,7 @@ import dev.zaffre.transport.Transport;
 import dev.zaffre.transport.TransportSettings;
 import dev.zaffre.transport.codec.RecordCache;
 import dev.zaffre.transport.http.HttpServer;
+import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -53,7 +53,8 @@ public final class Worker implements Node {
         Configuration configuration = options.configuration();
         Metrics metrics = new Metrics();
         transport = new Transport(options, metrics);
-((EventLoopGroup) transport.getScheduler()).forEach(eventLoop -> eventLoop.execute(ThreadPriorities::raiseCurrentThread));
+        ((EventLoopGroup) transport.getScheduler())
+                .forEach(eventLoop -> eventLoop.execute(ThreadPriorities::raiseCurrentThread));
         int threadCount = configuration.get(WorkerSettings.THREADS);
         MemoryPool queryPool =
                 new MemoryPool(WorkerSettings.MEMORY_LIMIT.key(), configuration.get(WorkerSettings.MEMORY_LIMIT));

@@ -1,8 +1,8 @@
 package dev.zaffre.execution;
 
-import dev.zaffre.testing.Polling;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.testing.Polling;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
