@@ -83,6 +83,7 @@ public final class Coordinator implements Node {
         storage.setFailureDetector(membership::listUnresponsiveWorkerIds);
         lookups = new LookupCatalog(transport, configuration);
         lookupPrefetch = new LookupPrefetch(options, transport);
+        membership.addJoinListener(worker -> LookupPrefetch.preloadCaches(worker, membership));
         history = new HistoryStore(options.nodeId(), options.directory().resolve("history"), metrics);
         storage.setChangeListener(history::recordChange);
         SystemTables systemTables =

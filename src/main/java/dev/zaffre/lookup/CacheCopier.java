@@ -47,10 +47,18 @@ final class CacheCopier {
 
     private static final int MIN_BACKLOG_KEY_COUNT = 16_384;
 
+    private static final int MAX_PRELOAD_FAILURE_COUNT = 8;
     private static final long RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** An ancestor, or with {@code isOwner}, an owner from which this worker collects. */
-    private record SourceId(NodeAddress address, boolean isOwner) {}
+    private enum Role {
+        ANCESTOR,
+        /** This worker collects the keys that the source owns. */
+        OWNER,
+        /** Any worker, which is scanned once. It gets no requested keys, because it may be a descendant. */
+        PRELOAD
+    }
+
+    private record SourceId(NodeAddress address, Role role) {}
 
     private static final class Source {
         final SourceId id;
@@ -65,6 +73,7 @@ final class CacheCopier {
         /** Whether the last call got no response. */
         boolean isLost;
 
+        int failureCount;
         long responseNanos;
 
         /** The rows of the last response, or at least {@link #MIN_BACKLOG_KEY_COUNT} if more are on their way. */
@@ -86,6 +95,7 @@ final class CacheCopier {
 
         void recordOutcome(@Nullable Throwable failure) {
             isInFlight = false;
+            failureCount += failure == null ? 0 : 1;
             isLost = failure != null && ZaffreException.from(failure) instanceof TransportException;
             responseNanos = System.nanoTime();
             backlogCount = 0;
@@ -101,6 +111,7 @@ final class CacheCopier {
     private final AtomicLong missCount = new AtomicLong();
     private final AtomicBoolean isPolling = new AtomicBoolean();
     private Map<SourceId, Source> sourcesById = Map.of();
+    private @Nullable SourceId preloadId;
 
     /** That of the poll before the last. A source rarely needs another barrier to cover it. */
     private @Nullable Checkpoint checkpoint;
@@ -119,7 +130,7 @@ final class CacheCopier {
 
     /** Counts the keys that a query of this worker has missed. */
     void recordMisses(int keyCount) {
-        if (missCount.addAndGet(keyCount) >= MIN_MISS_COUNT) {
+        if (missCount.addAndGet(keyCount) >= MIN_MISS_COUNT || hasStarted) {
             startPolling();
         }
     }
@@ -141,6 +152,12 @@ final class CacheCopier {
     /** Returns whether many rows of the owners have not arrived yet. */
     boolean isBehind() {
         return isBehind;
+    }
+
+    /** Scans the cache of the worker at {@code address}, before it follows its own parent. Runs on the executor. */
+    void startPreload(NodeAddress address) {
+        preloadId = new SourceId(address, Role.PRELOAD);
+        startPolling();
     }
 
     void startPolling() {
@@ -194,17 +211,30 @@ final class CacheCopier {
         nextCheckpoint = current;
     }
 
-    /** Chooses the ancestors up to the first that is not lost. If there is none, it adds the owners and returns true. */
+    /**
+     * Chooses the source of a preload, or else the ancestors up to the first that is not lost. If there is none, it adds the owners and
+     * returns true.
+     */
     private boolean updateSources() {
         PeerTopology topology = resources.owners().getTopology();
         Map<SourceId, Source> previousSources = sourcesById;
         sourcesById = new HashMap<>();
+        if (preloadId != null) {
+            Source source = addSource(preloadId, previousSources);
+            if (source.failureCount < MAX_PRELOAD_FAILURE_COUNT
+                    && !source.isLost
+                    && (source.position == null || source.isScanning())) {
+                return false;
+            }
+            sourcesById.remove(preloadId);
+            preloadId = null;
+        }
         for (NodeAddress address : topology.listCopyAncestors()) {
-            if (!addSource(new SourceId(address, false), previousSources).isLost) {
+            if (!addSource(new SourceId(address, Role.ANCESTOR), previousSources).isLost) {
                 return false;
             }
         }
-        topology.listOtherOwners().forEach(address -> addSource(new SourceId(address, true), previousSources));
+        topology.listOtherOwners().forEach(address -> addSource(new SourceId(address, Role.OWNER), previousSources));
         return true;
     }
 
@@ -250,11 +280,11 @@ final class CacheCopier {
         CopyRows request = new CopyRows(
                 cache.getProjection(),
                 requireNonNull(cache.getServerSetId()),
-                source.id.isOwner(),
+                source.id.role() == Role.OWNER,
                 source.position,
                 cache.getPackedCache().countEntries(),
                 ageNanos,
-                source.id.isOwner() || source.isLost ? null : requestedKeys.takeFrame(),
+                source.id.role() == Role.ANCESTOR && !source.isLost ? requestedKeys.takeFrame() : null,
                 source.decoder.getKnownCodes());
         return resources
                 .owners()
@@ -287,7 +317,7 @@ final class CacheCopier {
     }
 
     private void continueCopy(Source source, Copy copy) {
-        boolean isAncestor = !source.id.isOwner();
+        boolean isAncestor = source.id.role() == Role.ANCESTOR;
         if (copy.hasMore() || (isAncestor && requestedKeys.hasFullRequest())) {
             requestRows(source);
         } else if (isAncestor && source.backlogCount >= MIN_BACKLOG_KEY_COUNT && !source.hasTimer) {

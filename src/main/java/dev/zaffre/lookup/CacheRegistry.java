@@ -91,6 +91,16 @@ final class CacheRegistry implements AutoCloseable {
         }
     }
 
+    /** Returns the projections of the caches that are large and in use. Of two, the one that serves the other's joins is first. */
+    synchronized List<Projection> listCopiedProjections() {
+        return caches.values().stream()
+                .filter(cache -> cache.getCopier().hasStarted() && cache.isShareable() && cache.acceptsPushedRows())
+                .map(RowCache::getProjection)
+                .sorted(Comparator.comparingInt(
+                        projection -> -projection.columns().size()))
+                .toList();
+    }
+
     void removeTrackedCaches(FeedId id) {
         removeCaches(cache -> isTrackedBy(cache, id));
     }

@@ -60,6 +60,7 @@ public final class LookupService implements AutoCloseable {
     private final CacheRegistry registry;
     private final OwnerServer server;
     private final CopyServer copyServer;
+    private final CachePreloader preloader;
     private final KeyDemand.History demandHistory = new KeyDemand.History();
     private final ViewSelector viewSelector = new ViewSelector(System::nanoTime);
     private final int maxOwnerCount;
@@ -128,6 +129,7 @@ public final class LookupService implements AutoCloseable {
                         FeedServices.Counters.register(metrics)));
         server = new OwnerServer(registry, owners, client, configuration, metrics, this::hasInteractiveLoad);
         copyServer = new CopyServer(registry, resources);
+        preloader = new CachePreloader(registry, resources);
         maxOwnerCount = configuration.get(LookupSettings.OWNER_COUNT);
         maxStalenessByTable = configuration.get(LookupSettings.MAX_STALENESS);
         taskWindowBytes = configuration.get(LookupSettings.TASK_WINDOW);
@@ -239,6 +241,7 @@ public final class LookupService implements AutoCloseable {
                 OwnerProtocol.GET_ROWS,
                 (_, request, _) -> server.serveRows(request).thenApply(Response::of));
         transport.registerHandler(CopyProtocol.COPY_ROWS, (_, request, _) -> copyServer.serveCopy(request));
+        preloader.registerHandlers(transport);
         transport.registerSyncHandler(OwnerProtocol.PING, (_, ping) -> {
             server.checkProgress(ping.maxSilenceNanos());
             return Empty.INSTANCE;

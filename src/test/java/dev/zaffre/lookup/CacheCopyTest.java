@@ -237,6 +237,30 @@ class CacheCopyTest {
     }
 
     @Test
+    void aNewWorkerCopiesTheCacheOfAPeerBeforeItsFirstQuery() {
+        int keyCount = 3 * CacheCopier.MIN_MISS_COUNT;
+        try (LookupWorkers workers = new LookupWorkers(store, 3, Map.of("lookup.owner_count", "0"));
+                Transport transport = new Transport(TestNodes.createOptions("new", Map.of()), new Metrics())) {
+            checkJoin(workers.getWorker(0), 0, keyCount);
+            workers.disconnectWorker(2);
+            LookupFixture worker = new LookupFixture(store, Map.of(), transport);
+            transport.start();
+            List<NodeAddress> peers = List.of(workers.getAddress(2), workers.getAddress(1), workers.getAddress(0));
+
+            transport
+                    .connect(transport.getAddress())
+                    .send(CachePreloader.PRELOAD_CACHES, new CachePreloader.Peers(peers));
+
+            Polling.waitUntil(
+                    "the rows are copied", () -> worker.readCounter("zaffre_lookup_copied_keys_total") >= keyCount);
+            changeRows();
+            checkJoin(worker, 0, keyCount);
+            assertThat(worker.readCounter("zaffre_lookup_cache_misses_total")).isLessThanOrEqualTo(500);
+            worker.service.close();
+        }
+    }
+
+    @Test
     void aWorkerWhoseAncestorsAreLostCollectsFromTheOwners() {
         try (LookupWorkers workers = new LookupWorkers(store, 7, Map.of("lookup.owner_count", "2"))) {
             checkJoin(workers.getWorker(3), 0, 5_000);

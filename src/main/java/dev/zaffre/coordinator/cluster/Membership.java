@@ -155,6 +155,10 @@ public final class Membership {
         return version.get();
     }
 
+    public void addJoinListener(Consumer<WorkerSession> listener) {
+        joinListeners.add(listener);
+    }
+
     /** Runs {@code listener} when a worker is dropped, and repeatedly while one is suspected or stopping. */
     public void addLossListener(Consumer<WorkerSession> listener) {
         stateListeners.add(worker -> {

@@ -29,7 +29,7 @@ public final class WorkerSession {
     /** Two of the ticks in which a worker counts its coordinator's silence. */
     private static final Duration EVICTION_DELAY = Duration.ofMillis(400);
 
-    private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(40);
+    private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final long MIN_AGE_DIFFERENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final Connection connection;
@@ -47,6 +47,9 @@ public final class WorkerSession {
     private long recentDelayNanos;
     private volatile boolean suspect;
     private volatile boolean warmingUp;
+    /** The join or the end of the warm-up, which can outlast the slow start. */
+    private volatile long readyNanos;
+
     private volatile Heartbeat heartbeat = Heartbeat.IDLE;
 
     /** The last probe of this worker by a third one, after a link broke. */
@@ -66,6 +69,7 @@ public final class WorkerSession {
         this.clock = clock;
         this.contactTimeout = contactTimeout;
         joinedNanos = clock.getNanos();
+        readyNanos = joinedNanos;
         warmingUp = join.warmingUp();
     }
 
@@ -198,7 +202,7 @@ public final class WorkerSession {
         if (joinedNanos - typicalJoinNanos < MIN_AGE_DIFFERENCE_NANOS) {
             return 1;
         }
-        double progress = Math.min(1, (double) (nowNanos - joinedNanos) / SLOW_START_NANOS);
+        double progress = Math.min(1, (double) (nowNanos - readyNanos) / SLOW_START_NANOS);
         return progress * progress;
     }
 
@@ -232,6 +236,9 @@ public final class WorkerSession {
     /** {@code skippedTime} is how long the worker may now omit heartbeats. It does not count as silence. */
     void recordHeartbeat(Heartbeat latest, Duration skippedTime) {
         heartbeat = latest;
+        if (warmingUp) {
+            readyNanos = clock.getNanos();
+        }
         warmingUp = latest.warmingUp();
         skippedNanos = skippedTime.toNanos();
     }

@@ -2,6 +2,7 @@ package dev.zaffre.coordinator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.common.SimulatedClock;
 import dev.zaffre.common.SystemClock;
 import dev.zaffre.dispatch.ControlMessages.Heartbeat;
 import dev.zaffre.dispatch.ControlMessages.Join;
@@ -47,6 +48,23 @@ class WorkerSessionTest {
 
         assertThat(Membership.preferHealthy(workers)).containsExactly(workers.get(1), workers.get(2));
         assertThat(workers.getFirst().isResponsive()).isTrue();
+    }
+
+    @Test
+    void theSlowStartOfALateWorkerFollowsItsWarmUp() {
+        SimulatedClock clock = new SimulatedClock();
+        Transport transport = transports.getFirst();
+        Join join = new Join(transport.getAddress(), 1, 1 << 30, true);
+        WorkerSession worker = new WorkerSession(
+                transport.connect(transport.getAddress()), join, clock, Duration.ofSeconds(3), _ -> false, _ -> false);
+        long typicalJoinNanos = clock.getNanos() - Duration.ofHours(1).toNanos();
+
+        clock.advanceTime(Duration.ofSeconds(90));
+        worker.recordHeartbeat(Heartbeat.IDLE, Duration.ZERO);
+        clock.advanceTime(Duration.ofSeconds(15));
+        worker.recordHeartbeat(Heartbeat.IDLE, Duration.ZERO);
+
+        assertThat(worker.getShare(typicalJoinNanos, clock.getNanos())).isEqualTo(0.25);
     }
 
     @Test
