@@ -218,8 +218,12 @@ public final class ReplicaLocations implements TablePins.Listener {
 
     /** Returns whether a worker is unresponsive, or whether one was lost or this process has started within {@code duration}. */
     public boolean hasRecentOutage(Duration duration) {
+        return System.nanoTime() - startNanos < duration.toNanos() || hasRecentLoss(duration);
+    }
+
+    /** Returns whether a worker is unresponsive, or one was lost within {@code duration}. */
+    public boolean hasRecentLoss(Duration duration) {
         return !listUnresponsiveWorkerIds().isEmpty()
-                || System.nanoTime() - startNanos < duration.toNanos()
                 || removalNanosByWorkerId.values().stream()
                         .anyMatch(removalNanos -> System.nanoTime() - removalNanos < duration.toNanos());
     }

@@ -54,7 +54,7 @@ final class DistributedWrite {
 
     DistributedWrite(WriteJob job, WriteSteps steps, WriteServices services) {
         this.job = job;
-        target = services.placeBuckets(steps.target());
+        target = services.placeBuckets(steps.target(), job);
         this.steps = new WriteSteps(target, steps.rows(), steps.rowCount());
         runner = new UnitRunner(
                 job, target, services, new ColumnEstimates(steps.rows().storedColumns()));

@@ -103,7 +103,7 @@ final class LayoutRewrite {
             TableVersion table = getTable(tables);
             WriteTarget target =
                     WriteTarget.forExistingTable(table, tables.getState().drainedWorkerIds());
-            target = pendingLayout == null ? target : services.placeBuckets(target.withProperties(pendingLayout));
+            target = pendingLayout == null ? target : services.placeBuckets(target.withProperties(pendingLayout), job);
             RowFilter rows = RowFilter.keepAllRows(
                     Manifest.listStoredColumns(table.getManifest().schema().columns()));
             DistributedWrite write = new DistributedWrite(job, new WriteSteps(target, rows, 0), services);

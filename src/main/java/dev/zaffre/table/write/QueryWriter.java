@@ -20,7 +20,7 @@ record QueryWriter(WriteJob job, WriteServices services, long maxTaskByteCount) 
      * rows are therefore stored as they arrive, and a layout is made from those files.
      */
     Manifest writeRows(WriteTarget table, List<Column> columns, WritePlan.@Nullable NewRows rows) {
-        WriteTarget target = services.placeBuckets(table);
+        WriteTarget target = services.placeBuckets(table, job);
         RowFilter allRows = RowFilter.keepAllRows(columns);
         long estimatedRowCount = rows == null ? 0 : rows.query().estimatedRowCount();
         WriteSteps steps = new WriteSteps(

@@ -1,6 +1,5 @@
 package dev.zaffre.table.write;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.zaffre.common.ErrorCode;
@@ -10,28 +9,17 @@ import dev.zaffre.table.placement.CopySets;
 import dev.zaffre.table.placement.RackPolicy;
 import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.placement.ReplicaLocations.Worker;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.locks.LockSupport;
 
 /** Keeps the rows of replaced files in two racks. Its methods block. */
 record RewritePlacement(WorkerCalls workerCalls, RackPolicy racks) {
-    /** As long as a query waits for a lost worker. */
-    private static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(16);
-
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-
     /** See {@link WorkerCalls#awaitSecondRack}. */
     void awaitSecondRack(List<Manifest.Entry> inputs, WriteJob job) {
-        Stopwatch stopwatch = Stopwatch.createStarted();
-        while (racks.locations().hasRecentOutage(OUTAGE_TIMEOUT)
-                && requiresAbsentRack(inputs)
-                && stopwatch.elapsed().compareTo(OUTAGE_TIMEOUT) < 0
-                && !Thread.currentThread().isInterrupted()) {
+        OutageWait.waitWhile(() -> {
             job.checkCancellation();
-            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-        }
+            return racks.locations().hasRecentOutage(OutageWait.TIMEOUT) && requiresAbsentRack(inputs);
+        });
     }
 
     private boolean requiresAbsentRack(List<Manifest.Entry> inputs) {

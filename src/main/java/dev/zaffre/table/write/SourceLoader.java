@@ -44,9 +44,8 @@ import org.jspecify.annotations.Nullable;
 record SourceLoader(WriteJob job, WriteServices services) implements SourceWriter {
     @Override
     public Manifest writeFiles(ImportTarget requested, List<SourceLocation> files, @Nullable String predicate) {
-        List<Worker> workers = services.workerCalls().listEligibleWorkers(requested.drainedWorkerIds());
+        List<Worker> workers = services.awaitReceivers(requested.drainedWorkerIds(), requested.replicaCount(), job);
         int workerCount = workers.size();
-        WorkerCalls.requireWorkers(requested.replicaCount(), workerCount);
         boolean hasExactCasts =
                 workers.stream().allMatch(worker -> worker.connection().getProtocolVersion() >= ClusterVersions.SECOND);
         // Without them, the files of a COPY keep their types until the casts of its INSERT.
@@ -112,7 +111,7 @@ record SourceLoader(WriteJob job, WriteServices services) implements SourceWrite
                         sources.stream().flatMap(source -> source.describeSkippedLines().stream()))
                 .toList()));
 
-        WriteTarget placed = services.placeBuckets(createTarget(request, columns, workerCount));
+        WriteTarget placed = services.placeBuckets(createTarget(request, columns, workerCount), job);
         boolean isCsv = sources.getFirst() instanceof ExternalSource external && external.isCsv();
         WriteTarget target = placed.withProperties(resolver.declareTypes(placed.properties(), columns, schemas, isCsv));
         RowFilter rows = RowFilter.keepAllRows(columns).enforceConstraints(target);

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,14 +70,15 @@ final class UnitRetries {
 
     /**
      * Returns the worker that reads {@code slices} in this attempt: the first in {@code preference} among the healthiest that
-     * can. It throws if none can.
+     * can. It throws if none can, and no lost one returns.
      */
     String selectReader(List<InputSlice> slices, Comparator<String> preference) {
+        OutageWait.awaitWorkers(locations, () -> {
+            job.checkCancellation();
+            return streamReaders(slices).findAny().isPresent();
+        });
         Set<String> unresponsiveIds = locations.listUnresponsiveWorkerIds();
-        String workerId = locations.listWorkers().stream()
-                .filter(worker -> worker.connection().isOpen() && !faultyIds.contains(worker.id()))
-                .filter(worker -> slices.stream().allMatch(slice -> slice.isReadableBy(worker.id(), locations)))
-                .map(Worker::id)
+        String workerId = streamReaders(slices)
                 .min(Comparator.comparing((String id) -> suspectedIds.contains(id))
                         .thenComparing(unresponsiveIds::contains)
                         .thenComparing(preference))
@@ -88,6 +90,13 @@ final class UnitRetries {
                                         + slices.getLast().name()));
         attemptWorkerIds.add(workerId);
         return workerId;
+    }
+
+    private Stream<String> streamReaders(List<InputSlice> slices) {
+        return locations.listWorkers().stream()
+                .filter(worker -> worker.connection().isOpen() && !faultyIds.contains(worker.id()))
+                .map(Worker::id)
+                .filter(id -> slices.stream().allMatch(slice -> slice.isReadableBy(id, locations)));
     }
 
     /** Returns whether the next attempt can avoid a worker that it would otherwise use. */

@@ -130,6 +130,6 @@ record UnitRunner(WriteJob job, WriteTarget target, WriteServices services, Colu
 
     /** Ends the write if fewer workers than replicas remain. */
     List<Worker> listReceivers() {
-        return services.listReceivers(target);
+        return services.awaitReceivers(target.drainedWorkerIds(), target.replicaCount(), job);
     }
 }

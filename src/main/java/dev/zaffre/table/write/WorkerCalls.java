@@ -138,7 +138,9 @@ public final class WorkerCalls {
         if (entries.isEmpty()) {
             return entries;
         }
-        return repeatAfterWorkerLoss(drainedWorkerIds, workers -> {
+        return repeatAfterWorkerLoss(drainedWorkerIds, _ -> {
+            OutageWait.awaitWorkers(replicaLocations, () -> !needsAbsentWorker(entries, drainedWorkerIds));
+            List<Worker> workers = listEligibleWorkers(drainedWorkerIds);
             Set<String> eligibleIds = Set.copyOf(getIds(workers));
             List<Manifest.Entry> incomplete = entries.stream()
                     .filter(entry -> !eligibleIds.containsAll(entry.workerIds())
@@ -177,6 +179,15 @@ public final class WorkerCalls {
      */
     void awaitSecondRack(List<Manifest.Entry> inputs, Set<String> drainedWorkerIds, WriteJob job) {
         new RewritePlacement(this, new RackPolicy(replicaLocations, drainedWorkerIds)).awaitSecondRack(inputs, job);
+    }
+
+    /** A drained worker does not return. */
+    private boolean needsAbsentWorker(List<Manifest.Entry> entries, Set<String> drainedWorkerIds) {
+        int workerCount = listEligibleWorkers(drainedWorkerIds).size();
+        return entries.stream()
+                .anyMatch(entry -> entry.workerIds().size() > workerCount
+                        || (replicaLocations.getHolders(entry.fileId()).isEmpty()
+                                && !drainedWorkerIds.containsAll(entry.workerIds())));
     }
 
     private void requireLiveCopy(Manifest.Entry entry) {

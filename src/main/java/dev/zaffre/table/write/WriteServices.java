@@ -1,5 +1,7 @@
 package dev.zaffre.table.write;
 
+import dev.zaffre.common.FinalFailure;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.external.ExternalFiles;
 import dev.zaffre.table.metadata.TablePins;
 import dev.zaffre.table.metadata.TableProperties;
@@ -8,6 +10,7 @@ import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.placement.ReplicaLocations.Worker;
 import dev.zaffre.transport.Transport;
 import java.util.List;
+import java.util.Set;
 
 /** What all writes of one coordinator share. */
 record WriteServices(
@@ -18,15 +21,24 @@ record WriteServices(
         FilePlacement placement,
         ExternalFiles externalFiles,
         OwnerAuthorizers owners) {
-    /** Returns the workers that may get files of {@code target}, and throws if they are fewer than its replicas. */
-    List<Worker> listReceivers(WriteTarget target) {
-        List<Worker> workers = workerCalls.listEligibleWorkers(target.drainedWorkerIds());
-        WorkerCalls.requireWorkers(target.replicaCount(), workers.size());
+    /** Returns the workers that may get files, and throws if they stay fewer than {@code replicaCount}. */
+    List<Worker> awaitReceivers(Set<String> drainedWorkerIds, int replicaCount, WriteJob job) {
+        OutageWait.awaitWorkers(locations, () -> {
+            job.checkCancellation();
+            return workerCalls.listEligibleWorkers(drainedWorkerIds).size() >= replicaCount;
+        });
+        List<Worker> workers = workerCalls.listEligibleWorkers(drainedWorkerIds);
+        try {
+            WorkerCalls.requireWorkers(replicaCount, workers.size());
+        } catch (ZaffreException e) {
+            // The retries of a unit would add their own time to the wait.
+            throw new FinalFailure(e.getCode(), e.getMessage());
+        }
         return workers;
     }
 
     /** Returns {@code target} with workers for each bucket. */
-    WriteTarget placeBuckets(WriteTarget target) {
+    WriteTarget placeBuckets(WriteTarget target, WriteJob job) {
         TableProperties properties = target.properties();
         return properties.listBucketWorkers().size() == properties.getBucketCount()
                 ? target
@@ -34,6 +46,7 @@ record WriteServices(
                         target.tableName(),
                         properties.getBucketCount(),
                         target.replicaCount(),
-                        ReplicaLocations.createRing(listReceivers(target)))));
+                        ReplicaLocations.createRing(
+                                awaitReceivers(target.drainedWorkerIds(), target.replicaCount(), job)))));
     }
 }

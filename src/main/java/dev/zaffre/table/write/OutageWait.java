@@ -1,0 +1,31 @@
+package dev.zaffre.table.write;
+
+import dev.zaffre.table.placement.ReplicaLocations;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** Gives lost workers the time of a restart to return, before a write fails for their absence. */
+final class OutageWait {
+    /** As long as a query waits for a lost worker. */
+    static final Duration TIMEOUT = Duration.ofSeconds(16);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    private OutageWait() {}
+
+    /** Blocks until {@code isAvailable}, which may throw. The timeout counts from the loss, so the steps of a write share it. */
+    static void awaitWorkers(ReplicaLocations locations, BooleanSupplier isAvailable) {
+        waitWhile(() -> !isAvailable.getAsBoolean() && locations.hasRecentLoss(TIMEOUT));
+    }
+
+    /** Blocks while {@code condition} holds, for at most {@link #TIMEOUT}. */
+    static void waitWhile(BooleanSupplier condition) {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        while (condition.getAsBoolean()
+                && System.nanoTime() - deadlineNanos < 0
+                && !Thread.currentThread().isInterrupted()) {
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+    }
+}
