@@ -34,6 +34,10 @@ public record Fragment(
         return root.listSteps();
     }
 
+    public boolean hasLookups() {
+        return listSteps().stream().anyMatch(PlanNode.LookupJoin.class::isInstance);
+    }
+
     /** Returns whether the rows go into the image of a table, which queries share. */
     public boolean feedsTableImage() {
         return root instanceof PlanNode.CompressStrings;

@@ -7,24 +7,31 @@ import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import dev.zaffre.coordinator.scheduling.SchedulingSettings;
 import java.time.Duration;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
+import java.util.function.DoubleSupplier;
 
 /**
  * Makes the attempts of one query class wait on the coordinator, where that is free, instead of on every worker. The more
  * workers an attempt has, the more its start and its rejection cost, so the fewer run at a time.
  */
 public final class ClassQueues {
+    /** A query that has waited this long, for an image or an earlier attempt, does not queue behind newer ones again. */
+    private static final Duration PROMOTION_AGE = Duration.ofSeconds(3);
+
     /** A cluster of fewer workers than this runs proportionally more attempts. */
     private static final int LARGE_WORKER_COUNT = 256;
 
     /** After this time, an attempt is left to the workers' priorities, so that long queries cannot starve others. */
-    private static final Duration RUN_PERMIT_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration BATCH_PERMIT_TIMEOUT = Duration.ofSeconds(10);
 
-    /** A retry that an unresponsive worker delays blocks the others for no longer than this. */
-    private static final Duration RETRY_PERMIT_TIMEOUT = Duration.ofMillis(300);
+    /** It exceeds the default limit of the response time, so that admission sees the attempts that share the workers until then. */
+    private static final Duration INTERACTIVE_PERMIT_TIMEOUT = Duration.ofSeconds(30);
+
+    /** An admitted interactive query must finish well within a client's usual timeout of a minute. */
+    private static final int INTERACTIVE_WAIT_DIVISOR = 4;
+
+    /** In an overload, a backlog only makes every query late. */
+    private static final int OVERLOAD_WAIT_DIVISOR = 200;
 
     /** This many queries run their subqueries or wait for their first permit. The rest hold nothing. */
     private static final int MAX_STARTING_COUNT = 256;
@@ -32,104 +39,111 @@ public final class ClassQueues {
     /** Like {@link #MAX_STARTING_COUNT}, for the builds of images with each nesting height. */
     private static final int MAX_STARTING_BUILD_COUNT = 64;
 
-    private static final long MIN_BACKOFF_MILLIS = 20;
-
     /** A cluster of few workers runs up to this many times the configured count. */
     private static final int MAX_INTERACTIVE_MULTIPLIER = 2;
 
     private static final int MAX_BATCH_MULTIPLIER = 16;
 
     private final EventClock clock;
+    private final boolean isInteractive;
     private final int minRunningCount;
     private final Duration maxWait;
-    private final boolean isInteractive;
 
-    /** Interactive queues feed it, and batch queues yield to it. */
-    private final InteractiveLoad load;
+    /** The part of the attempts above {@link #minRunningCount} that may run now. */
+    private final DoubleSupplier limitFraction;
+
+    private final Backlog backlog;
+
+    /** A wait for the image of a table ends with its build, however many queries share it, so none of these completes. */
+    private final Backlog imageWaits;
 
     private final AdmissionQueue starts;
     private final Map<Integer, AdmissionQueue> buildStartsByHeight = new ConcurrentHashMap<>();
+    private final RejectionQueues rejections;
     private final AdmissionQueue runs;
-    private final AdmissionQueue retries;
-    private final ImageWaits imageWaits;
-    private volatile @Nullable Retry latestRetry;
 
-    private record Retry(QueryOwner owner, Permit permit) {}
-
-    /** Creates the queues of one class, of which a large cluster runs {@code minRunningCount} attempts. */
-    public ClassQueues(
-            EventClock clock, boolean isInteractive, int minRunningCount, Duration maxWait, InteractiveLoad load) {
+    private ClassQueues(
+            EventClock clock,
+            boolean isInteractive,
+            int minRunningCount,
+            Duration maxQueueWait,
+            DoubleSupplier limitFraction) {
         this.clock = clock;
         this.isInteractive = isInteractive;
         this.minRunningCount = minRunningCount;
-        this.maxWait = maxWait;
-        this.load = load;
+        this.limitFraction = limitFraction;
+        maxWait = isInteractive ? maxQueueWait.dividedBy(INTERACTIVE_WAIT_DIVISOR) : maxQueueWait;
+        imageWaits = new Backlog(clock, maxWait);
+        backlog = new Backlog(
+                clock,
+                maxWait,
+                maxQueueWait.dividedBy(OVERLOAD_WAIT_DIVISOR),
+                isInteractive ? new InteractiveLoad(imageWaits::getCount) : null);
         starts = new AdmissionQueue(clock, null);
-        runs = new AdmissionQueue(clock, RUN_PERMIT_TIMEOUT);
-        retries = new AdmissionQueue(clock, RETRY_PERMIT_TIMEOUT);
-        imageWaits = new ImageWaits(clock);
         starts.setLimits(MAX_STARTING_COUNT, 2 * MAX_STARTING_COUNT);
-        retries.setLimits(1, 1);
+        rejections = new RejectionQueues(clock);
+        runs = new AdmissionQueue(clock, getPermitTimeout());
+    }
+
+    /** Returns the interactive queues, of which a large cluster runs {@code minRunningCount} attempts. */
+    public static ClassQueues createInteractive(EventClock clock, int minRunningCount, Duration maxQueueWait) {
+        return new ClassQueues(clock, /* isInteractive= */ true, minRunningCount, maxQueueWait, () -> 1);
     }
 
     /** Returns batch queues that yield to no other work. */
-    public static ClassQueues createIndependent(EventClock clock, int minRunningCount, Duration maxWait) {
-        return new ClassQueues(
-                clock,
-                /* isInteractive= */ false,
-                minRunningCount,
-                maxWait,
-                new InteractiveLoad(clock::getNanos, maxWait, 1));
+    public static ClassQueues createIndependent(EventClock clock, int minRunningCount, Duration maxQueueWait) {
+        return new ClassQueues(clock, /* isInteractive= */ false, minRunningCount, maxQueueWait, () -> 1);
     }
 
-    /** Throws BUSY if a query of {@code owner} would wait for longer than {@code maxWait}, or add to an interactive overload. */
-    public void checkCapacity(QueryOwner owner) {
-        if (imageWaits.getWait(owner, MAX_STARTING_COUNT).compareTo(maxWait) > 0) {
-            throw new ZaffreException(
-                    ErrorCode.BUSY,
-                    "Queries like this one have waited for the image of a table for longer than their limit of %d s from %s"
-                            .formatted(maxWait.toSeconds(), SchedulingSettings.MAX_QUEUE_WAIT.key()));
-        }
-        Duration wait =
-                starts.estimateWait(owner).plus(runs.estimateWait(owner)).plus(retries.estimateWait(owner));
+    /** Returns batch queues that yield to these. */
+    public ClassQueues createBatch(int minBatchCount, Duration maxQueueWait) {
+        return new ClassQueues(
+                clock, /* isInteractive= */ false, minBatchCount, maxQueueWait, backlog::getBatchFraction);
+    }
+
+    /** Throws BUSY if a query of {@code owner} would wait for too long. */
+    public void checkCapacity(QueryOwner owner, int workerCount) {
+        // A batch query that gets a permit at once does not wait, however long the others take.
+        int minCount = Math.max(Backlog.MIN_COUNT, isInteractive ? 0 : computeLimit(workerCount, 1));
         String reason;
-        if (wait.compareTo(maxWait) > 0) {
-            reason = "A query of this class would wait " + wait.toSeconds()
-                    + " s for the workers, which exceeds its limit of " + maxWait.toSeconds() + " s";
-        } else if (isInteractive && load.isFull() && runs.hasTypicalDemand(owner)) {
-            reason =
-                    "Interactive queries arrive faster than the workers complete them, and this one would exceed their waiting time";
+        if (imageWaits.refusesQuery(owner, MAX_STARTING_COUNT)) {
+            reason = "Queries like this one have waited for the image of a table for longer than";
+        } else if (backlog.refusesQuery(owner, minCount)) {
+            reason = "Queries like this one arrive faster than the workers complete them, and would exceed";
         } else {
             return;
         }
-        if (isInteractive) {
-            load.recordRefusal();
-        }
-        throw new ZaffreException(ErrorCode.BUSY, reason + " from " + SchedulingSettings.MAX_QUEUE_WAIT.key());
+        throw new ZaffreException(
+                ErrorCode.BUSY,
+                "%s their limit of %d s%s from %s"
+                        .formatted(
+                                reason,
+                                maxWait.toSeconds(),
+                                isInteractive ? ", or less in an overload," : "",
+                                SchedulingSettings.MAX_QUEUE_WAIT.key()));
+    }
+
+    /** Adds a query that waits for the workers or runs on them. */
+    public Backlog.Entry addQuery(QueryOwner owner) {
+        return backlog.addQuery(owner);
+    }
+
+    /** Adds a query that has had to wait for the image of a table. The caller closes the result, and does not complete it. */
+    public Backlog.Entry addBlockedQuery(QueryOwner owner) {
+        return imageWaits.addQuery(owner);
+    }
+
+    /** Returns the run time after which a query counts neither toward the limit nor toward the backlog. */
+    public Duration getPermitTimeout() {
+        return isInteractive ? INTERACTIVE_PERMIT_TIMEOUT : BATCH_PERMIT_TIMEOUT;
+    }
+
+    public RejectionQueues getRejectionQueues() {
+        return rejections;
     }
 
     public Permit requestStartPermit(QueryOwner owner, double cost) {
-        Permit permit = starts.requestPermit(owner, cost, isInteractive && load.isOverloaded());
-        if (isInteractive && !permit.whenGranted().isDone()) {
-            load.addQuery();
-            var _ = CompletableFuture.anyOf(permit.whenGranted(), permit.whenReleased())
-                    .thenRun(() -> load.removeQuery(/* hasRun= */ false));
-        }
-        return permit;
-    }
-
-    /** Records that a query, which holds no permit, waits for the images of tables until {@code acquisition} completes. */
-    public void recordImageWait(QueryOwner owner, CompletableFuture<?> acquisition) {
-        imageWaits.addWait(owner);
-        if (isInteractive) {
-            load.changeBlockedCount(1);
-        }
-        var _ = acquisition.whenComplete((_, _) -> {
-            imageWaits.removeWait(owner);
-            if (isInteractive) {
-                load.changeBlockedCount(-1);
-            }
-        });
+        return starts.requestPermit(owner, cost);
     }
 
     /** A build holds this permit while it waits for builds of a lower {@code height}, so one queue for all could deadlock. */
@@ -140,52 +154,27 @@ public final class ClassQueues {
         return queue.requestPermit(owner, cost);
     }
 
-    public Permit requestPermit(QueryOwner owner, double cost, int workerCount) {
+    /** Requests the permit for an attempt of a query that has waited since {@code waitStartNanos}. */
+    public Permit requestPermit(QueryOwner owner, double cost, int workerCount, long waitStartNanos) {
         updateLimits(workerCount);
-        if (isInteractive) {
-            load.addQuery();
+        Permit permit = clock.getNanos() - waitStartNanos > PROMOTION_AGE.toNanos()
+                ? runs.requestPermitByAge(owner, cost, waitStartNanos)
+                : runs.requestPermit(owner, cost);
+        if (!isInteractive) {
+            var _ = permit.whenReleased().thenRun(() -> updateLimits(workerCount));
         }
-        Permit permit = runs.requestPermit(owner, cost, isInteractive && load.isOverloaded());
-        var _ = permit.whenReleased().thenRun(() -> {
-            if (isInteractive) {
-                load.removeQuery(permit.whenGranted().isDone());
-            } else {
-                updateLimits(workerCount);
-            }
-        });
         return permit;
     }
 
-    /** Lets rejected queries try again one at a time. If {@code acceptance} fails, the next waits 1 ms more for each worker. */
-    public CompletableFuture<Void> awaitRetry(QueryOwner owner, int workerCount, CompletableFuture<Void> acceptance) {
-        Executor backoff = task -> clock.schedule(Duration.ofMillis(MIN_BACKOFF_MILLIS + workerCount), task);
-        runs.recordCongestion();
-        Permit permit = retries.requestPermit(owner, 1);
-        var _ = acceptance.exceptionallyAsync(_ -> null, backoff).thenRun(permit::close);
-        return permit.whenGranted().thenRun(() -> latestRetry = new Retry(owner, permit));
-    }
-
-    /** Each new query of the retrying application admits one more retry, because new queries would otherwise starve rejected ones. */
-    public void recordFirstAttempt(QueryOwner owner) {
-        Retry retry = latestRetry;
-        if (retry != null && retry.owner().getApplicationKey().equals(owner.getApplicationKey())) {
-            retry.permit().close();
-        }
-    }
-
     private void updateLimits(int workerCount) {
-        int multiplier = 1 + LARGE_WORKER_COUNT / Math.max(1, workerCount);
-        int limit;
-        if (!isInteractive) {
-            limit = minRunningCount
-                    + (int) (load.getBatchFraction()
-                            * minRunningCount
-                            * (Math.min(MAX_BATCH_MULTIPLIER, multiplier) - 1));
-        } else if (runs.isCongested()) {
-            limit = Math.ceilDiv(minRunningCount, 3);
-        } else {
-            limit = minRunningCount * Math.min(MAX_INTERACTIVE_MULTIPLIER, multiplier);
-        }
+        int limit = computeLimit(workerCount, limitFraction.getAsDouble());
         runs.setLimits(limit, 2 * limit);
+    }
+
+    private int computeLimit(int workerCount, double fraction) {
+        int multiplier = Math.min(
+                isInteractive ? MAX_INTERACTIVE_MULTIPLIER : MAX_BATCH_MULTIPLIER,
+                1 + LARGE_WORKER_COUNT / Math.max(1, workerCount));
+        return minRunningCount + (int) (fraction * minRunningCount * (multiplier - 1));
     }
 }

@@ -12,20 +12,22 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Enforces {@code max_running_queries} for the users whose group sets it. Thread-safe. */
 public final class ConcurrencyLimits {
-    private final Map<String, AdmissionQueue> queuesByUser = new ConcurrentHashMap<>();
+    private record UserQueue(AdmissionQueue permits, Backlog backlog) {}
+
+    private final Map<String, UserQueue> queuesByUser = new ConcurrentHashMap<>();
     private final Duration maxWait;
 
     public ConcurrencyLimits(Duration maxWait) {
         this.maxWait = maxWait;
     }
 
-    /** Throws BUSY while a query of the user has been queued for longer than {@code maxWait}. */
+    /** Throws BUSY if a query of {@code owner} would be queued for longer than {@code maxWait}. */
     public void checkCapacity(QueryOwner owner) {
-        AdmissionQueue queue = queuesByUser.get(owner.user());
-        if (queue != null && queue.estimateWait(owner).compareTo(maxWait) > 0) {
+        UserQueue queue = queuesByUser.get(owner.user());
+        if (queue != null && queue.backlog().refusesQuery(owner, /* minCount= */ 1)) {
             throw new ZaffreException(
                     ErrorCode.BUSY,
-                    "Queries of user %s have waited longer than %s for max_running_queries=%d of resource group %s"
+                    "Queries of user %s would wait longer than %s for max_running_queries=%d of resource group %s"
                             .formatted(
                                     owner.user(),
                                     SchedulingSettings.MAX_QUEUE_WAIT.key(),
@@ -41,11 +43,14 @@ public final class ConcurrencyLimits {
             start.run();
             return;
         }
-        AdmissionQueue queue =
-                queuesByUser.computeIfAbsent(owner.user(), _ -> new AdmissionQueue(SystemClock.INSTANCE, null));
-        queue.setLimits(limit, limit);
-        Permit permit = queue.requestPermit(owner, 1);
-        var _ = end.thenRun(permit::close);
-        var _ = permit.whenGranted().thenRun(start);
+        UserQueue queue = queuesByUser.computeIfAbsent(
+                owner.user(),
+                _ -> new UserQueue(
+                        new AdmissionQueue(SystemClock.INSTANCE, null), new Backlog(SystemClock.INSTANCE, maxWait)));
+        queue.permits().setLimits(limit, limit);
+        Backlog.Entry entry = queue.backlog().addQuery(owner);
+        Permit permit = queue.permits().requestPermit(owner, 1);
+        var _ = end.thenRun(entry::close).thenRun(permit::close);
+        var _ = permit.whenGranted().thenRun(entry::complete).thenRun(start);
     }
 }

@@ -14,13 +14,14 @@ import org.jspecify.annotations.Nullable;
  * flows of each level are served equal costs, or for users, costs in proportion to their priority. Not thread-safe.
  */
 final class FairQueue<T> {
-    /** The number of leading keys that identify an application. */
-    private static final int APPLICATION_KEY_COUNT = 2;
-
     /** A queued value; {@code keys} is its path from the root. */
-    record Entry<T>(T value, List<Object> keys, double cost) {}
+    record Entry<T>(
+            T value,
+            List<Object> keys,
+            double cost,
+            @Nullable Long startNanos) {}
 
-    private final Flow root = new Flow(1);
+    private final Flow root = new Flow(1, null);
     private long nextSequence;
 
     boolean isEmpty() {
@@ -29,36 +30,37 @@ final class FairQueue<T> {
 
     /** Adds a value whose expected {@code cost} is positive. */
     Entry<T> add(T value, QueryOwner owner, double cost) {
-        Entry<T> entry = new Entry<>(
-                value, List.of(owner.user(), owner.application(), owner.connection(), nextSequence++), cost);
+        return addEntry(
+                new Entry<>(
+                        value,
+                        List.of(owner.user(), owner.application(), owner.connection(), nextSequence++),
+                        cost,
+                        null),
+                owner);
+    }
+
+    /** Like {@link #add}, but such values precede the others of their application, in the order of {@code startNanos}. */
+    Entry<T> addByAge(T value, QueryOwner owner, double cost, long startNanos) {
+        return addEntry(
+                new Entry<>(value, List.of(owner.user(), owner.application(), nextSequence++), cost, startNanos),
+                owner);
+    }
+
+    private Entry<T> addEntry(Entry<T> entry, QueryOwner owner) {
         Flow flow = root;
         int weight = owner.group().priority();
         for (Object key : entry.keys()) {
             Flow child = flow.children.get(key);
             if (child == null) {
-                child = new Flow(weight);
+                child = new Flow(weight, key.equals(entry.keys().getLast()) ? entry.startNanos() : null);
                 flow.children.put(key, child);
-                flow.scheduleChild(child, cost);
+                flow.scheduleChild(child, entry.cost());
             }
             flow = child;
             weight = 1;
         }
         flow.leafEntry = entry;
         return entry;
-    }
-
-    /** Moves {@code entry} before the other entries of its application, except those that were promoted earlier. */
-    void promoteEntry(Entry<T> entry) {
-        Flow flow = root;
-        for (int depth = 0; depth < entry.keys().size(); depth++) {
-            Flow child = requireNonNull(flow.children.get(entry.keys().get(depth)));
-            if (depth >= APPLICATION_KEY_COUNT) {
-                flow.schedule.remove(child);
-                child.finishTime = Double.NEGATIVE_INFINITY;
-                flow.schedule.add(child);
-            }
-            flow = child;
-        }
     }
 
     /** Returns the next value of a queue that is not empty. */
@@ -83,6 +85,10 @@ final class FairQueue<T> {
         private final Map<Object, Flow> children = new HashMap<>(2);
         private final NavigableSet<Flow> schedule = new TreeSet<>();
         private final int weight;
+
+        /** Present if the flow is one entry that is ordered by its age. */
+        private final @Nullable Long startNanos;
+
         private @Nullable Entry<T> leafEntry;
         /** The finish time of the child that was served last. */
         private double virtualTime;
@@ -91,13 +97,16 @@ final class FairQueue<T> {
 
         private long sequence;
 
-        Flow(int weight) {
+        Flow(int weight, @Nullable Long startNanos) {
             this.weight = weight;
+            this.startNanos = startNanos;
         }
 
         @Override
         public int compareTo(Flow other) {
-            int order = Double.compare(finishTime, other.finishTime);
+            int order = startNanos != null && other.startNanos != null
+                    ? Long.signum(startNanos - other.startNanos)
+                    : Double.compare(finishTime, other.finishTime);
             return order != 0 ? order : Long.compare(sequence, other.sequence);
         }
 
@@ -106,7 +115,7 @@ final class FairQueue<T> {
         }
 
         void scheduleChild(Flow child, double cost) {
-            child.finishTime = virtualTime + cost / child.weight;
+            child.finishTime = child.startNanos != null ? Double.NEGATIVE_INFINITY : virtualTime + cost / child.weight;
             child.sequence = nextSequence++;
             schedule.add(child);
         }

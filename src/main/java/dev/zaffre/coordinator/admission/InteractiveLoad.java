@@ -1,186 +1,109 @@
 package dev.zaffre.coordinator.admission;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.zaffre.common.Configuration;
-import dev.zaffre.common.EventClock;
-import dev.zaffre.coordinator.scheduling.SchedulingSettings;
-import java.time.Duration;
-import java.util.function.LongSupplier;
+import java.util.function.IntSupplier;
 
 /**
- * Tells an overload of the interactive class from a burst or a stall, and decides how much batch work runs beside it. The
- * response time is estimated by Little's law, from the queries that wait or run and the rate at which they end.
+ * Tells an overload of a {@link Backlog} from a burst or a stall, and decides how much batch work runs beside it.
  *
- * <p>A burst ends by itself, and during a stall, as after a start or the loss of a worker, fewer queries end than before. Neither
- * is a reason to refuse queries. An overload is a backlog that keeps growing although queries end as fast as before. Thread-safe.
+ * <p>A burst ends by itself, and during a stall, as after a start or the loss of a worker, fewer queries end than usually arrive.
+ * Neither is a reason to refuse queries early. An overload is a backlog that keeps growing although the usual load would be served.
+ * Not thread-safe.
  */
-public final class InteractiveLoad {
+final class InteractiveLoad {
     private static final double TICK_SECONDS = 0.1;
     private static final double RATE_WINDOW_SECONDS = 0.5;
+    private static final double USUAL_WINDOW_SECONDS = 30;
 
-    /** The window of the rate and of the response time without a backlog. */
-    private static final double BASELINE_WINDOW_SECONDS = 10;
+    private static final double SURGE_FACTOR = 1.25;
 
-    /** Below this many queries a second, a rate shows nothing about the capacity. */
-    private static final double MIN_BASELINE_RATE = 10;
+    /** Fewer submissions than this above that multiple of the usual rate may be chance. */
+    private static final int MIN_SIGNIFICANT_COUNT = 80;
 
-    /** A backlog that has grown for this long is no burst. */
-    private static final double MIN_GROWTH_SECONDS = 0.3;
+    /** So a surge lasts for at least four ticks, and a burst is none. */
+    private static final int MAX_TICK_EXCESS_COUNT = 25;
 
-    /** An overload ends this long after its last refusal. */
-    private static final double RECOVERY_SECONDS = 2;
+    /** Batch work yields when more queries than this wait, for this fraction of the delay that an overload permits. */
+    private static final int MAX_UNDELAYED_COUNT = 10;
+
+    private static final double BATCH_DELAY_FRACTION = 0.25;
 
     /** Without any delay of interactive queries, the batch load rises from its minimum to its maximum in this time. */
     private static final double BATCH_RAMP_SECONDS = 10;
 
-    /** Of {@code coordinator.max_queue_wait}. In an overload, a backlog only makes every query late. */
-    private static final int OVERLOAD_WAIT_DIVISOR = 200;
+    private final IntSupplier blockedCount;
 
-    private final LongSupplier clock;
-    private final double maxDelaySeconds;
-    private final int minAdmittedCount;
+    private double tickStartSeconds;
+    private int submittedCount;
+    private int completedCount;
 
-    @GuardedBy("this")
-    private long tickNanos;
+    /** The lowest count of this tick, which a short burst does not raise. */
+    private int minCount;
 
-    /** The queries that wait for a permit or hold one. */
-    @GuardedBy("this")
-    private int queryCount;
+    private double completionRate;
 
-    /** The lowest {@link #queryCount} of this tick, which a short burst does not raise, and that of the previous one. */
-    @GuardedBy("this")
-    private int backlog;
+    /** Decaying sums of the submissions and the time of the ticks outside an overload. */
+    private double usualCount;
 
-    @GuardedBy("this")
-    private int previousBacklog;
+    private double usualSeconds;
+    private boolean isSurging;
 
-    /** The queries that wait for an image. They are no backlog, but batch work would delay their builds. */
-    @GuardedBy("this")
-    private int blockedCount;
+    /** The cumulative sum of the submissions above {@link #SURGE_FACTOR} times the usual rate. */
+    private double excessCount;
 
-    @GuardedBy("this")
-    private int endedCount;
-
-    @GuardedBy("this")
-    private double endRate;
-
-    @GuardedBy("this")
-    private double baselineRate;
-
-    @GuardedBy("this")
-    private double baselineSeconds;
-
-    @GuardedBy("this")
-    private double growthSeconds;
-
-    @GuardedBy("this")
-    private double remainingOverloadSeconds;
-
-    @GuardedBy("this")
     private double batchFraction;
 
-    /**
-     * Creates the meter of an idle class.
-     *
-     * @param maxDelay what a query may wait in an overload, in addition to twice the usual response time
-     * @param minAdmittedCount this many queries are never an overload
-     */
-    InteractiveLoad(LongSupplier clock, Duration maxDelay, int minAdmittedCount) {
-        this.clock = clock;
-        this.minAdmittedCount = minAdmittedCount;
-        maxDelaySeconds = maxDelay.toNanos() / 1e9;
-        tickNanos = clock.getAsLong();
+    /** {@code blockedCount} gives the queries that wait for an image. They are no backlog, but batch work would delay its build. */
+    InteractiveLoad(IntSupplier blockedCount) {
+        this.blockedCount = blockedCount;
     }
 
-    public static InteractiveLoad create(Configuration configuration, EventClock clock) {
-        return new InteractiveLoad(
-                clock::getNanos,
-                configuration.get(SchedulingSettings.MAX_QUEUE_WAIT).dividedBy(OVERLOAD_WAIT_DIVISOR),
-                configuration.get(SchedulingSettings.RUNNING_SMALL_QUERIES));
+    void recordSubmission() {
+        submittedCount++;
     }
 
-    synchronized void addQuery() {
-        advanceTicks();
-        queryCount++;
+    void recordEnd(BacklogMeter backlog, boolean isCompleted) {
+        minCount = Math.min(minCount, backlog.getCount());
+        completedCount += isCompleted ? 1 : 0;
     }
 
-    /** With {@code hasRun}, the query has held a permit. */
-    synchronized void removeQuery(boolean hasRun) {
-        advanceTicks();
-        backlog = Math.min(backlog, --queryCount);
-        endedCount += hasRun ? 1 : 0;
+    double getBatchFraction(BacklogMeter backlog) {
+        return backlog.getCount() + blockedCount.getAsInt() == 0 && completionRate < 1 ? 1 : batchFraction;
     }
 
-    synchronized void changeBlockedCount(int difference) {
-        advanceTicks();
-        blockedCount += difference;
+    /** Returns whether more queries arrive than usual, and at least the usual number completes. */
+    boolean isSurging() {
+        return isSurging;
     }
 
-    synchronized boolean isOverloaded() {
-        advanceTicks();
-        return remainingOverloadSeconds > 0;
-    }
-
-    /** Starts or extends an overload. */
-    synchronized void recordRefusal() {
-        advanceTicks();
-        remainingOverloadSeconds = RECOVERY_SECONDS;
-    }
-
-    /** Returns whether the class is overloaded, and another query would take too long. */
-    synchronized boolean isFull() {
-        return isOverloaded() && queryCount >= getMaxCount();
-    }
-
-    /** Returns the part of the batch limit, from 0 to 1, that leaves interactive queries their usual response time. */
-    synchronized double getBatchFraction() {
-        advanceTicks();
-        return queryCount + blockedCount == 0 && endRate < 1 ? 1 : batchFraction;
-    }
-
-    @GuardedBy("this")
-    private double getMaxCount() {
-        return Math.max(minAdmittedCount, endRate * (maxDelaySeconds + 2 * baselineSeconds));
-    }
-
-    @GuardedBy("this")
-    private void advanceTicks() {
-        double seconds = (clock.getAsLong() - tickNanos) / 1e9;
+    /** Ends the tick if it is due. It precedes each change of {@code backlog}. */
+    void advanceTime(BacklogMeter backlog, boolean isOverloaded, double nowSeconds) {
+        double seconds = nowSeconds - tickStartSeconds;
         if (seconds < TICK_SECONDS) {
             return;
         }
-        tickNanos += (long) (seconds * 1e9);
-        endRate = computeMean(endRate, endedCount / seconds, seconds / RATE_WINDOW_SECONDS);
-        double responseSeconds = backlog / Math.max(1, endRate);
-        boolean isDelayed =
-                backlog > minAdmittedCount / 8 && responseSeconds > maxDelaySeconds / 4 + 2 * baselineSeconds;
-        if (backlog <= minAdmittedCount && remainingOverloadSeconds <= 0) {
-            // With so few queries, the response time is their own. A stall must hardly move it.
-            double sampleSeconds = Math.min(responseSeconds, maxDelaySeconds / 4 + 2 * baselineSeconds);
-            baselineSeconds = computeMean(baselineSeconds, sampleSeconds, seconds / BASELINE_WINDOW_SECONDS);
+        double tickRate = completedCount / seconds;
+        completionRate += (tickRate - completionRate) * Math.min(1, seconds / RATE_WINDOW_SECONDS);
+        // An idle time is no load, and shows nothing about the effect of batch work.
+        double activeSeconds = Math.min(seconds, 1);
+        if (!isOverloaded) {
+            double decay = 1 - activeSeconds / USUAL_WINDOW_SECONDS;
+            usualCount = decay * usualCount + submittedCount;
+            usualSeconds = decay * usualSeconds + activeSeconds;
         }
-        if (!isDelayed) {
-            baselineRate = computeMean(baselineRate, endRate, seconds / BASELINE_WINDOW_SECONDS);
-        }
-        growthSeconds = backlog > previousBacklog ? growthSeconds + seconds : 0;
-        remainingOverloadSeconds -= seconds;
-        if (growthSeconds >= MIN_GROWTH_SECONDS
-                && backlog >= getMaxCount()
-                && baselineRate >= MIN_BASELINE_RATE
-                && Math.min(endRate, endedCount / seconds) >= baselineRate) {
-            remainingOverloadSeconds = RECOVERY_SECONDS;
-        }
-        if (isDelayed || blockedCount > minAdmittedCount / 8) {
+        double usualRate = usualCount / usualSeconds;
+        boolean isBlocked = blockedCount.getAsInt() > MAX_UNDELAYED_COUNT;
+        double tickExcess = Math.min(submittedCount - SURGE_FACTOR * usualRate * seconds, MAX_TICK_EXCESS_COUNT);
+        excessCount = isBlocked ? 0 : Math.clamp(excessCount + tickExcess, 0, 2 * MIN_SIGNIFICANT_COUNT);
+        isSurging = excessCount >= MIN_SIGNIFICANT_COUNT && Math.min(completionRate, tickRate) >= usualRate;
+        boolean isDelayed = minCount > MAX_UNDELAYED_COUNT && backlog.isDelayed(BATCH_DELAY_FRACTION, nowSeconds);
+        if (isDelayed || isBlocked) {
             batchFraction /= 2;
-        } else if (endedCount > 0) {
-            batchFraction = Math.min(1, batchFraction + Math.min(seconds, 1) / BATCH_RAMP_SECONDS);
+        } else if (completedCount > 0) {
+            batchFraction = Math.min(1, batchFraction + activeSeconds / BATCH_RAMP_SECONDS);
         }
-        previousBacklog = backlog;
-        backlog = queryCount;
-        endedCount = 0;
-    }
-
-    private static double computeMean(double mean, double sample, double weight) {
-        return mean + (sample - mean) * Math.min(1, weight);
+        tickStartSeconds = nowSeconds;
+        minCount = backlog.getCount();
+        submittedCount = 0;
+        completedCount = 0;
     }
 }

@@ -21,7 +21,7 @@ import dev.zaffre.dispatch.layout.BackupSpec;
 import dev.zaffre.dispatch.layout.WorkerStates;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.execution.OperatorContext;
-import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.Fragment;
 import dev.zaffre.transport.Connection;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,14 +62,9 @@ public final class AttemptGroup implements AttemptRace.Cluster {
      *
      * @param target takes the rows of the attempt that commits
      * @param permit is released when that attempt first waits for {@code target}, or a worker waits for a slow lookup store
-     * @param acknowledgement is completed when all workers have acknowledged an attempt
      * @param canAvoidWorkers tells whether a new attempt can do without the workers that its argument accepts
      */
-    public record Owner(
-            ResultTarget target,
-            Permit permit,
-            CompletableFuture<Void> acknowledgement,
-            Predicate<Predicate<WorkerSession>> canAvoidWorkers) {}
+    public record Owner(ResultTarget target, Permit permit, Predicate<Predicate<WorkerSession>> canAvoidWorkers) {}
 
     private final ExecutionServices services;
     private final EventClock clock;
@@ -316,12 +311,10 @@ public final class AttemptGroup implements AttemptRace.Cluster {
     }
 
     private boolean hasLookups() {
-        return spec.layout().fragments().stream()
-                .flatMap(fragment -> fragment.listSteps().stream())
-                .anyMatch(PlanNode.LookupJoin.class::isInstance);
+        return spec.layout().fragments().stream().anyMatch(Fragment::hasLookups);
     }
 
-    /** An attempt that waits for the store costs no CPU, so it must neither keep others waiting nor time out as congestion. */
+    /** An attempt that waits for the store costs no CPU, so it must not keep others waiting. */
     private void scheduleStoreCheck(Attempt attempt, Duration delay) {
         clock.runOnTimeout(owner.permit().whenReleased(), delay, () -> {
             var _ = attempt.findLookupWaits(MAX_STORE_CHECK_DELAY, SLOW_STORE_WAIT)
@@ -350,8 +343,7 @@ public final class AttemptGroup implements AttemptRace.Cluster {
                 .filter(WorkerSession::isLost)
                 .forEach(worker -> handleLoss(index, attempt.getWorkerIndexes(), worker));
         var _ = attempt.startWorkers(
-                        (workerIndex, failure) -> addEvent(new AttemptEvent.Failed(index, workerIndex, failure)))
-                .thenRun(() -> owner.acknowledgement().complete(null));
+                (workerIndex, failure) -> addEvent(new AttemptEvent.Failed(index, workerIndex, failure)));
         services.attempts().getStartFlusher().handleStart();
         rootStarter.execute(() -> {
             var _ = attempt.startRoot()

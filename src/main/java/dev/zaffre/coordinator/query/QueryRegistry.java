@@ -309,23 +309,33 @@ public final class QueryRegistry implements AutoCloseable {
     private void schedulePlanning(
             QueryOwner owner, SqlStatement statement, Runnable task, CompletableFuture<?> future) {
         long length = statement.computeLength();
-        CompletableFuture<Boolean> planningStart = new CompletableFuture<>();
+        CompletableFuture<Boolean> planningStart;
         try {
-            var _ = planningStart.thenRun(planningBacklog.addStatement(owner));
+            planningStart = planningBacklog.addStatement(owner);
+        } catch (ZaffreException e) {
+            refuseSubmission(future, e);
+            return;
+        }
+        var _ = planningStart.whenComplete((_, failure) -> {
+            if (failure != null) {
+                refuseSubmission(future, ZaffreException.from(failure));
+            }
+        });
+        try {
             Reservation heap = quotas.reserveHeap(
                     owner,
                     length <= PlanningScheduler.MAX_SHORT_LENGTH,
                     SUBMISSION_HEAP_BYTES + statement.estimateHeapBytes());
             planningScheduler.schedulePlanning(owner, QueryOwner.hashStatement(statement.text()), length, () -> {
                 heap.close();
-                planningStart.complete(true);
-                task.run();
+                if (planningStart.complete(true)) {
+                    task.run();
+                }
             });
         } catch (ZaffreException e) {
-            planningStart.complete(false);
-            refuseSubmission(future, e);
+            planningStart.completeExceptionally(e);
         } catch (RejectedExecutionException _) {
-            refuseSubmission(future, createShutdownError());
+            planningStart.completeExceptionally(createShutdownError());
         }
     }
 

@@ -55,6 +55,7 @@ public final class RetryBudget {
     private final WorkerHealth health;
     private final EventClock clock;
     private final long lookupDeadlineNanos;
+    private volatile long waitStartNanos;
 
     @GuardedBy("this")
     private final Map<FailureRule, Series> seriesByRule = new EnumMap<>(FailureRule.class);
@@ -79,6 +80,26 @@ public final class RetryBudget {
         this.health = health;
         clock = health.getClock();
         lookupDeadlineNanos = clock.getNanos() + lookupTimeout.toNanos();
+        waitStartNanos = clock.getNanos();
+    }
+
+    /** Returns since when the query has waited for its rows. Every queue orders it by that, so that it waits for its turn only once. */
+    public long getWaitStartNanos() {
+        return waitStartNanos;
+    }
+
+    /** Makes the query's next attempts queue like those of a new query. */
+    public void restartWait() {
+        waitStartNanos = clock.getNanos();
+    }
+
+    /** Throws if the query's time for lookups has passed, and the attempts of others show that its own would fail. */
+    public void checkStore() {
+        if (clock.getNanos() - lookupDeadlineNanos >= 0 && health.isStoreOutageConfirmed()) {
+            throw new FinalFailure(
+                    ErrorCode.LOOKUP_FAILED,
+                    "The lookup store has answered no worker for lookup.timeout, so this query has stopped waiting");
+        }
     }
 
     /**

@@ -27,6 +27,12 @@ public final class WorkerHealth {
 
     private static final Duration STORE_PROBE_INTERVAL = Duration.ofSeconds(1);
 
+    /** By this time after the first timeout of a lookup, a retry on other workers would have succeeded. */
+    private static final Duration STORE_CONFIRMATION_TIME = Duration.ofSeconds(5);
+
+    /** After this time without a timeout, the store may have recovered. */
+    private static final Duration MAX_LOOKUP_TIMEOUT_GAP = Duration.ofSeconds(3);
+
     private static final int MAX_CRASHED_ATTEMPT_COUNT = 1000;
 
     private record Absence(long startNanos, long lastReportNanos) {}
@@ -52,11 +58,19 @@ public final class WorkerHealth {
     @GuardedBy("this")
     private long lastStoreProbeNanos;
 
+    /** The first and the last of the latest lookup timeouts without a success between them. */
+    @GuardedBy("this")
+    private long firstLookupTimeoutNanos;
+
+    @GuardedBy("this")
+    private long lastLookupTimeoutNanos;
+
     public WorkerHealth(EventClock clock) {
         this.clock = clock;
         lastReturnNanos = clock.getNanos() - EXPIRY_TIME.toNanos();
         lastLookupSuccessNanos = lastReturnNanos;
         lastStoreProbeNanos = lastReturnNanos;
+        lastLookupTimeoutNanos = lastReturnNanos;
     }
 
     public synchronized void recordJoin(String workerId, String rack) {
@@ -145,6 +159,12 @@ public final class WorkerHealth {
     synchronized void recordFault(String workerId, FailureRule rule) {
         timesByFault.values().removeIf(this::hasExpired);
         timesByFault.putLast(new Fault(workerId, rule), clock.getNanos());
+        if (rule == FailureRule.LOOKUP_TIMEOUT) {
+            if (lastLookupSuccessNanos - lastLookupTimeoutNanos >= 0 || hasExpired(lastLookupTimeoutNanos)) {
+                firstLookupTimeoutNanos = clock.getNanos();
+            }
+            lastLookupTimeoutNanos = clock.getNanos();
+        }
     }
 
     /** Returns the workers with a recent fault of one of {@code rules}, the latest first. */
@@ -167,6 +187,13 @@ public final class WorkerHealth {
                 .limit(COMMON_CAUSE_COUNT)
                 .count();
         return count == COMMON_CAUSE_COUNT;
+    }
+
+    /** Returns whether the store is down, and attempts have kept showing that until now. */
+    synchronized boolean isStoreOutageConfirmed() {
+        return isStoreDown()
+                && lastLookupTimeoutNanos - firstLookupTimeoutNanos >= STORE_CONFIRMATION_TIME.toNanos()
+                && clock.getTimeSince(lastLookupTimeoutNanos).compareTo(MAX_LOOKUP_TIMEOUT_GAP) <= 0;
     }
 
     /** Returns whether the caller may repeat an attempt with lookups. While the store is down, one query a second probes it. */

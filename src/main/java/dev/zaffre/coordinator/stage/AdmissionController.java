@@ -5,7 +5,6 @@ import dev.zaffre.common.EventClock;
 import dev.zaffre.common.SystemClock;
 import dev.zaffre.common.Workload;
 import dev.zaffre.coordinator.admission.ClassQueues;
-import dev.zaffre.coordinator.admission.InteractiveLoad;
 import dev.zaffre.coordinator.admission.QueryClassifier;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.routing.LimitTrials;
@@ -19,15 +18,15 @@ import java.time.Duration;
 
 /** Classifies plans as interactive or batch, and assigns them to the queues of their class. Thread-safe. */
 final class AdmissionController {
-    /** An admitted interactive query must finish well within a client's usual timeout of a minute. */
-    private static final int INTERACTIVE_WAIT_DIVISOR = 4;
-
     private final EventClock clock;
     private final QueryClassifier classifier;
     private final MemoryPressure memoryPressure;
     private final Duration maxWait;
     private final ClassQueues interactiveQueues;
     private final ClassQueues batchQueues;
+
+    /** The long plans of a load would otherwise hold all permits of batch queries. */
+    private final ClassQueues writeQueues;
 
     /** Interactive queries wait for the images of tables, so their builds do not yield to them. */
     private final ClassQueues sharedBuildQueues;
@@ -43,10 +42,9 @@ final class AdmissionController {
         maxWait = configuration.get(SchedulingSettings.MAX_QUEUE_WAIT);
         int smallCount = configuration.get(SchedulingSettings.RUNNING_SMALL_QUERIES);
         int largeCount = configuration.get(SchedulingSettings.RUNNING_LARGE_QUERIES);
-        InteractiveLoad load = InteractiveLoad.create(configuration, clock);
-        interactiveQueues = new ClassQueues(
-                clock, /* isInteractive= */ true, smallCount, maxWait.dividedBy(INTERACTIVE_WAIT_DIVISOR), load);
-        batchQueues = new ClassQueues(clock, /* isInteractive= */ false, largeCount, maxWait, load);
+        interactiveQueues = ClassQueues.createInteractive(clock, smallCount, maxWait);
+        batchQueues = interactiveQueues.createBatch(largeCount, maxWait);
+        writeQueues = interactiveQueues.createBatch(largeCount, maxWait);
         sharedBuildQueues = ClassQueues.createIndependent(clock, largeCount, maxWait);
     }
 
@@ -70,9 +68,11 @@ final class AdmissionController {
                     .orElse(scannedRowCount);
             workload = classifier.classifyPlan(owner, scannedRowCount, resultRowCount, workerCount);
         }
-        ClassQueues queues = kind == StageKind.ASSIGNED_WRITE
-                ? ClassQueues.createIndependent(clock, /* minRunningCount= */ 1, maxWait)
-                : owner.equals(QueryOwner.SYSTEM) ? sharedBuildQueues : getQueues(workload);
+        ClassQueues queues = switch (kind) {
+            case ASSIGNED_WRITE -> ClassQueues.createIndependent(clock, /* minRunningCount= */ 1, maxWait);
+            case WRITE -> writeQueues;
+            case QUERY, IMAGE_BUILD -> owner.equals(QueryOwner.SYSTEM) ? sharedBuildQueues : getQueues(workload);
+        };
         return new PlanAdmission(this, owner, workload, queues, scannedRowCount, workerCount);
     }
 

@@ -3,7 +3,6 @@ package dev.zaffre.coordinator.stage;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import dev.zaffre.coordinator.attempt.AttemptGroup;
 import dev.zaffre.coordinator.attempt.AttemptOutcome;
 import dev.zaffre.coordinator.cluster.WorkerSession;
@@ -43,17 +42,18 @@ final class AttemptLauncher {
         retries = stage.scope().getRetries();
     }
 
-    /** Completes {@code acknowledgement} once the workers have accepted an attempt. The result fails if the wait for a permit does. */
-    CompletableFuture<Result> runAttempts(
-            LayoutRequest request, ResultTarget target, PlanMonitor monitor, CompletableFuture<Void> acknowledgement) {
+    /** The result fails if the wait for a permit does. */
+    CompletableFuture<Result> runAttempts(LayoutRequest request, ResultTarget target, PlanMonitor monitor) {
         placer.checkPartition();
-        Permit permit = stage.admission().requestPermit();
-        AttemptGroup.Owner owner = new AttemptGroup.Owner(
-                target, permit, acknowledgement, isUnusable -> placer.canAvoidWorkers(request, isUnusable));
-        return stage.scope()
-                .awaitPermit(permit, placer::checkOutage)
-                .thenCompose(_ -> startGroup(request, owner, monitor))
-                .whenComplete((_, _) -> permit.close());
+        return stage.admission()
+                .admitAttempt(
+                        retries.getWaitStartNanos(), permit -> stage.scope().awaitPermit(permit, placer::checkOutage))
+                .thenCompose(permit -> startGroup(
+                        request,
+                        new AttemptGroup.Owner(
+                                target, permit, isUnusable -> placer.canAvoidWorkers(request, isUnusable)),
+                        monitor))
+                .whenComplete((result, _) -> stage.admission().endAttempt(result == null ? null : result.outcome()));
     }
 
     private CompletableFuture<Result> startGroup(LayoutRequest request, AttemptGroup.Owner owner, PlanMonitor monitor) {

@@ -11,21 +11,28 @@ import dev.zaffre.coordinator.scheduling.AttemptPlacement;
 import dev.zaffre.coordinator.scheduling.ClusterView;
 import dev.zaffre.coordinator.scheduling.LayoutRequest;
 import dev.zaffre.coordinator.scheduling.RequiredWorkerLostException;
+import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.table.metadata.Split;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the workers of a stage's attempts, and detects that no choice is left. Not thread-safe. */
 final class AttemptPlacer {
     /** More faulty workers than this have a common cause, so avoiding the others does not help. */
     private static final int MAX_FAULTY_COUNT = 8;
+
+    /** A retry avoids at most one in this many workers for their rejections, because the others then need more memory. */
+    private static final int WORKERS_PER_REJECTING_WORKER = 8;
 
     private final Stage stage;
     private final ExecutionServices services;
@@ -35,6 +42,9 @@ final class AttemptPlacer {
     private LayoutRequest remainingWork;
 
     private final long startNanos;
+    /** The workers that have rejected an attempt, the latest last. */
+    private final SequencedSet<String> rejectingIds = new LinkedHashSet<>();
+
     private boolean needsCurrentView;
     private boolean wasChecked;
     private boolean hasLostWorker;
@@ -73,8 +83,11 @@ final class AttemptPlacer {
         needsCurrentView = true;
     }
 
-    /** Records the error of the last attempt, or of its images. */
-    void recordFailure(ErrorCode code) {
+    /** Records the error of the last attempt, or of its images. {@code workerId} has reported it, if known. */
+    void recordFailure(ErrorCode code, @Nullable String workerId) {
+        if (code == ErrorCode.BUSY && workerId != null) {
+            rejectingIds.addLast(workerId);
+        }
         needsCurrentView = code == ErrorCode.DATA_UNAVAILABLE || code == ErrorCode.DATA_CORRUPT;
         hasLostWorker = code == ErrorCode.WORKER_LOST;
     }
@@ -88,6 +101,9 @@ final class AttemptPlacer {
         Set<String> avoidedIds = new HashSet<>();
         if (stage.scope().getRetryCount() > 0) {
             avoidedIds.addAll(services.health().listWorkersOfFailingRacks());
+            Iterables.addAll(
+                    avoidedIds,
+                    Iterables.limit(rejectingIds.reversed(), view.getMembers().size() / WORKERS_PER_REJECTING_WORKER));
         } else if (isInteractive) {
             avoidedIds.addAll(services.hedging()
                     .penalties()
@@ -116,6 +132,14 @@ final class AttemptPlacer {
             }
         }
         checkPartition();
+        checkStore();
+    }
+
+    /** Throws if the plan needs the lookup store, which has been down for as long as the query would wait for it. */
+    void checkStore() {
+        if (stage.plan().fragments().stream().anyMatch(Fragment::hasLookups)) {
+            retries.checkStore();
+        }
     }
 
     /**

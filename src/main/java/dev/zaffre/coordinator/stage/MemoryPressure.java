@@ -16,8 +16,8 @@ import java.util.function.LongSupplier;
  */
 public final class MemoryPressure {
     private static final Duration WAIT_BEFORE_SUSPENSION = Duration.ofSeconds(1);
-    private static final Duration MAX_WAIT = Duration.ofSeconds(10);
-    /** It is longer than the timeout of a retry's permit. */
+    static final Duration MAX_WAIT = Duration.ofSeconds(10);
+    /** It is longer than the interval between the attempts of a rejected query. */
     private static final Duration REFUSAL_TIME = Duration.ofMillis(400);
 
     /** It is longer than the interval at which a blocked root task checks its client. */

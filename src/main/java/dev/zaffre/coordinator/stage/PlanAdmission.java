@@ -4,13 +4,20 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
+import dev.zaffre.coordinator.admission.Backlog;
 import dev.zaffre.coordinator.admission.ClassQueues;
 import dev.zaffre.coordinator.admission.QueryOwner;
+import dev.zaffre.coordinator.admission.RejectionQueues;
+import dev.zaffre.coordinator.attempt.AttemptOutcome;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The class of one plan, and the permits for its attempts. */
+/** The class of one plan, its part of that class's backlog, and the permits for its attempts. Only its stage changes it. */
 final class PlanAdmission {
     /** Starting and releasing an attempt costs a node about as much as scanning this many rows. */
     private static final double FIXED_COST_ROW_COUNT = 100_000;
@@ -21,8 +28,11 @@ final class PlanAdmission {
     /** Extends that timeout by more than the build takes, because queries wait for a build that was given up. */
     private static final long MIN_BUILT_ROWS_PER_SECOND = 100_000;
 
-    /** An interactive query that has waited this long, for an image or an earlier attempt, does not queue behind newer ones again. */
-    static final Duration PROMOTION_AGE = Duration.ofSeconds(3);
+    /** Workers reject an attempt when it starts, so one that runs for this long counts as accepted. */
+    private static final Duration ACCEPTANCE_TIME = Duration.ofMillis(300);
+
+    /** A rejected attempt keeps its permits for this long, and 1 ms more for each worker, which bounds the cost of retries. */
+    private static final long MIN_BACKOFF_MILLIS = 20;
 
     private final AdmissionController controller;
     private final QueryOwner owner;
@@ -35,8 +45,17 @@ final class PlanAdmission {
     /** Completes when the plan no longer needs its start permit. */
     private final CompletableFuture<Void> startEnd = new CompletableFuture<>();
 
-    /** When the query got its start permit. */
-    private final CompletableFuture<Long> startNanos = new CompletableFuture<>();
+    /** A build is a part of the query that awaits it, and so adds nothing to the backlog. */
+    private boolean isBuild;
+
+    private Backlog.@Nullable Entry backlogEntry;
+    private boolean isBlocked;
+
+    /** The permits of the current attempt. */
+    private volatile @Nullable Permit runPermit;
+
+    private @Nullable Permit rejectionPermit;
+    private boolean wasRejected;
 
     PlanAdmission(
             AdmissionController controller,
@@ -71,6 +90,7 @@ final class PlanAdmission {
                 workload =
                         controller.getClassifier().classifyPlan(owner, rowCount, /* resultRowCount= */ 0, workerCount);
                 queues = controller.getQueues(workload);
+                leaveBacklog();
             }
         }
     }
@@ -78,47 +98,130 @@ final class PlanAdmission {
     /** Throws BUSY if the workers cannot take another plan of this class soon. */
     void checkCapacity() {
         controller.getMemoryShortage().checkCapacity(workload);
-        queues.checkCapacity(owner);
+        queues.checkCapacity(owner, workerCount);
     }
 
     /** Requests the permit to prepare. The grant of the first attempt's permit releases it, or {@link #recordImageWait}. */
     Permit requestStartPermit() {
+        enterBacklog();
         return closeAtStartEnd(queues.requestStartPermit(owner, computeCost()));
     }
 
     /** Like {@link #requestStartPermit}, for a build whose plan has {@code height} levels of nested images. */
     Permit requestBuildStartPermit(int height) {
+        isBuild = true;
         return closeAtStartEnd(queues.requestBuildStartPermit(owner, computeCost(), height));
     }
 
     private Permit closeAtStartEnd(Permit permit) {
-        var _ = permit.whenGranted()
-                .thenRun(() -> startNanos.complete(controller.getClock().getNanos()));
         var _ = startEnd.thenRun(permit::close);
         return permit;
     }
 
     /** Records that the plan waits only for the images of tables. Meanwhile, queries whose images exist can have its start permit. */
-    void recordImageWait(CompletableFuture<?> acquisition) {
-        queues.recordImageWait(owner, acquisition);
+    void recordImageWait() {
+        if (!isBuild) {
+            leaveBacklog();
+            backlogEntry = queues.addBlockedQuery(owner);
+            isBlocked = true;
+        }
         startEnd.complete(null);
     }
 
-    /** Requests the permit to run one attempt. */
-    Permit requestPermit() {
-        Permit permit = queues.requestPermit(owner, computeCost(), workerCount);
-        long nowNanos = controller.getClock().getNanos();
-        if (workload.interactive() && nowNanos - startNanos.getNow(nowNanos) > PROMOTION_AGE.toNanos()) {
-            permit.promoteRequest();
+    /** Records that the plan's subqueries run until {@code acquisition} completes. Like a long attempt, long ones are no backlog. */
+    void recordSubqueryWait(CompletableFuture<?> acquisition) {
+        if (backlogEntry != null) {
+            controller.getClock().runOnTimeout(acquisition, queues.getPermitTimeout(), backlogEntry::close);
         }
+    }
+
+    /**
+     * Returns the granted permit of an attempt of a query that has waited since {@code waitStartNanos}. {@code awaitPermit} waits
+     * for a grant. The caller then calls {@link #endAttempt}, also after a failure.
+     */
+    CompletableFuture<Permit> admitAttempt(long waitStartNanos, Function<Permit, CompletableFuture<?>> awaitPermit) {
+        enterBacklog();
+        Permit gate = queues.getRejectionQueues().requestPermit(owner, waitStartNanos, wasRejected);
+        rejectionPermit = gate;
+        if (gate == null) {
+            return acquireRunPermit(waitStartNanos, awaitPermit);
+        }
+        RejectionQueues rejections = queues.getRejectionQueues();
+        return awaitPermit
+                .apply(gate)
+                .thenCompose(_ -> acquireRunPermit(waitStartNanos, awaitPermit))
+                .thenApply(permit -> {
+                    controller.getClock().runOnTimeout(gate.whenReleased(), ACCEPTANCE_TIME, () -> {
+                        if (permit.equals(runPermit)) {
+                            rejections.recordAttempt(owner, /* isAccepted= */ true);
+                            gate.close();
+                        }
+                    });
+                    return permit;
+                });
+    }
+
+    private CompletableFuture<Permit> acquireRunPermit(
+            long waitStartNanos, Function<Permit, CompletableFuture<?>> awaitPermit) {
+        Permit permit = queues.requestPermit(owner, computeCost(), workerCount, waitStartNanos);
+        runPermit = permit;
         if (!isRecorded.getAndSet(true)) {
             controller.getClassifier().recordPlan(owner, scannedRowCount, permit);
-            var _ = permit.whenGranted().thenRun(() -> {
-                startEnd.complete(null);
-                queues.recordFirstAttempt(owner);
+            var _ = permit.whenGranted().thenRun(() -> startEnd.complete(null));
+        }
+        Backlog.Entry entry = backlogEntry;
+        if (entry != null) {
+            boolean showsRate = !isBlocked;
+            // An attempt that waits for its client or the lookup store, or runs for long, releases its permit early.
+            var _ = permit.whenReleased().thenRun(() -> {
+                if (!permit.equals(runPermit)) {
+                    return;
+                }
+                // Batch queries wait only for permits, but interactive ones also for the attempts that still run.
+                if (showsRate && !(permit.hasExpired() && workload.interactive())) {
+                    entry.complete();
+                } else {
+                    entry.close();
+                }
             });
         }
-        return permit;
+        return awaitPermit.apply(permit).thenApply(_ -> permit);
+    }
+
+    /** Releases the permits of the attempt. {@code outcome} is absent if it has not started. */
+    void endAttempt(@Nullable AttemptOutcome outcome) {
+        Permit permit = runPermit;
+        Permit gate = rejectionPermit;
+        Runnable release =
+                () -> Stream.of(permit, gate).filter(Objects::nonNull).forEach(Permit::close);
+        boolean isCompleted = outcome instanceof AttemptOutcome.Completed;
+        wasRejected = outcome instanceof AttemptOutcome.Failed failed
+                && failed.failure().getCode() == ErrorCode.BUSY;
+        if (!isCompleted) {
+            runPermit = null;
+        }
+        if (gate != null && (wasRejected || (isCompleted && !gate.whenReleased().isDone()))) {
+            queues.getRejectionQueues().recordAttempt(owner, isCompleted);
+        }
+        if (wasRejected) {
+            controller.getClock().schedule(Duration.ofMillis(MIN_BACKOFF_MILLIS + workerCount), release);
+        } else {
+            release.run();
+        }
+    }
+
+    /** Records that the plan has ended, or waits for something other than the capacity of the workers. */
+    void leaveBacklog() {
+        if (backlogEntry != null) {
+            backlogEntry.close();
+        }
+    }
+
+    private void enterBacklog() {
+        if (!isBuild && (backlogEntry == null || backlogEntry.isClosed())) {
+            backlogEntry = queues.addQuery(owner);
+            isBlocked = false;
+        }
     }
 
     /** Throws BUSY if this is background work whose rejections have lasted for a {@code waitTime} above its timeout. */
@@ -128,11 +231,6 @@ final class PlanAdmission {
             throw new ZaffreException(
                     ErrorCode.BUSY, "The workers had no memory or spill space for " + timeout.toSeconds() + " s");
         }
-    }
-
-    /** Returns a future that completes when a rejected attempt may be repeated. {@code acceptance} is that retry's outcome. */
-    CompletableFuture<Void> awaitRetry(CompletableFuture<Void> acceptance) {
-        return queues.awaitRetry(owner, workerCount, acceptance);
     }
 
     private double computeCost() {

@@ -105,9 +105,6 @@ final class PlanExecution {
     private boolean wasRejected;
     private @Nullable ZaffreException copyLoss;
 
-    /** Completes when the workers have acknowledged the next attempt; it releases the permit of a retry. */
-    private CompletableFuture<Void> acknowledgement = new CompletableFuture<>();
-
     /** {@code inheritedImages} are the snapshots that the stage which awaits this one has built. */
     PlanExecution(Stage stage, PlanMonitor monitor, Map<Integer, ImageDescriptor> inheritedImages) {
         this.stage = stage;
@@ -161,13 +158,17 @@ final class PlanExecution {
         if (!SubqueryBounds.mayNarrowScans(plan)) {
             placer.checkOutage();
         }
+        placer.checkStore();
     }
 
     /** Like {@link #run}, once {@code startPermit} is granted. It closes that permit. */
     CompletableFuture<Void> runAfter(Permit startPermit, ResultTarget target) {
         return scope.await(startPermit.whenGranted(), this::checkQueuedOutage)
                 .thenCompose(_ -> run(target))
-                .whenComplete((_, _) -> startPermit.close());
+                .whenComplete((_, _) -> {
+                    admission.leaveBacklog();
+                    startPermit.close();
+                });
     }
 
     /** Returns a future that completes when {@code target} has the whole result, or with the query's error. */
@@ -179,7 +180,7 @@ final class PlanExecution {
             if (schedule != null) {
                 schedule.close();
             }
-            acknowledgement.complete(null);
+            admission.leaveBacklog();
             images.releaseLease();
         });
     }
@@ -228,8 +229,12 @@ final class PlanExecution {
     private CompletableFuture<State> awaitImages() {
         long startNanos = clock.getNanos();
         CompletableFuture<?> acquisition = images.acquireImages();
-        if (!acquisition.isDone() && plan.images().stream().allMatch(ImageSpec.TableImage.class::isInstance)) {
-            admission.recordImageWait(acquisition);
+        if (!acquisition.isDone()) {
+            if (plan.images().stream().allMatch(ImageSpec.TableImage.class::isInstance)) {
+                admission.recordImageWait();
+            } else {
+                admission.recordSubqueryWait(acquisition);
+            }
         }
         return acquisition.handle((_, failure) ->
                 failure == null ? State.SAMPLING : handleFailure(ZaffreException.from(failure), null, startNanos));
@@ -330,35 +335,41 @@ final class PlanExecution {
         }
         target.prepareRetry();
         placer.setCompleteSplits(target.getCompleteSplits());
-        acknowledgement.complete(null);
-        acknowledgement = new CompletableFuture<>();
         if (wasRejected) {
-            if (!memoryWait.isRunning()) {
-                memoryWait.start();
-            }
-            if (!stage.kind().isWrite()) {
-                admission.checkRejectionTime(memoryWait.elapsed());
-            }
-            // The rejection of a suspended query whose client is still idle must not suspend other queries.
-            if (!wasSuspended || target.isAwaited()) {
-                stage.services().memoryPressure().recordRejection(getWorkload(), memoryWait.elapsed());
-            }
-            return delayRejectedWrite()
-                    .thenCompose(_ -> scope.await(admission.awaitRetry(acknowledgement), placer::checkOutage))
-                    .thenApply(_ -> beginRetry());
+            return backOffAfterRejection(target);
         }
         images.releaseLeaseUnlessIntact();
         memoryWait.reset();
+        if (!retry.equals(Retry.AT_ONCE)) {
+            admission.leaveBacklog();
+        }
         return scope.waitUntil(retry::checkDue).thenApply(_ -> beginRetry());
     }
 
-    /** A write may be rejected for minutes, and each attempt sends its plan, which can have megabytes, to every worker. */
-    private CompletableFuture<Boolean> delayRejectedWrite() {
+    private CompletableFuture<State> backOffAfterRejection(ResultTarget target) {
+        if (!memoryWait.isRunning()) {
+            memoryWait.start();
+        }
+        Duration waitTime = memoryWait.elapsed();
+        if (!stage.kind().isWrite()) {
+            admission.checkRejectionTime(waitTime);
+        }
+        // The rejection of a suspended query whose client is still idle must not suspend other queries.
+        boolean isAwaited = !wasSuspended || target.isAwaited();
+        if (isAwaited) {
+            stage.services().memoryPressure().recordRejection(getWorkload(), waitTime);
+        }
+        // Later queries may fit. After the maximum wait, no new one joins them.
+        if (!isAwaited || waitTime.compareTo(MemoryPressure.MAX_WAIT) > 0) {
+            retries.restartWait();
+        }
+        // A write may be rejected for minutes, and each attempt sends its plan, which can have megabytes, to every
+        // worker.
         long delayNanos = stage.kind().isWrite()
-                ? Math.min(memoryWait.elapsed().toNanos() / WRITE_BACKOFF_DIVISOR, MAX_WRITE_BACKOFF.toNanos())
+                ? Math.min(waitTime.toNanos() / WRITE_BACKOFF_DIVISOR, MAX_WRITE_BACKOFF.toNanos())
                 : 0;
         long dueNanos = clock.getNanos() + delayNanos;
-        return scope.waitUntil(() -> clock.getNanos() - dueNanos >= 0);
+        return scope.waitUntil(() -> clock.getNanos() - dueNanos >= 0).thenApply(_ -> beginRetry());
     }
 
     private State beginRetry() {
@@ -379,8 +390,10 @@ final class PlanExecution {
     /** Polls {@code mayContinue}. Meanwhile, the stage holds no image and delays no drain. */
     private CompletableFuture<State> waitWithoutWorkers(BooleanSupplier mayContinue) {
         memoryWait.reset();
+        admission.leaveBacklog();
         return scope.waitUntil(() -> {
                     if (mayContinue.getAsBoolean()) {
+                        retries.restartWait();
                         return true;
                     }
                     images.releaseLease();
@@ -402,18 +415,17 @@ final class PlanExecution {
     /** Runs a primary attempt and its backups, and returns FINISHED, BACKING_OFF or SUSPENDED. */
     private CompletableFuture<State> runAttempts(
             LayoutRequest request, ResultTarget target, PlanMonitor attemptMonitor) {
-        return launcher.runAttempts(request, target, attemptMonitor, acknowledgement)
-                .thenApply(result -> switch (result.outcome()) {
-                    case AttemptOutcome.Completed _ -> State.FINISHED;
-                    case AttemptOutcome.Suspended _ -> State.SUSPENDED;
-                    case AttemptOutcome.Rescheduled _ -> {
-                        retries.recordRescheduling();
-                        wasRejected = false;
-                        retry = Retry.AT_ONCE;
-                        yield State.BACKING_OFF;
-                    }
-                    case AttemptOutcome.Failed failed -> handleAttemptFailure(failed.failure(), result);
-                });
+        return launcher.runAttempts(request, target, attemptMonitor).thenApply(result -> switch (result.outcome()) {
+            case AttemptOutcome.Completed _ -> State.FINISHED;
+            case AttemptOutcome.Suspended _ -> State.SUSPENDED;
+            case AttemptOutcome.Rescheduled _ -> {
+                retries.recordRescheduling();
+                wasRejected = false;
+                retry = Retry.AT_ONCE;
+                yield State.BACKING_OFF;
+            }
+            case AttemptOutcome.Failed failed -> handleAttemptFailure(failed.failure(), result);
+        });
     }
 
     private State handleAttemptFailure(ZaffreException failure, AttemptLauncher.Result result) {
@@ -425,10 +437,9 @@ final class PlanExecution {
     }
 
     private State handleFailure(ZaffreException failure, @Nullable String workerId, long startNanos) {
-        acknowledgement.completeExceptionally(failure);
         wasRejected = failure.getCode() == ErrorCode.BUSY;
         copyLoss = isCopyLost(failure) ? failure : null;
-        placer.recordFailure(failure.getCode());
+        placer.recordFailure(failure.getCode(), workerId);
         boolean isRequiredWorker = workerId != null && stage.requiresWorker(workerId);
         if (stage.kind() == StageKind.ASSIGNED_WRITE && isRequiredWorker && !wasRejected) {
             throw new WorkerFailure(requireNonNull(workerId), failure);

@@ -2,10 +2,7 @@ package dev.zaffre.coordinator.admission;
 
 import static dev.zaffre.coordinator.admission.Owners.createOwner;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.SimulatedClock;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import java.time.Duration;
@@ -64,48 +61,6 @@ class AdmissionQueueTest {
         clock.advanceTime(Duration.ofMillis(10));
 
         assertThat(next.whenGranted()).isCompleted();
-    }
-
-    @Test
-    void onlyTheOwnerOfAnOldBacklogIsRefused() {
-        ClassQueues queues = ClassQueues.createIndependent(clock, 1, Duration.ZERO);
-        Permit first = queues.requestPermit(ANN, 1, 1_000);
-        assertThatCode(() -> queues.checkCapacity(ANN)).doesNotThrowAnyException();
-
-        Permit second = queues.requestPermit(ANN, 1, 1_000);
-        clock.advanceTime(Duration.ofMillis(1));
-        assertThatThrownBy(() -> queues.checkCapacity(ANN))
-                .hasFieldOrPropertyWithValue("code", ErrorCode.BUSY)
-                .hasMessageContaining("coordinator.max_queue_wait");
-        assertThatCode(() -> queues.checkCapacity(createOwner("bob", 1))).doesNotThrowAnyException();
-        assertThatCode(() -> queues.checkCapacity(createOwner("ann", 2))).doesNotThrowAnyException();
-
-        first.close();
-        assertThat(second.whenGranted()).isCompleted();
-        assertThatCode(() -> queues.checkCapacity(ANN)).doesNotThrowAnyException();
-    }
-
-    @Test
-    void aBacklogOfManyUsersAppliesToANewUser() {
-        queue.setLimits(1, 1);
-        IntStream.range(0, 10).forEach(index -> requestPermits(createOwner("user" + index, 1), 1));
-        clock.advanceTime(Duration.ofMillis(1));
-
-        assertThat(queue.estimateWait(ANN)).isPositive();
-    }
-
-    @Test
-    void aGrowingBacklogIsExpectedToDelayANewQueryLongerThanTheOldestOne() {
-        queue.setLimits(1, 1);
-        requestPermits(ANN, 3);
-        clock.advanceTime(Duration.ofMillis(200));
-        Duration oldestWait = queue.estimateWait(ANN);
-
-        requestPermits(ANN, 10);
-
-        assertThat(queue.estimateWait(ANN))
-                .isGreaterThanOrEqualTo(oldestWait.multipliedBy(5).dividedBy(4));
-        assertThat(oldestWait).isPositive();
     }
 
     private List<Permit> requestPermits(QueryOwner owner, int count) {

@@ -37,16 +37,17 @@ class FairQueueTest {
     }
 
     @Example
-    void aPromotedValueOvertakesOnlyThoseOfItsApplication() {
+    void valuesThatAreAddedByAgeOvertakeOnlyThoseOfTheirApplication() {
         FairQueue<String> queue = new FairQueue<>();
         queue.add("other user", createOwner("bob", 0), 1);
         queue.add("other application", createOwner("ann", 1), 1);
         queue.add("same application", createOwner("ann", 0), 1);
 
-        queue.promoteEntry(queue.add("promoted", createOwner("ann", 0), MAX_COST));
+        queue.addByAge("old", createOwner("ann", 0), 1, /* startNanos= */ 5);
+        queue.addByAge("oldest", createOwner("ann", 0), MAX_COST, /* startNanos= */ -5);
 
-        assertThat(Stream.generate(queue::removeFirst).limit(4))
-                .containsExactly("other user", "other application", "promoted", "same application");
+        assertThat(Stream.generate(queue::removeFirst).limit(5))
+                .containsExactly("other user", "other application", "oldest", "old", "same application");
     }
 
     @Property(tries = 50, seed = "1")

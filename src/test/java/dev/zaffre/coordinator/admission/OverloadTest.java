@@ -26,9 +26,7 @@ class OverloadTest {
     private static final Duration STEP = Duration.ofMillis(1);
 
     private final SimulatedClock clock = new SimulatedClock();
-    private final InteractiveLoad load = new InteractiveLoad(clock::getNanos, Duration.ofMillis(400), 80);
-    private final ClassQueues queues =
-            new ClassQueues(clock, /* isInteractive= */ true, 80, Duration.ofSeconds(15), load);
+    private final ClassQueues queues = ClassQueues.createInteractive(clock, 80, Duration.ofMinutes(1));
     private final Random random = new Random(1);
     private final Queue<Permit> runningPermits = new ArrayDeque<>();
     private final List<Long> responseMillis = new ArrayList<>();
@@ -69,11 +67,11 @@ class OverloadTest {
 
     @Test
     void queriesThatWaitForAnImageAreRefusedOnlyAfterTheWholeLimitAndDelayNoOthers() {
-        CompletableFuture<Void> image = new CompletableFuture<>();
+        List<Backlog.Entry> imageWaits = new ArrayList<>();
         QueryOwner owner = createOwner("ann", 9);
         for (int second = 0; second < 15; second++) {
-            queues.checkCapacity(owner);
-            Stream.generate(() -> owner).limit(40).forEach(each -> queues.recordImageWait(each, image));
+            queues.checkCapacity(owner, WORKER_COUNT);
+            Stream.generate(() -> queues.addBlockedQuery(owner)).limit(40).forEach(imageWaits::add);
             runLoad(1, 40, 400);
         }
         runLoad(1, 40, 400);
@@ -81,9 +79,10 @@ class OverloadTest {
         assertThat(refusedCount).isZero();
         assertThat(responseMillis).allMatch(millis -> millis < 100);
         assertThat(countBatchPermits()).isEqualTo(4);
-        assertThatThrownBy(() -> queues.checkCapacity(owner)).hasMessageContaining("the image of a table");
-        image.complete(null);
-        queues.checkCapacity(owner);
+        assertThatThrownBy(() -> queues.checkCapacity(owner, WORKER_COUNT))
+                .hasMessageContaining("the image of a table");
+        imageWaits.forEach(Backlog.Entry::close);
+        queues.checkCapacity(owner, WORKER_COUNT);
     }
 
     @Test
@@ -102,7 +101,11 @@ class OverloadTest {
         runLoad(20, 80, 400);
         runLoad(3, 80, 0);
         runLoad(20, 80, 400);
-        Stream.generate(() -> createOwner("ann", 1)).limit(2000).forEach(this::submitQuery);
+        // 2,000 queries in 0.1 s, which is faster than a coordinator plans them.
+        for (int step = 0; step < 100; step++) {
+            Stream.generate(() -> createOwner("ann", 1)).limit(20).forEach(this::submitQuery);
+            runLoad(0.001, 80, 400);
+        }
         runLoad(20, 80, 400);
 
         assertThat(refusedCount).isZero();
@@ -150,7 +153,7 @@ class OverloadTest {
     @Test
     void aSaturatedPlannerKeepsAShortBacklog() {
         PlanningBacklog backlog = new PlanningBacklog(Configuration.DEFAULTS, clock);
-        Queue<Runnable> statements = new ArrayDeque<>();
+        Queue<CompletableFuture<Boolean>> statements = new ArrayDeque<>();
         int maxSize = 0;
         // The planner takes one statement in each step, of which the last half gets three.
         for (int step = 0; step < 20_000; step++) {
@@ -162,7 +165,7 @@ class OverloadTest {
                 }
             }
             maxSize = Math.max(maxSize, statements.size());
-            Stream.ofNullable(statements.poll()).forEach(Runnable::run);
+            Stream.ofNullable(statements.poll()).forEach(start -> start.complete(true));
             clock.advanceTime(STEP);
         }
 
@@ -170,15 +173,29 @@ class OverloadTest {
         assertThat(refusedCount).isBetween(19_000, 20_000);
     }
 
+    @Test
+    void aBacklogOfThePlannerEndsAtItsLimitButAFewStatementsKeepWaiting() {
+        PlanningBacklog backlog = new PlanningBacklog(Configuration.DEFAULTS, clock);
+        List<CompletableFuture<Boolean>> statements = Stream.generate(() -> backlog.addStatement(createOwner("ann", 1)))
+                .limit(100)
+                .toList();
+
+        clock.advanceTime(Duration.ofSeconds(9));
+        assertThat(statements).noneMatch(CompletableFuture::isDone);
+        clock.advanceTime(Duration.ofSeconds(2));
+        assertThat(statements).filteredOn(start -> !start.isDone()).hasSize(Backlog.MIN_COUNT - 1);
+    }
+
     private long countBatchPermits() {
-        ClassQueues batchQueues = new ClassQueues(clock, /* isInteractive= */ false, 4, Duration.ofMinutes(1), load);
-        return Stream.generate(() -> batchQueues.requestPermit(createOwner("ann", 0), 1, WORKER_COUNT))
+        ClassQueues batchQueues = queues.createBatch(4, Duration.ofMinutes(1));
+        return Stream.generate(
+                        () -> batchQueues.requestPermit(createOwner("ann", 0), 1, WORKER_COUNT, clock.getNanos()))
                 .limit(100)
                 .filter(permit -> permit.whenGranted().isDone())
                 .count();
     }
 
-    private void runLoad(int seconds, double arrivalRate, double capacity) {
+    private void runLoad(double seconds, double arrivalRate, double capacity) {
         for (int step = 0; step < 1000 * seconds; step++) {
             for (int count = (int) (arrivalRate / 1000 + random.nextDouble()); count > 0; count--) {
                 submitQuery(createOwner("ann", 1 + random.nextInt(4)));
@@ -194,21 +211,23 @@ class OverloadTest {
 
     private void submitQuery(QueryOwner owner) {
         try {
-            queues.checkCapacity(owner);
+            queues.checkCapacity(owner, WORKER_COUNT);
         } catch (ZaffreException _) {
             refusedCount++;
             return;
         }
         long submissionNanos = clock.getNanos();
         double cost = costsByApplication.get((owner.application() - 1) % costsByApplication.size());
+        Backlog.Entry entry = queues.addQuery(owner);
         Permit start = queues.requestStartPermit(owner, cost);
         var _ = start.whenGranted()
                 .thenRun(() -> clock.execute(() -> {
-                    Permit permit = queues.requestPermit(owner, cost, WORKER_COUNT);
+                    Permit permit = queues.requestPermit(owner, cost, WORKER_COUNT, submissionNanos);
                     var _ = permit.whenGranted()
                             .thenRun(() -> runningPermits.add(permit))
                             .thenRun(start::close);
                     var _ = permit.whenReleased()
+                            .thenRun(entry::complete)
                             .thenRun(() -> responseMillis.add(
                                     clock.getTimeSince(submissionNanos).toMillis()));
                 }));

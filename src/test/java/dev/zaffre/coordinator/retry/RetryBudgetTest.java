@@ -312,6 +312,26 @@ class RetryBudgetTest {
     }
 
     @Test
+    void aWaitingQueryFailsOnlyWhileTheAttemptsOfOthersConfirmAnOutageOfTheStore() {
+        clock.advanceTime(LOOKUP_TIMEOUT);
+        for (int second = 0; second <= 5; second++) {
+            budget.checkStore();
+            health.recordFault("worker-" + second % 2, FailureRule.LOOKUP_TIMEOUT);
+            clock.advanceTime(Duration.ofSeconds(1));
+        }
+
+        assertThatThrownBy(budget::checkStore).hasFieldOrPropertyWithValue("code", ErrorCode.LOOKUP_FAILED);
+        new RetryBudget(health, LOOKUP_TIMEOUT).checkStore();
+        clock.advanceTime(Duration.ofSeconds(3));
+        budget.checkStore();
+
+        health.recordLookupSuccess();
+        clock.advanceTime(Duration.ofSeconds(1));
+        List.of("worker-0", "worker-1").forEach(id -> health.recordFault(id, FailureRule.LOOKUP_TIMEOUT));
+        budget.checkStore();
+    }
+
+    @Test
     void aRackIsFailingOnceTwoOfItsWorkersAreAbsent() {
         IntStream.range(0, 9).forEach(index -> health.recordJoin("worker-" + index, "rack-" + index % 3));
         health.recordState("worker-0", false);

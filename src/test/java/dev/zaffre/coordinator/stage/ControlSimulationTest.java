@@ -106,6 +106,18 @@ class ControlSimulationTest {
         }
     }
 
+    @Test
+    void aRetryAvoidsTheOneWorkerThatRejectsIt() throws IOException {
+        try (ControlSimulation simulation = new ControlSimulation(1)) {
+            simulation.getWorker(5).fault = ErrorCode.BUSY;
+            CompletableFuture<Result> query = simulation.submitQuery(0, 100, /* isBatch= */ true);
+            simulation.clock.advanceTime(Duration.ofSeconds(1));
+
+            assertThat(query.resultNow().error()).isNull();
+            assertThat(query.resultNow().retryCount()).isOne();
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"false, 1", "true, 1", "false, 12", "true, 12"})
     void aQueryThatCrashesWorkersEndsAtMostThreeIfTheyRestart(boolean isBatch, int restartSeconds) throws IOException {

@@ -8,8 +8,10 @@ import dev.zaffre.common.Workload;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.admission.ResourceGroup;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -20,19 +22,17 @@ class PlanAdmissionTest {
 
     @Test
     void aDelayedRetryPrecedesTheNewerQueriesOfItsApplication() {
-        PlanAdmission delayed = createAdmission(0);
-        var _ = delayed.requestStartPermit();
-        delayed.requestPermit().close();
-        clock.advanceTime(PlanAdmission.PROMOTION_AGE.plusMillis(10));
-        List<Permit> newerPermits = IntStream.rangeClosed(1, 10)
-                .mapToObj(connection -> createAdmission(connection).requestPermit())
+        long startNanos = clock.getNanos();
+        clock.advanceTime(Duration.ofSeconds(4));
+        List<CompletableFuture<Permit>> newerPermits = IntStream.rangeClosed(1, 10)
+                .mapToObj(connection -> createAdmission(connection).admitAttempt(clock.getNanos(), Permit::whenGranted))
                 .toList();
-        Permit retry = delayed.requestPermit();
 
-        newerPermits.getFirst().close();
+        CompletableFuture<Permit> retry = createAdmission(0).admitAttempt(startNanos, Permit::whenGranted);
+        newerPermits.getFirst().resultNow().close();
 
-        assertThat(retry.whenGranted()).isDone();
-        assertThat(newerPermits.getLast().whenGranted()).isNotDone();
+        assertThat(retry).isDone();
+        assertThat(newerPermits.getLast()).isNotDone();
     }
 
     @Test
