@@ -45,6 +45,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -361,16 +362,16 @@ public final class Estimator {
 
     private double estimateDistinctResults(Call call) {
         List<Expression> arguments = call.arguments();
-        double product =
-                arguments.stream().mapToDouble(this::estimateDistinctCount).reduce(1, (a, b) -> a * b);
+        double[] counts = arguments.stream().mapToDouble(this::estimateDistinctCount).toArray();
+        double product = Arrays.stream(counts).reduce(1, (a, b) -> a * b);
         double bound = switch (call.function()) {
             case CASE ->
                 IntStream.range(0, arguments.size())
                         .filter(index -> index % 2 == 1 || index == arguments.size() - 1)
-                        .mapToDouble(index -> estimateDistinctCount(arguments.get(index)))
+                        .mapToDouble(index -> counts[index])
                         .sum();
             case COALESCE ->
-                arguments.stream().mapToDouble(this::estimateDistinctCount).sum();
+                Arrays.stream(counts).sum();
             case MODULO ->
                 arguments.getLast() instanceof Literal divisor && call.type().isInteger()
                         ? Math.abs(toNumber(divisor))
