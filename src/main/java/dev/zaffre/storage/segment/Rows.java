@@ -35,15 +35,25 @@ public final class Rows {
         return count == 0 ? null : new Rows(indexes[0], indexes[count - 1] + 1, count, null, indexes);
     }
 
-    /** As {@link #takeBits}, in whole words: {@code firstRow} starts one, and {@code maxCount} is at least 64. */
+    /** As {@link #takeBits}, in whole words: {@code firstRow} starts one, and {@code maxCount} is at least 64. It omits empty words at both ends. */
     static @Nullable Rows takeWords(long[] words, int rowCount, int firstRow, int maxCount, int[] indexes) {
         int wordCount = Math.ceilDiv(rowCount, Long.SIZE);
         int word = firstRow / Long.SIZE;
+        while (word < wordCount && words[word] == 0) {
+            word++;
+        }
+        int startRow = word * Long.SIZE;
         int count = 0;
         while (word < wordCount && count + Long.bitCount(words[word]) <= maxCount) {
             count += Long.bitCount(words[word++]);
         }
-        return count == 0 ? null : new Rows(firstRow, Math.min(rowCount, word * Long.SIZE), count, words, indexes);
+        if (count == 0) {
+            return null;
+        }
+        while (words[word - 1] == 0) {
+            word--;
+        }
+        return new Rows(startRow, Math.min(rowCount, word * Long.SIZE), count, words, indexes);
     }
 
     public int getCount() {
