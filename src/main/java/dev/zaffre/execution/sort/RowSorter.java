@@ -6,6 +6,7 @@ import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.execution.rows.RowCursor;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.plan.SortKey;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ final class RowSorter implements RowCursor {
 
     /** Words with this many more bits than their count needs are rarely equal, so packing a further key would be a wasted pass. */
     private static final int DISTINCT_SURPLUS_BIT_COUNT = 6;
+
+    /** A sample has this many times the square root of the rows. It has half the square of this in ties if each row has one. */
+    private static final int TIE_SAMPLE_FACTOR = 4;
 
     private static final int MAX_INSERTION_SORT_COUNT = 24;
 
@@ -144,11 +148,24 @@ final class RowSorter implements RowCursor {
                 WORD_BIT_COUNT - remainingBitCount >= BitPacking.countBits(end - start) + DISTINCT_SURPLUS_BIT_COUNT;
         if (nextDigit == null
                 || remainingBitCount < MIN_FREE_BIT_COUNT
-                || (mayBeDistinct && nextDigit.keyIndex() > digit.keyIndex())) {
+                || (mayBeDistinct && nextDigit.keyIndex() > digit.keyIndex() && !hasManyTies(start, end))) {
             sortByWords(start, end, nextDigit);
         } else {
             packDigit(start, end, nextDigit, remainingBitCount);
         }
+    }
+
+    /** Samples the words, because values such as whole seconds in microseconds are far fewer than their bits suggest. */
+    private boolean hasManyTies(int start, int end) {
+        int rowCount = end - start;
+        long[] words = new long[(int) Math.min(rowCount, TIE_SAMPLE_FACTOR * Math.sqrt(rowCount))];
+        Arrays.setAll(words, index -> entries.getWord(start + (int) ((long) index * rowCount / words.length)));
+        Arrays.sort(words);
+        int tieCount = 0;
+        for (int index = 1; index < words.length; index++) {
+            tieCount += words[index] == words[index - 1] ? 1 : 0;
+        }
+        return tieCount >= TIE_SAMPLE_FACTOR * TIE_SAMPLE_FACTOR / 2;
     }
 
     /** Sorts by the packed words, and rows with equal words from {@code tieDigit} on. */

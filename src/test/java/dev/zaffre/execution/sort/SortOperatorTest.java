@@ -51,6 +51,17 @@ final class SortOperatorTest {
         }
     }
 
+    @Test
+    void fewValuesOfManyBitsAreOrderedByTheNextKey() {
+        Random random = new Random(3);
+        List<List<Object>> rows = IntStream.range(0, 20_000)
+                .mapToObj(_ -> List.<Object>of(1_000_000L * random.nextInt(4_000), "name" + random.nextInt()))
+                .toList();
+        try (OperatorHarness harness = new OperatorHarness(4096)) {
+            SortModel.assertSorted(harness.run(createSource(TYPES, rows), createSort(Long.MAX_VALUE)), rows, ORDER, Long.MAX_VALUE);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {Long.MAX_VALUE, 70_000, 1000})
     void mergesManyRunsInSeveralPasses(long limit, @TempDir Path directory) {
