@@ -1,8 +1,27 @@
 package dev.zaffre.plan;
 
-/** Rewrites chains of steps. */
+import java.util.List;
+
+/** Traces and rewrites chains of steps. */
 public final class PlanChains {
+    public static final int NO_COLUMN = -1;
+
     private PlanChains() {}
+
+    /** Returns the input column that {@code step} copies row by row to its output at {@code index}, or {@link #NO_COLUMN}. */
+    public static int findInputColumn(PlanNode step, int index) {
+        List<Integer> copiedColumns = switch (step) {
+            case PlanNode.Scan scan -> scan.outputs();
+            case PlanNode.Project project ->
+                project.projections().stream()
+                        .map(value -> value instanceof Expression.ColumnReference column ? column.index() : NO_COLUMN)
+                        .toList();
+            case PlanNode.BroadcastJoin join when join.joinType() != JoinType.MATCHED_ROWS -> join.probeOutputs();
+            case PlanNode.LookupJoin join -> join.probeOutputs();
+            default -> List.of();
+        };
+        return index < copiedColumns.size() ? copiedColumns.get(index) : NO_COLUMN;
+    }
 
     /** Returns the chain that ends with {@code step}, starting from {@code source}, which has the types of its own source. */
     public static PlanNode replaceSource(PlanNode step, PlanNode source) {

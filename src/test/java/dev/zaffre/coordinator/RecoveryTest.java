@@ -73,8 +73,16 @@ class RecoveryTest {
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
-            value = {"''|merge", "ORDER BY s.amount DESC, s.sale_id|merge", "ORDER BY s.amount DESC, s.sale_id|range"})
-    void aPartlyDeliveredExportContinuesOnReplicas(String orderBy, String sortStrategy) throws IOException {
+            value = {
+                "''|merge|category",
+                "ORDER BY s.amount DESC, s.sale_id|merge|category",
+                "ORDER BY s.amount DESC, s.sale_id|range|category",
+                "ORDER BY s.amount DESC, s.sale_id|range|product_name"
+            })
+    void aPartlyDeliveredExportContinuesOnReplicas(String orderBy, String sortStrategy, String productColumn)
+            throws IOException {
+        // A long string is joined after the sort of a range.
+        String sql = EXPORT.replace("category", productColumn) + orderBy;
         startCluster(Map.of(
                 "spool.memory_limit",
                 "2MB",
@@ -84,10 +92,10 @@ class RecoveryTest {
                 sortStrategy,
                 "exchange.fan_in",
                 "2"));
-        List<String> expected = QueryRows.fetchAll(client, EXPORT + orderBy);
+        List<String> expected = QueryRows.fetchAll(client, sql);
 
         List<String> actual = new ArrayList<>();
-        try (Query query = client.submit(QueryRequest.of(EXPORT + orderBy))) {
+        try (Query query = client.submit(QueryRequest.of(sql))) {
             for (int workerIndex = 0; workerIndex < 3; workerIndex++) {
                 QueryRows.appendPage(query, actual, 7_777);
                 cluster.stopNode("worker-" + workerIndex);

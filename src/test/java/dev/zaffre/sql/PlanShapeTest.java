@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.plan.ColumnBounds;
+import dev.zaffre.plan.Determinism;
 import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
@@ -234,6 +235,21 @@ class PlanShapeTest {
                         "SOURCE: sales, INNER, LEFT lookup, Project -> Range",
                         "PARTITIONED: RemoteSource, Sort, Project -> Concatenate",
                         "ROOT: RemoteSource");
+    }
+
+    @Test
+    void wideRowsGetTheirStringsAfterTheirRangeIsSorted() {
+        String select = EXPORT.replace("p.sku", "p.description");
+        QueryPlan plan = plan(select + " ORDER BY s.amount");
+
+        assertThat(describeShape(plan))
+                .containsExactly(
+                        "SOURCE: sales, SEMI -> Range",
+                        "PARTITIONED: RemoteSource, Sort, INNER, LEFT lookup, Project -> Concatenate",
+                        "ROOT: RemoteSource");
+        assertThat(Determinism.analyzeStep(plan, plan.getRoot().root()).order()).isEqualTo(Determinism.Order.TOTAL);
+        assertThat(describeShape(select + " ORDER BY p.description"))
+                .startsWith("SOURCE: sales, INNER, LEFT lookup, Project -> Range");
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Fragment.Placement;
 import dev.zaffre.plan.JoinType;
 import dev.zaffre.plan.Output;
+import dev.zaffre.plan.PlanChains;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.ScalarFunction;
@@ -134,7 +135,7 @@ public final class RangeSample {
     /** Samples {@code columns} of {@code chain} below its last steps that copy them and drop no row. */
     private static PlanNode sampleColumns(PlanNode chain, int stride, List<Integer> columns) {
         List<Integer> inputColumns = columns.stream()
-                .map(column -> ScannedOrder.findInputColumn(chain, column))
+                .map(column -> PlanChains.findInputColumn(chain, column))
                 .toList();
         PlanNode input = switch (chain) {
             case PlanNode.Project project when project.filter() == null -> project.input();
@@ -142,7 +143,7 @@ public final class RangeSample {
             case PlanNode.BroadcastJoin join when join.joinType() == JoinType.LEFT -> join.input();
             default -> null;
         };
-        return input == null || inputColumns.contains(ScannedOrder.NO_COLUMN)
+        return input == null || inputColumns.contains(PlanChains.NO_COLUMN)
                 ? new PlanNode.Sample(chain, stride, columns)
                 : sampleColumns(input, stride, inputColumns);
     }

@@ -1,5 +1,8 @@
 package dev.zaffre.coordinator.routing;
 
+import static dev.zaffre.plan.PlanChains.NO_COLUMN;
+import static dev.zaffre.plan.PlanChains.findInputColumn;
+
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
@@ -25,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * @param keys over the columns of {@code scan}; empty if the first key of the sort is computed or joined
  */
 record ScannedOrder(PlanNode.Scan scan, List<SortKey> keys) {
-    static final int NO_COLUMN = -1;
-
     /** Returns the keys of {@code order}, which is over the outputs of {@code chain}. Its source must be a scan. */
     static ScannedOrder traceKeys(PlanNode chain, List<SortKey> order) {
         PlanNode.Scan scan = (PlanNode.Scan) chain.listSteps().getFirst();
@@ -52,21 +53,6 @@ record ScannedOrder(PlanNode.Scan scan, List<SortKey> keys) {
             case PlanNode.BroadcastJoin join -> join.joinType() != JoinType.MATCHED_ROWS;
             default -> false;
         };
-    }
-
-    /** Returns the input column that {@code step} copies row by row to its output at {@code index}, or {@link #NO_COLUMN}. */
-    static int findInputColumn(PlanNode step, int index) {
-        List<Integer> copiedColumns = switch (step) {
-            case PlanNode.Scan scan -> scan.outputs();
-            case PlanNode.Project project ->
-                project.projections().stream()
-                        .map(value -> value instanceof ColumnReference column ? column.index() : NO_COLUMN)
-                        .toList();
-            case PlanNode.BroadcastJoin join when worksRowByRow(join) -> join.probeOutputs();
-            case PlanNode.LookupJoin join -> join.probeOutputs();
-            default -> List.of();
-        };
-        return index < copiedColumns.size() ? copiedColumns.get(index) : NO_COLUMN;
     }
 
     Column getColumn(int keyIndex) {

@@ -164,9 +164,9 @@ public final class SortRanges {
                 && plan.getRoot().root() instanceof PlanNode.RemoteSource
                 && plan.images().stream().allMatch(ImageSpec.TableImage.class::isInstance)
                 && plan.fragments().get(1).listSteps().stream().allMatch(step -> switch (step) {
-                    case PlanNode.RemoteSource _, PlanNode.Project _ -> true;
+                    case PlanNode.RemoteSource _ -> true;
                     case PlanNode.Sort sort -> sort.limit() == Long.MAX_VALUE;
-                    default -> false;
+                    default -> ScannedOrder.worksRowByRow(step);
                 });
     }
 

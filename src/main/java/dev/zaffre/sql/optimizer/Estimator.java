@@ -362,7 +362,8 @@ public final class Estimator {
 
     private double estimateDistinctResults(Call call) {
         List<Expression> arguments = call.arguments();
-        double[] counts = arguments.stream().mapToDouble(this::estimateDistinctCount).toArray();
+        double[] counts =
+                arguments.stream().mapToDouble(this::estimateDistinctCount).toArray();
         double product = Arrays.stream(counts).reduce(1, (a, b) -> a * b);
         double bound = switch (call.function()) {
             case CASE ->
@@ -370,8 +371,7 @@ public final class Estimator {
                         .filter(index -> index % 2 == 1 || index == arguments.size() - 1)
                         .mapToDouble(index -> counts[index])
                         .sum();
-            case COALESCE ->
-                Arrays.stream(counts).sum();
+            case COALESCE -> Arrays.stream(counts).sum();
             case MODULO ->
                 arguments.getLast() instanceof Literal divisor && call.type().isInteger()
                         ? Math.abs(toNumber(divisor))

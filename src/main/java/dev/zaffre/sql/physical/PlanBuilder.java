@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the fragments and images of one {@link QueryPlan}. */
@@ -72,6 +73,11 @@ final class PlanBuilder {
     int addImage(IntFunction<ImageSpec> factory) {
         images.add(factory.apply(counts.imageCount++));
         return images.getLast().id();
+    }
+
+    boolean hasOnlyTableImages() {
+        return Stream.concat(images.stream(), outermost.images.stream())
+                .allMatch(ImageSpec.TableImage.class::isInstance);
     }
 
     /** Returns the id of the image of {@code snapshot}, which it adds with the plan of {@code planRows} on the first call. */

@@ -2,6 +2,8 @@ package dev.zaffre.sql.physical;
 
 import static dev.zaffre.sql.logical.Relations.concatenate;
 
+import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Fragment.Placement;
 import dev.zaffre.plan.Output;
@@ -10,6 +12,7 @@ import dev.zaffre.plan.SortKey;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Relation.Sort;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -65,9 +68,8 @@ record SortPlanner(Fragmenter fragmenter, SortStrategy strategy, Sort sort) {
             return builder.gather(input, null, rowCount).append(sortStep, layout);
         }
         if (shouldPartitionByRange(input, rowCount)) {
-            RowStream ranges = builder.exchange(input, new Output.Range(order), Placement.PARTITIONED, rowCount);
             return builder.exchange(
-                    ranges.append(sortStep, layout).select(required),
+                    sortRanges(input, order, rowCount).select(required),
                     new Output.Concatenate(),
                     Placement.ROOT,
                     rowCount);
@@ -78,6 +80,37 @@ record SortPlanner(Fragmenter fragmenter, SortStrategy strategy, Sort sort) {
                 : builder.partition(
                         input, sort.order().stream().map(OrderKey::column).toList(), null, rowCount, rowCount);
         return builder.exchange(runs.append(sortStep, layout), new Output.Merge(order), Placement.ROOT, rowCount);
+    }
+
+    /** {@code input} has one chain. Its last joins follow the sort if that halves the shuffled rows. */
+    private RowStream sortRanges(RowStream input, List<SortKey> order, double rowCount) {
+        DeferredSteps cut = DeferredSteps.cutChain(input.chains().getFirst().node(), order);
+        if (!fragmenter.builder.hasOnlyTableImages() || !halvesRows(cut.rows().getOutputTypes(), input.layout())) {
+            return sortShuffledRows(input, order, rowCount);
+        }
+        List<ColumnReference> cutLayout = cut.rows().getOutputTypes().stream()
+                .map(fragmenter.columns::create)
+                .toList();
+        return sortShuffledRows(input.append(_ -> cut.rows(), cutLayout), cut.order(), rowCount)
+                .append(cut::appendSteps, input.layout());
+    }
+
+    private RowStream sortShuffledRows(RowStream input, List<SortKey> order, double rowCount) {
+        return fragmenter
+                .builder
+                .exchange(input, new Output.Range(order), Placement.PARTITIONED, rowCount)
+                .append(node -> new PlanNode.Sort(node, order, sort.getEnd()), input.layout());
+    }
+
+    /** A string among {@code types} counts as the widest column of {@code layout}, because its origin is unknown. */
+    private boolean halvesRows(List<Type> types, List<ColumnReference> layout) {
+        IntSummaryStatistics sizes =
+                layout.stream().mapToInt(fragmenter.estimator::estimateSize).summaryStatistics();
+        long size = types.stream()
+                .map(Type::getLayout)
+                .mapToLong(kind -> kind == Layout.STRING ? sizes.getMax() : kind.getWordCount() * Long.BYTES)
+                .sum();
+        return 2 * size <= sizes.getSum();
     }
 
     private static boolean isSmall(RowStream input, double rowCount) {

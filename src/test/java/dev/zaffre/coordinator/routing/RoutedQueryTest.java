@@ -58,6 +58,9 @@ final class RoutedQueryTest {
                 root.resolve("data/kinds/0.parquet"), "SELECT i AS kind, 10 * i AS weight FROM range(5) r(i)");
         DuckDb.writeParquet(
                 root.resolve("data/aliases/0.parquet"), "SELECT i % 4 AS kind, i AS code FROM range(10) r(i)");
+        DuckDb.writeParquet(
+                root.resolve("data/notes/0.parquet"),
+                "SELECT i % 6 AS kind, i AS code, repeat('note' || i, 20) AS note FROM range(7) r(i)");
         cluster = TestCluster.start(
                 root.resolve("data"),
                 root.resolve("state"),
@@ -137,6 +140,30 @@ final class RoutedQueryTest {
             assertSameRows(createSelect(random)
                     + createOrder(
                             random, KEYS.get(random.nextInt(KEYS.size())), KEYS.get(random.nextInt(KEYS.size()))));
+        }
+    }
+
+    /** Kind 0 has two notes, which may come in either order. */
+    @Test
+    void joinsAfterTheSortOfRangesAgreeWithDuckDb() throws IOException {
+        for (String join : List.of(
+                "JOIN notes n ON n.kind = e.kind",
+                "JOIN notes n ON n.kind = e.kind AND n.code > e.shop AND n.code <> 3",
+                "LEFT JOIN notes n ON n.kind = e.kind AND n.code > 1")) {
+            String sql = "SELECT id, note FROM events e %s ORDER BY tick NULLS LAST, id".formatted(join);
+            List<String> rows = QueryRows.fetchAll(client, sql).stream()
+                    .map(row -> row.replace("\"", ""))
+                    .toList();
+            List<String> expectedRows = computeExpectedRows(sql);
+
+            assertThat(String.join("", QueryRows.fetchAll(client, "EXPLAIN " + sql)))
+                    .containsPattern("Sort.*BroadcastJoin.*Concatenate");
+            assertThat(rows.stream().map(row -> row.split(",", -1)[0]).toList())
+                    .isEqualTo(expectedRows.stream()
+                            .map(row -> row.split(",", -1)[0])
+                            .toList());
+            assertThat(rows.stream().sorted().toList())
+                    .isEqualTo(expectedRows.stream().sorted().toList());
         }
     }
 
@@ -238,7 +265,7 @@ final class RoutedQueryTest {
     private static List<String> computeExpectedRows(String sql) {
         String tables = """
                 WITH events AS (FROM '%1$s/source/0.parquet'), ranged AS (FROM events), labeled AS (FROM events), kinds AS (FROM '%1$s/kinds/0.parquet'),
-                    aliases AS (FROM '%1$s/aliases/0.parquet')
+                    aliases AS (FROM '%1$s/aliases/0.parquet'), notes AS (FROM '%1$s/notes/0.parquet')
                 """.formatted(root.resolve("data"));
         return DuckDb.readRows(tables + sql).stream()
                 .map(row -> row.stream().map(String::valueOf).collect(Collectors.joining(",", "[", "]")))

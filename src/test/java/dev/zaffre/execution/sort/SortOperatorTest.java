@@ -58,7 +58,8 @@ final class SortOperatorTest {
                 .mapToObj(_ -> List.<Object>of(1_000_000L * random.nextInt(4_000), "name" + random.nextInt()))
                 .toList();
         try (OperatorHarness harness = new OperatorHarness(4096)) {
-            SortModel.assertSorted(harness.run(createSource(TYPES, rows), createSort(Long.MAX_VALUE)), rows, ORDER, Long.MAX_VALUE);
+            SortModel.assertSorted(
+                    harness.run(createSource(TYPES, rows), createSort(Long.MAX_VALUE)), rows, ORDER, Long.MAX_VALUE);
         }
     }
 
