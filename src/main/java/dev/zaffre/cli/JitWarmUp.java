@@ -1,10 +1,11 @@
 package dev.zaffre.cli;
 
-import com.google.common.base.Stopwatch;
-import com.google.common.base.Suppliers;
+import com.google.common.base.Ticker;
 import dev.zaffre.bench.data.WarmUpDataset;
+import dev.zaffre.cli.WarmUpTimer.Action;
 import dev.zaffre.cli.cluster.Directories;
 import dev.zaffre.cli.cluster.EmbeddedCluster;
+import dev.zaffre.cli.cluster.Role;
 import dev.zaffre.client.FetchRequest;
 import dev.zaffre.client.PageDecoder;
 import dev.zaffre.client.PageFormat;
@@ -22,8 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.function.IntPredicate;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 
 /**
  * Loads and compiles the engine before a node takes query work, by running queries on a private cluster inside this
@@ -31,7 +32,6 @@ import java.util.function.Supplier;
  */
 final class JitWarmUp {
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
-    private static final Duration SETUP_TIMEOUT = Duration.ofSeconds(40);
 
     private static final Map<String, String> SETTINGS = Map.of(
             "node.cpu_count", "2",
@@ -50,24 +50,20 @@ final class JitWarmUp {
 
     private JitWarmUp() {}
 
-    /** Runs for {@code duration} after its first query, in {@code directory}, which it replaces and then deletes. */
-    static void run(Path directory, Duration duration) throws IOException, InterruptedException {
-        Stopwatch setupTime = Stopwatch.createStarted();
-        Supplier<Stopwatch> queryTime = Suppliers.memoize(Stopwatch::createStarted);
-        runWhile(
-                directory,
-                succeededCount -> succeededCount == 0
-                        ? setupTime.elapsed().compareTo(SETUP_TIMEOUT) < 0
-                        : queryTime.get().elapsed().compareTo(duration) < 0);
+    /** Runs as a {@link WarmUpTimer} decides, in {@code directory}, which it replaces and then deletes. */
+    static void run(Path directory, Role role, Duration duration, BooleanSupplier isServingQueries)
+            throws IOException, InterruptedException {
+        runSteps(directory, role, new WarmUpTimer(duration, isServingQueries, Ticker.systemTicker())::chooseAction);
     }
 
-    /** Runs while {@code shouldContinue} accepts the number of queries that have succeeded. */
-    static void runWhile(Path directory, IntPredicate shouldContinue) throws IOException, InterruptedException {
+    /** Before each step, {@code actions} gets the number of queries that have succeeded. */
+    static void runSteps(Path directory, Role role, IntFunction<Action> actions)
+            throws IOException, InterruptedException {
         PrintStream log = System.err;
         System.setErr(createFilteredLog(log));
         try {
             Directories.deleteTree(directory);
-            runCluster(directory, shouldContinue);
+            runCluster(directory, role, actions);
         } finally {
             System.setErr(log);
             Directories.deleteTree(directory);
@@ -93,28 +89,47 @@ final class JitWarmUp {
         return new PrintStream(filter, true, log.charset());
     }
 
-    private static void runCluster(Path directory, IntPredicate shouldContinue)
+    private static void runCluster(Path directory, Role role, IntFunction<Action> actions)
             throws IOException, InterruptedException {
         Path dataDirectory = directory.resolve("data");
+        if (!awaitStep(actions, 0)) {
+            return;
+        }
         WarmUpDataset.write(dataDirectory);
+        if (!awaitStep(actions, 0)) {
+            return;
+        }
         try (EmbeddedCluster cluster =
                 new EmbeddedCluster(directory, UUID.randomUUID().toString(), SETTINGS)) {
             cluster.startNodes(dataDirectory, 1, List.of(WarmUpDataset.LOOKUP_TABLE + ":" + WarmUpDataset.LOOKUP_KEY));
             try (ZaffreClient client = cluster.createClient()) {
                 int index = 0;
-                while (shouldContinue.test(index)) {
-                    index += tryRunQuery(client, index) ? 1 : 0;
+                while (awaitStep(actions, index)) {
+                    index += tryRunQuery(client, role, index) ? 1 : 0;
                 }
             }
         }
     }
 
-    private static boolean tryRunQuery(ZaffreClient client, int index) throws IOException, InterruptedException {
+    /** Returns false if the warm-up has ended. */
+    private static boolean awaitStep(IntFunction<Action> actions, int succeededCount) throws InterruptedException {
+        Action action;
+        while ((action = actions.apply(succeededCount)) == Action.PAUSE) {
+            Thread.sleep(RETRY_DELAY);
+        }
+        return action == Action.RUN;
+    }
+
+    private static boolean tryRunQuery(ZaffreClient client, Role role, int index)
+            throws IOException, InterruptedException {
         String template = WarmUpDataset.QUERIES.get(index % WarmUpDataset.QUERIES.size());
         try (Query query = client.submit(
                 QueryRequest.of(template.replace("#", Integer.toString(index / WarmUpDataset.QUERIES.size() % 10))))) {
-            query.fetchPage(FetchRequest.of(0, 1_000), new DiscardingDecoder(PageFormat.JSON));
-            query.fetchPage(FetchRequest.of(0, 1_000), new DiscardingDecoder(PageFormat.CSV));
+            // A worker encodes no page, so it reads the rows in the cheapest format.
+            if (role == Role.COORDINATOR) {
+                query.fetchPage(FetchRequest.of(0, 1_000), new DiscardingDecoder(PageFormat.JSON));
+                query.fetchPage(FetchRequest.of(0, 1_000), new DiscardingDecoder(PageFormat.CSV));
+            }
             query.fetchPage(FetchRequest.of(0, 200_000), new DiscardingDecoder(PageFormat.ARROW));
             return true;
         } catch (ZaffreException _) {

@@ -2,6 +2,7 @@ package dev.zaffre.cli;
 
 import dev.zaffre.bench.data.Shard;
 import dev.zaffre.cli.cluster.NodeProcess;
+import dev.zaffre.cli.cluster.Role;
 import dev.zaffre.common.Node;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.NodeOptions;
@@ -79,7 +80,9 @@ abstract class NodeCommand implements Callable<Integer> {
         return options.configuration().get(NodeSettings.WARM_UP);
     }
 
-    void handleWarmUpEnd() {}
+    void runWarmUp(Path warmUpDirectory, Duration duration) throws IOException, InterruptedException {
+        JitWarmUp.run(warmUpDirectory, Role.COORDINATOR, duration, () -> false);
+    }
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -153,8 +156,7 @@ abstract class NodeCommand implements Callable<Integer> {
         Path warmUpDirectory = options.directory().resolve("warm-up");
         try {
             if (duration.isPositive()) {
-                JitWarmUp.run(warmUpDirectory, duration);
-                handleWarmUpEnd();
+                runWarmUp(warmUpDirectory, duration);
             }
         } catch (IOException | UncheckedIOException | ZaffreException e) {
             System.err.println("Starting without the warm-up in " + warmUpDirectory + ": " + e.getMessage());
@@ -191,6 +193,8 @@ abstract class NodeCommand implements Callable<Integer> {
         @Nullable
         Integer count;
 
+        private final List<Worker> startedWorkers = new ArrayList<>();
+
         @Override
         List<NodeOptions> listNodes(NodeOptions options) throws IOException {
             if (count == null) {
@@ -220,11 +224,17 @@ abstract class NodeCommand implements Callable<Integer> {
                 throw Arguments.createError("A worker requires --coordinators");
             }
             ThreadPriorities.enablePriorities();
-            return new Worker(options, jitWarmUp);
+            startedWorkers.add(new Worker(options, jitWarmUp));
+            return startedWorkers.getLast();
         }
 
         @Override
-        void handleWarmUpEnd() {
+        void runWarmUp(Path warmUpDirectory, Duration duration) throws IOException, InterruptedException {
+            JitWarmUp.run(
+                    warmUpDirectory,
+                    Role.WORKER,
+                    duration,
+                    () -> startedWorkers.stream().anyMatch(Worker::isServingQueries));
             ThreadPriorities.enableBursts();
         }
     }

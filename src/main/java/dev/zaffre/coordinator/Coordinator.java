@@ -52,7 +52,7 @@ public final class Coordinator implements Node {
     private final FlightApi flightApi;
     private final PostgresApi postgresApi;
     private final HttpServer httpServer;
-    private final PlannerWarmUp warmUp = new PlannerWarmUp();
+    private final PlannerWarmUp warmUp;
     private final StatementWarmUp statementWarmUp;
     private final int minimumWorkerCount;
     private final CompletableFuture<Long> jitWarmUpEndNanos;
@@ -64,6 +64,7 @@ public final class Coordinator implements Node {
 
     /** Until {@code jitWarmUp} completes, the coordinator votes and accepts table changes, but is not ready. */
     public Coordinator(NodeOptions options, int flightPort, CompletableFuture<?> jitWarmUp) {
+        warmUp = new PlannerWarmUp(/* loadsOnly= */ jitWarmUp.isDone());
         jitWarmUpEndNanos = jitWarmUp.thenApply(_ -> System.nanoTime());
         Configuration configuration = options.configuration();
         Authenticator authenticator = new Authenticator(options);

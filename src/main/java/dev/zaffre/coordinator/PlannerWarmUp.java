@@ -10,7 +10,9 @@ final class PlannerWarmUp {
     private volatile boolean loaded;
     private volatile boolean stopped;
 
-    PlannerWarmUp() {
+    /** With {@code loadsOnly}, it ends once the classes are loaded. */
+    PlannerWarmUp(boolean loadsOnly) {
+        stopped = loadsOnly;
         Thread.ofPlatform().name("planner-warm-up").daemon().start(this::run);
     }
 

@@ -10,6 +10,7 @@ import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.OperatorFactory;
+import dev.zaffre.execution.ThreadPriorities;
 import dev.zaffre.lookup.change.FeedServices;
 import dev.zaffre.lookup.change.RelayLog;
 import dev.zaffre.lookup.change.Submission;
@@ -40,11 +41,15 @@ public final class LookupService implements AutoCloseable {
 
     /** Unlike an event loop, it is not woken for each timer that a request sets and cancels. */
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().name("zaffre-lookup-timer").daemon().factory());
+            1,
+            ThreadPriorities.createUrgentFactory(
+                    Thread.ofPlatform().name("zaffre-lookup-timer").daemon().factory()));
 
     /** Applies changes, which may wait for the lock of a cache. */
     private final ScheduledThreadPoolExecutor feedExecutor = new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().name("zaffre-lookup-changes").daemon().factory());
+            1,
+            ThreadPriorities.createUrgentFactory(
+                    Thread.ofPlatform().name("zaffre-lookup-changes").daemon().factory()));
 
     private volatile List<NodeAddress> coordinators = List.of();
     private volatile BooleanSupplier interactiveLoad = () -> false;

@@ -36,6 +36,7 @@ import java.util.function.Supplier;
 public final class Worker implements Node {
     private static final double COLUMN_CACHE_SHARE = 0.48;
     private static final double IMAGE_CACHE_SHARE = 0.35;
+    private static final long SERVING_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Transport transport;
     private final TaskHost host;
@@ -43,6 +44,7 @@ public final class Worker implements Node {
     private final WorkerShutdown shutdown;
     private final BackgroundSummaries summaries;
     private final HttpServer httpServer;
+    private volatile long burstEndNanos = System.nanoTime() - SERVING_NANOS;
 
     public Worker(NodeOptions options) {
         this(options, CompletableFuture.completedFuture(null));
@@ -59,7 +61,10 @@ public final class Worker implements Node {
         MemoryPool queryPool =
                 new MemoryPool(WorkerSettings.MEMORY_LIMIT.key(), configuration.get(WorkerSettings.MEMORY_LIMIT));
         host = new TaskHost(options, transport, queryPool, threadCount, metrics);
-        host.setBurstEndListener(transport::flushBatches);
+        host.setBurstEndListener(() -> {
+            transport.flushBatches();
+            burstEndNanos = System.nanoTime();
+        });
         services = createDataServices(options, transport, queryPool, metrics);
         services.lookups().setCoordinators(options.coordinators());
         services.lookups().setInteractiveLoad(host::isBusyWithInteractiveWork);
@@ -141,6 +146,11 @@ public final class Worker implements Node {
         services.lookups().close();
         services.images().close();
         services.storage().close();
+    }
+
+    /** Returns whether a task of an interactive query has ended within the last second. */
+    public boolean isServingQueries() {
+        return System.nanoTime() - burstEndNanos < SERVING_NANOS;
     }
 
     @VisibleForTesting
