@@ -32,6 +32,7 @@ public final class ColumnRegistry {
     private final Map<ColumnReference, Supplier<ZaffreException>> denials = new HashMap<>();
     private final BitSet partialIds = new BitSet();
     private final BitSet hiddenIds = new BitSet();
+    private boolean hasNestedBarrier;
     private final Map<ColumnReference, Integer> modifiers = new HashMap<>();
     private final ListMultimap<Expression, Expression> mergedValues = ArrayListMultimap.create();
     private boolean tracksModifiers;
@@ -79,6 +80,15 @@ public final class ColumnRegistry {
     /** Records that a join of a view excludes rows of {@code scan} which the user may not read. */
     public void markHiddenRows(Relation.Scan scan) {
         hiddenIds.or(Relations.findOutputs(scan));
+    }
+
+    /** Records that a view may exclude rows from the result of another view's barrier, which then does not protect them. */
+    public void markNestedBarrier() {
+        hasNestedBarrier = true;
+    }
+
+    public boolean hasNestedBarrier() {
+        return hasNestedBarrier;
     }
 
     public boolean hasHiddenRows() {

@@ -1,5 +1,6 @@
 package dev.zaffre.sql.logical;
 
+import dev.zaffre.columnar.Type;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Layout;
@@ -41,6 +42,9 @@ public final class ViewBarriers {
     public static Relation addBarrier(Relation view, ColumnRegistry columns) {
         if (Relations.containsNode(view, Join.class::isInstance)) {
             markScans(view, columns);
+        }
+        if (Relations.containsNode(view, ViewBarriers::hidesRows)) {
+            columns.markNestedBarrier();
         }
         Decomposition parts = Decomposition.of(view);
         return parts.base() instanceof Scan scan && (parts.conjuncts().isEmpty() || scan.findLookupKey() != null)
@@ -98,8 +102,21 @@ public final class ViewBarriers {
     /** The test takes the definitions of the columns of {@code relation} into account, except those below an {@code isOpaque} node. */
     private static Predicate<Expression> createLeakproofTest(Relation relation, Predicate<Relation> isOpaque) {
         BitSet leakingIds = new BitSet();
-        collectLeakingColumns(relation, isOpaque, leakingIds);
-        return condition -> isLeakproof(condition, leakingIds);
+        boolean hasLookups =
+                Relations.containsNode(relation, node -> node instanceof Scan scan && scan.findLookupKey() != null);
+        Predicate<Expression> isLeakproof =
+                value -> isLeakproof(value, leakingIds) && !(hasLookups && mayCompareKeyAsDouble(value));
+        collectLeakingColumns(relation, isOpaque, isLeakproof, leakingIds);
+        return isLeakproof;
+    }
+
+    /** The optimizer adds a check that can fail to such a comparison; see {@link JoinKey#removeRightCast}. */
+    private static boolean mayCompareKeyAsDouble(Expression value) {
+        return value instanceof Call call
+                && ((call.function() == ScalarFunction.CAST
+                                && call.type().equals(Type.DOUBLE)
+                                && call.arguments().getFirst().type().equals(Type.BIGINT))
+                        || call.arguments().stream().anyMatch(ViewBarriers::mayCompareKeyAsDouble));
     }
 
     private static Relation removeBarriers(Relation node, Relation root, Predicate<Expression> isLeakproof) {
@@ -137,14 +154,14 @@ public final class ViewBarriers {
         };
     }
 
-    private static void collectLeakingColumns(Relation node, Predicate<Relation> isOpaque, BitSet ids) {
+    private static void collectLeakingColumns(Relation node, Predicate<Relation> isOpaque, Predicate<Expression> isLeakproof, BitSet ids) {
         if (isOpaque.test(node)) {
             return;
         }
-        Relations.listInputs(node).forEach(input -> collectLeakingColumns(input, isOpaque, ids));
+        Relations.listInputs(node).forEach(input -> collectLeakingColumns(input, isOpaque, isLeakproof, ids));
         if (node instanceof Extend extend) {
             extend.assignments().forEach((column, value) -> {
-                if (!isLeakproof(value, ids)) {
+                if (!isLeakproof.test(value)) {
                     ids.set(column.index());
                 }
             });

@@ -74,11 +74,12 @@ final class ViewAccessTest {
         DuckDb.writeParquet(
                 directory.resolve("data/profile/0.parquet"),
                 "SELECT * FROM (VALUES (1, '7', true, 'open'), (2, 'secret', false, 'closed')) v(id, code, is_public, team)");
+        DuckDb.writeParquet(directory.resolve("data/wide_keys/0.parquet"), "SELECT 1::BIGINT AS id");
         cluster = TestCluster.start(
                 directory.resolve("data"),
                 directory.resolve("state"),
                 1,
-                List.of("profile:id"),
+                List.of("profile:id", "wide_keys:id"),
                 Map.of("access.users_file", users.toString()));
         try (Connection session = connect("root")) {
             execute(session, """
@@ -148,6 +149,38 @@ final class ViewAccessTest {
                 .containsExactly("0");
         assertThat(fetchRows(bob, "SELECT max(coalesce(day, DATE '5000000-01-01')::timestamp) FROM open_events"))
                 .containsExactly("2026-01-01 00:00:00");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"LEFT JOIN", "JOIN"})
+    void noSumOfAMaterializedViewOverflowsForARowThatAnOuterViewExcludes(String join) throws SQLException {
+        execute(root, """
+                CREATE TABLE pay AS SELECT g % 3 AS n, CASE g % 3 WHEN 0 THEN 2000000000 ELSE 1 END AS amount FROM generate_series(1, 30000) g;
+                CREATE MATERIALIZED VIEW pay_counts AS SELECT n, amount, count(*) FROM pay GROUP BY 1, 2;
+                CREATE VIEW paid AS SELECT * FROM pay WHERE amount > 0;
+                GRANT SELECT ON paid TO ann""");
+        execute(ann, """
+                CREATE VIEW listed_pay AS SELECT l.n, amount FROM numbers l %s paid p ON p.n = l.n AND 100 / l.n > 0;
+                GRANT SELECT ON listed_pay TO bob""".formatted(join));
+
+        try {
+            assertThat(fetchRows(bob, "SELECT sum(amount * 9%s) FROM listed_pay".formatted("0".repeat(25))))
+                    .containsExactly("18" + "0".repeat(29));
+        } finally {
+            execute(root, "DROP TABLE pay CASCADE");
+        }
+    }
+
+    @Test
+    void aLookupByADoubleFailsForNoExcludedRow() throws SQLException {
+        execute(root, """
+                CREATE VIEW known_accounts AS SELECT code FROM accounts WHERE id * 2 - 1 IN (SELECT id FROM wide_keys);
+                GRANT SELECT ON known_accounts, wide_keys TO bob""");
+
+        assertThat(fetchRows(bob, """
+                SELECT code FROM known_accounts
+                JOIN wide_keys ON id = CASE code WHEN 'secret' THEN 9007199254740992::float8 ELSE 1::float8 END"""))
+                .containsExactly("7");
     }
 
     @Test
