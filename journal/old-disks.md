@@ -21,7 +21,7 @@ Every byte that the nodes wrote is the same in both, since the two runs are the 
 | --- | --- |
 | Always adopt a history that has all own commits | Right in 1, and lets one disk of a test replace the catalog in 2 |
 | Always block | The previous behavior. Right in 2 |
-| Compare host names or addresses | They change when a container restarts, and a test may run on the same machines |
+| Compare only host names or addresses | They change when a container restarts, and a test may run on the same machines |
 | Ask the file system which files are copies | Chosen |
 
 The cases differ outside the files' content: in 1, C has run on the same files since before D; in 2, on files that were copied from D.
@@ -37,8 +37,9 @@ commits is not enough for safety, since a later one can drop a table.
 
 - **Snapshots of whole file systems** keep inode numbers and creation times, so 1 and 2 are again identical. The catalog blocks, and the
   message now says which history is newer, and how to continue with it.
-- **A test on the original disks,** after the cluster has moved to copies, leaves the files of 1. If one of its disks joins the moved nodes
-  before they have had a quorum, the test's history continues. Always blocking would prevent that, and would also block 1.
+- **A test on the original disks,** after the cluster has moved to copies, left the files of 1. The marker now also has the host name
+  and the path, and counts only there, so a change of either blocks the catalog. If the cluster, its copies and the test all run at the same
+  paths and host names, nothing differs from 1, and the test's history continues. Always blocking would prevent that, and would also block 1.
 - **All voters of an earlier group have old disks, and no later node runs.** The disks and the running processes are those of a restored
   backup of the whole cluster: the earlier catalog has no trace of a node that joined later. One must serve, and the other must not. The
   marker shows that the files are copies in both. Requiring `cluster recover` whenever all voters have copied files would turn the old

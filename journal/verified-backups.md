@@ -35,11 +35,18 @@ voters have collected theirs, the backup fails.
 ## Whose backup it is
 
 A started copy has its original's cluster id. The catalog's history separates the backups that either writes later, but both continue those from before the
-copy, one of which may be the original's only backup. The history cannot decide those: a restart looks like a copy. So a backup also records its
-coordinator's directory, and counts as another's if the path and the inode both differ. A replaced disk keeps the path, and a rename the inode.
+copy, one of which may be the original's only backup. The history cannot decide those: a restart looks like a copy. 
 
-`--keep` can still delete a backup from before the copy if the copy has the same path on another machine, which is all that a move changes too, or if another
-coordinator of the copy runs the command. Backups of cluster version 10 have no origin, because that release refuses unknown fields, and count by their cluster id.
+| option | what it misses |
+| --- | --- |
+| Compare the path and the inode of the coordinator's directory. It was built first | A copy at the same path of another machine, and another coordinator of a copy |
+| Leave the backups that are older than the coordinator's directory | Nothing, but a coordinator that gets an empty disk at each deployment would never delete one |
+| **The same, unless the coordinator has started with that directory empty** | A clone of whole file systems, and a copy whose only backups come from a coordinator that was added to it |
+
+`catalog.copied` has its own inode number and creation time, so a copy of it is invalid. Each backup records the time of the copying for the other coordinators.
+A move by copying looks like a copy, and leaves the earlier backups to the operator, which costs space and loses nothing.
+
+Backups of cluster version 10 have no origin, because that release refuses unknown fields, and count by their cluster id.
 
 ## Locks
 

@@ -1,5 +1,9 @@
 package dev.zaffre.table.backup;
 
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.Collections;
+import java.time.Instant;
+import dev.zaffre.consensus.VoterGroup;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.table.backup.BackupMessages.Summary;
@@ -31,10 +35,10 @@ final class BackupRetention {
     }
 
     /** The backups of other clusters stay, so that a scheduled backup of an empty replacement or of a copy cannot displace them. */
-    void deleteOldBackups(int keptCount, Predicate<BackupOrigin> isOwnOrigin) throws IOException {
+    void deleteOldBackups(int keptCount, BackupOrigin origin, VoterGroup group) throws IOException {
         try (RepositoryLock lock =
                 RepositoryLock.acquireLock(repository, RepositoryLock.Kind.DELETION, InstantSource.system())) {
-            List<String> earlierNames = listEarlierNames(isOwnOrigin);
+            List<String> earlierNames = listEarlierNames(origin, group);
             for (String name : earlierNames.subList(0, Math.max(0, earlierNames.size() + 1 - keptCount))) {
                 lock.requireHeld();
                 repository.deleteRoot(name);
@@ -49,19 +53,30 @@ final class BackupRetention {
         }
     }
 
-    private List<String> listEarlierNames(Predicate<BackupOrigin> isOwnOrigin) {
+    private List<String> listEarlierNames(BackupOrigin origin, VoterGroup group) {
+        // A coordinator that has joined a copy learns of the copying from the backups of the others.
+        LongAccumulator copyMillis = new LongAccumulator(Math::max, origin.copyMillis());
         List<String> ownNames = new ArrayList<>();
         List<String> otherNames = new ArrayList<>();
         var _ = repository.visitRoots(root -> {
             Summary backup = root.summary();
             if (backup.clusterId() == latest.clusterId() && backup.name().compareTo(latest.name()) < 0) {
-                (root.origin() == null || isOwnOrigin.test(root.origin()) ? ownNames : otherNames).add(backup.name());
+                BackupOrigin earlier = root.origin();
+                if (earlier != null && !earlier.position().isInHistoryOf(group)) {
+                    otherNames.add(backup.name());
+                } else {
+                    ownNames.add(backup.name());
+                    copyMillis.accumulate(earlier == null ? 0 : earlier.copyMillis());
+                }
             }
         });
+        String firstOwnName = BackupWriter.NAME_FORMAT.format(Instant.ofEpochMilli(copyMillis.get()));
+        ownNames.stream().filter(name -> name.compareTo(firstOwnName) < 0).forEach(otherNames::add);
+        ownNames.removeAll(Set.copyOf(otherNames));
         if (!otherNames.isEmpty()) {
             warnings.add(
-                    "%d backups up to %s stay, because they are of another copy or an abandoned history of this cluster"
-                            .formatted(otherNames.size(), otherNames.getLast()));
+                    "%d backups up to %s stay, because they are of another copy or an abandoned history of this cluster, or precede the copying of its directory"
+                            .formatted(otherNames.size(), Collections.max(otherNames)));
         }
         return ownNames;
     }

@@ -1,5 +1,7 @@
 package dev.zaffre.table.backup;
 
+import dev.zaffre.storage.file.StorageDirectory;
+import dev.zaffre.table.transaction.CopyMarker;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -56,7 +58,7 @@ public record BackupService(
             BackupRepository repository = new BackupRepository(store, request.location());
             catalog.awaitLease();
             BackupOrigin origin =
-                    BackupOrigin.readOrigin(catalog.getHistoryPosition(), options.nodeId(), options.directory());
+                    new BackupOrigin(catalog.getHistoryPosition(), new CopyMarker(new StorageDirectory(options.directory())).readCopyMillis());
             BackupResult result;
             try (TableSnapshot snapshot = pins.pinWithBlobs()) {
                 BackupWriter writer =
@@ -69,7 +71,7 @@ public record BackupService(
             BackupRetention retention = new BackupRetention(repository, result.backup());
             if (request.keptCount() > 0) {
                 VoterGroup group = requireNonNull(catalog.getNode().findGroup());
-                retention.deleteOldBackups(request.keptCount(), earlier -> origin.continuesOrigin(earlier, group));
+                retention.deleteOldBackups(request.keptCount(), origin, group);
             }
             return new BackupResult(
                     result.backup(),

@@ -36,7 +36,7 @@ import java.util.function.Function;
 
 /** Writes one backup of pinned tables. It reads every object that it shares with earlier ones, and replaces the damaged ones. Its methods block. */
 final class BackupWriter implements FileTransfers.Plan<Empty> {
-    private static final DateTimeFormatter NAME_FORMAT =
+    static final DateTimeFormatter NAME_FORMAT =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
 
     private final CoordinatorCatalog catalog;

@@ -74,6 +74,6 @@ final class CatalogContent {
     }
 
     private static <T extends Record> void putEntries(CatalogState content, EntryKind<T> kind, CatalogUpdate update) {
-        content.getEntries(kind).forEach((name, value) -> update.putEntry(kind, name, value));
+        content.getEntries(kind).forEach((name, value) -> update.copyEntry(kind, name, value));
     }
 }

@@ -18,6 +18,9 @@ public record NodeCatalog(CatalogService service, BlobStore blobs, CatalogFile f
             throws IOException {
         directory.deleteTemporaryFiles();
         BlobStore blobs = new BlobStore(directory, handlers);
+        if (isCoordinator) {
+            new CopyMarker(directory).recordStart();
+        }
         CatalogFile file = CatalogFile.openAtNodeStart(directory);
         CatalogService service = new CatalogService(options, handlers.transport(), file, isCoordinator);
         handlers.register(

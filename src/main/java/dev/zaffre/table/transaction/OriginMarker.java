@@ -10,21 +10,25 @@ import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A file that has its own inode number and creation time, which a copy of it does not keep. Its loss makes the origin unknown. */
+/**
+ * A file that has its own {@link FileIdentity}. Its loss makes the origin unknown. So does another location, where the files may be those
+ * of a moved cluster or of a test.
+ */
 record OriginMarker(StorageDirectory directory) {
     private static final Logger LOGGER = LoggerFactory.getLogger(OriginMarker.class);
     private static final String NAME = "catalog.origin";
+    private static final Path HOST_NAME_PATH = Path.of("/proc/sys/kernel/hostname");
 
     /** A stored format. */
-    private record Content(String identity, GroupId firstGroupId) {}
+    private record Content(String identity, String location, GroupId firstGroupId) {}
 
     DiskOrigin readOrigin() {
         Content content = directory.readRecord(NAME, Content.class);
         try {
-            if (content == null) {
+            if (content == null || !readLocation().equals(content.location())) {
                 return DiskOrigin.UNKNOWN;
             }
-            return content.identity().equals(readIdentity(directory.resolve(NAME)))
+            return content.identity().equals(FileIdentity.readIdentity(directory.resolve(NAME)))
                     ? DiskOrigin.ofOriginal(content.firstGroupId())
                     : DiskOrigin.COPIED;
         } catch (IOException e) {
@@ -36,14 +40,16 @@ record OriginMarker(StorageDirectory directory) {
     void markAsOriginal(GroupId firstGroupId) {
         Path path = directory.resolve(NAME);
         try {
-            Files.deleteIfExists(path);
-            Files.write(path, MetadataCodec.encode(new Content(readIdentity(Files.createFile(path)), firstGroupId)));
+            String location = readLocation();
+            FileIdentity.writeMarker(path, identity -> new Content(identity, location, firstGroupId));
         } catch (IOException e) {
             LOGGER.debug("Cannot write {}", path, e);
         }
     }
 
-    private static String readIdentity(Path path) throws IOException {
-        return Files.getAttribute(path, "unix:ino") + " " + Files.getAttribute(path, "creationTime");
+    /** Returns the host's name and the directory's path. Only Linux gives the name without a lookup in the DNS. */
+    private String readLocation() throws IOException {
+        return (Files.exists(HOST_NAME_PATH) ? Files.readString(HOST_NAME_PATH).strip() : "") + ":"
+                + directory.getRoot().toRealPath();
     }
 }

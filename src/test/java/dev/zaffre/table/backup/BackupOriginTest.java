@@ -33,13 +33,7 @@ class BackupOriginTest {
     @Test
     void aCopyKeepsTheBackupsOfItsOriginalButAMovedClusterDeletesItsOwn() throws IOException {
         String beforeCopy = createBackup("original", 0).backup().name();
-        try (Stream<Path> paths = Files.walk(root.resolve("original"))) {
-            for (Path path : paths.toList()) {
-                Files.copy(
-                        path,
-                        root.resolve("copy").resolve(root.resolve("original").relativize(path)));
-            }
-        }
+        copyState();
         String afterCopy = createBackup("original", 0).backup().name();
 
         BackupResult ofCopy = createBackup("copy", 1);
@@ -50,6 +44,19 @@ class BackupOriginTest {
         Files.move(root.resolve("copy"), root.resolve("stopped"));
         Files.move(root.resolve("original"), root.resolve("copy"));
         assertThat(createBackup("copy", 1).deletedNames()).containsExactly(beforeCopy, afterCopy);
+    }
+
+    @Test
+    void aCopyAtThePathOfItsOriginalDeletesOnlyItsOwnBackups() throws IOException {
+        createBackup("original", 0);
+        copyState();
+        Files.move(root.resolve("original"), root.resolve("stopped"));
+        Files.move(root.resolve("copy"), root.resolve("original"));
+
+        BackupResult first = createBackup("original", 1);
+
+        assertThat(first.deletedNames()).isEmpty();
+        assertThat(createBackup("original", 1).deletedNames()).containsExactly(first.backup().name());
     }
 
     @Test
@@ -66,6 +73,16 @@ class BackupOriginTest {
         }
         try (TestCluster target = startCluster("target")) {
             assertThat(fetchRows(target, query)).containsExactly(List.of("[10]"));
+        }
+    }
+
+    private void copyState() throws IOException {
+        try (Stream<Path> paths = Files.walk(root.resolve("original"))) {
+            for (Path path : paths.toList()) {
+                Files.copy(
+                        path,
+                        root.resolve("copy").resolve(root.resolve("original").relativize(path)));
+            }
         }
     }
 

@@ -1,0 +1,26 @@
+package dev.zaffre.table.transaction;
+
+import dev.zaffre.storage.file.MetadataCodec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.function.Function;
+
+/** The inode number and the creation time of a file, which a copy of it does not keep. A snapshot of its file system does. */
+final class FileIdentity {
+    private FileIdentity() {}
+
+    static String readIdentity(Path path) throws IOException {
+        return Files.getAttribute(path, "unix:ino") + " " + Files.getAttribute(path, "creationTime");
+    }
+
+    /** Replaces {@code path} by a new file, with the record that {@code createContent} returns for its identity. */
+    static void writeMarker(Path path, Function<String, Record> createContent) throws IOException {
+        Files.deleteIfExists(path);
+        FileTime modificationTime = Files.getLastModifiedTime(Files.createFile(path));
+        Files.write(path, MetadataCodec.encode(createContent.apply(readIdentity(path))));
+        // It stands for the creation time if the file system has none.
+        Files.setLastModifiedTime(path, modificationTime);
+    }
+}
