@@ -434,7 +434,7 @@ final class WriteStatementParser {
         List<QualifiedName> names = tokens.readList(tokens::readQualifiedName);
         List<Identifier> grantees = parseGrantees(isRevoke);
         return isRevoke
-                ? new Revoke(privileges, scope, names, grantees)
+                ? new Revoke(privileges, scope, names, grantees, !tokens.accept("restrict") && tokens.accept("cascade"))
                 : new Grant(privileges, scope, names, grantees);
     }
 

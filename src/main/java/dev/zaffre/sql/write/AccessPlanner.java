@@ -55,13 +55,13 @@ final class AccessPlanner {
                         grant.privileges(),
                         resolveTargets(grant.scope(), grant.names()),
                         grant.grantees(),
-                        /* isRevoke= */ false);
+                        /* isRevoke= */ false, /* cascades= */ false);
             case WriteStatement.Revoke revoke ->
                 planGrants(
                         revoke.privileges(),
                         resolveTargets(revoke.scope(), revoke.names()),
                         revoke.grantees(),
-                        /* isRevoke= */ true);
+                        /* isRevoke= */ true, revoke.cascades());
             default -> null;
         };
     }
@@ -119,7 +119,7 @@ final class AccessPlanner {
             List<WriteStatement.Privilege> privileges,
             List<Target> targets,
             List<Identifier> grantees,
-            boolean isRevoke) {
+            boolean isRevoke, boolean cascades) {
         targets.forEach(target -> authorizer.requireOwnership(target.object()));
         for (Identifier grantee : grantees) {
             // The grants of a user outlast its line in the users file.
@@ -135,7 +135,7 @@ final class AccessPlanner {
             }
             objects.add(new AccessChange.ObjectGrants(target.object(), rules.findOwner(target.object()), grants));
         }
-        return new AccessChange.GrantChange(objects, isRevoke, selectRoles(grantees));
+        return new AccessChange.GrantChange(objects, isRevoke, cascades, selectRoles(grantees));
     }
 
     private static List<Grant> expandPrivilege(WriteStatement.Privilege syntax, Target target, String grantee) {

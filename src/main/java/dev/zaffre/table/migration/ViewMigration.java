@@ -39,7 +39,7 @@ public final class ViewMigration {
                                 findColumns(tables, sourceKey).ifPresent(columns -> columnsByName.put(name, columns)));
             }
             if (!columnsByName.isEmpty()) {
-                update.putEntry(
+                update.copyEntry(
                         EntryKind.VIEW,
                         key,
                         view.withBinding(new ViewBinding(

@@ -43,7 +43,7 @@ public final class AccessUpdater {
             case AccessChange.MembershipChange membership ->
                 membership.memberNames().forEach(name -> updater.changeMemberships(name, membership));
             case AccessChange.GrantChange grants ->
-                grants.objects().forEach(object -> updater.changeGrants(object, grants.isRevoke()));
+                grants.objects().forEach(object -> updater.changeGrants(object, grants.isRevoke(), grants.discardsUnavailableGrants()));
         }
     }
 
@@ -122,17 +122,17 @@ public final class AccessUpdater {
                         : new RoleEntry(entry.isUser(), roleNames, entry.revision() + 1, entry.id()));
     }
 
-    private void changeGrants(AccessChange.ObjectGrants change, boolean isRevoke) {
+    private void changeGrants(AccessChange.ObjectGrants change, boolean isRevoke, boolean discardsUnavailableGrants) {
         Securable object = change.object();
         if (!requireExistence(object) || !Objects.equals(access.findOwner(object), change.ownerName())) {
             throw new ZaffreException(
                     ErrorCode.WRITE_CONFLICT, "The " + object + " was dropped; the statement had no effect");
         }
         Set<Grant> grants = new LinkedHashSet<>(access.listGrants(object));
-        if (isRevoke) {
-            // Only a GRANT replaces unavailable grants, since a schema or the database would otherwise never get any
-            // again.
+        if (!discardsUnavailableGrants) {
             var _ = AccessEntries.requireGrants(base, object);
+        }
+        if (isRevoke) {
             // As in PostgreSQL, revoking a privilege on a table revokes it on each column too.
             Set<Grant> revoked = Set.copyOf(change.grants());
             grants.removeIf(grant ->

@@ -27,7 +27,7 @@ final class BulkEntryMigration {
         update.getBase().getStoredEntries(kind).entrySet().stream()
                 .filter(entry -> entry.getValue().isInlineBulk())
                 .limit(ENTRIES_PER_COMMIT)
-                .forEach(entry -> update.putEntry(
+                .forEach(entry -> update.copyEntry(
                         kind,
                         entry.getKey(),
                         kind.valueClass().cast(entry.getValue().value())));

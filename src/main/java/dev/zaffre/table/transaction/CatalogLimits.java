@@ -1,5 +1,6 @@
 package dev.zaffre.table.transaction;
 
+import java.util.function.IntSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
@@ -35,8 +36,8 @@ record CatalogLimits(long maxBytes, long maxTemporaryBytes, long maxTemporaryByt
     private static final int VERSION_10_MAX_LENGTH_FOR_BULK = 17_000_000;
 
     /** Throws unless every node can store the entry {@code key} with the value {@code json}, and reads the same back. */
-    static void requireStorableEntry(String key, String json) {
-        if (key.length() + json.length() > MAX_ENTRY_LENGTH) {
+    static void requireStorableEntry(String key, String json, IntSupplier getPreviousLength) {
+        if (key.length() + json.length() > MAX_ENTRY_LENGTH && json.length() > getPreviousLength.getAsInt()) {
             throw createError("The catalog entry %s would take %s, which exceeds the limit of %s"
                     .formatted(
                             Ascii.truncate(key, 100, "..."),

@@ -189,10 +189,17 @@ final class CatalogPublisher {
         }
     }
 
-    /** Blocks until each change in doubt is either in the current tables or aborted. Throws BUSY without a quorum. */
+    /**
+     * Blocks until each change in doubt is either in the current tables or aborted. An open change of another coordinator may be one, and
+     * a commit decides whatever the logs have of it. Throws BUSY without a quorum.
+     */
     void resolveUndecidedChanges() {
-        if (!undecidedChangeIds.isEmpty()) {
+        CatalogFollower.LoadedVersion loaded = follower.findLoadedVersion();
+        if (!undecidedChangeIds.isEmpty()
+                || (loaded != null && !loaded.version().openChanges().stream().allMatch(this::isOwn))) {
             commitAborts();
+            // That wait may have ended the lease of a change's owner, whose proposal could still arrive.
+            abortAbandonedChanges();
         }
     }
 
@@ -244,9 +251,12 @@ final class CatalogPublisher {
                 .toList();
     }
 
+    private boolean isOwn(OpenChange change) {
+        return change.ownerId().equals(self.nodeId()) && change.ownerIncarnation() == self.incarnation();
+    }
+
     private boolean isAbandoned(OpenChange change) {
-        boolean isOwn = change.ownerId().equals(self.nodeId()) && change.ownerIncarnation() == self.incarnation();
-        return isOwn
+        return isOwn(change)
                 ? !runningChangeIds.contains(change.id())
                 : !client.isLeaseHolder(change.ownerId(), change.ownerIncarnation());
     }

@@ -264,10 +264,20 @@ public final class CatalogUpdate {
 
     /** A null {@code value} removes the entry. */
     public <T extends Record> void putEntry(EntryKind<T> kind, String name, @Nullable T value) {
+        String json = kind.encodeValue(value);
+        CatalogLimits.requireStorableEntry(
+                kind.createKey(name), json, () -> kind.encodeValue(base.findEntry(kind, name)).length());
+        putJson(kind, name, value, json);
+    }
+
+    /** Like {@link #putEntry}, for an entry that a catalog has held before. Cluster version 10 had no limit for its size. */
+    public <T extends Record> void copyEntry(EntryKind<T> kind, String name, T value) {
+        putJson(kind, name, value, kind.encodeValue(value));
+    }
+
+    private void putJson(EntryKind<?> kind, String name, @Nullable Record value, String json) {
         String key = kind.createKey(name);
         kind.requireAvailable(key, value);
-        String json = kind.encodeValue(value);
-        CatalogLimits.requireStorableEntry(key, json);
         StoredEntry entry = value == null ? null : StoredEntry.parseJson(kind, json);
         entryBlobsByKey.remove(key);
         if (entry != null && entry.isInlineBulk() && ClusterUpgrade.readVersion(this) >= ClusterVersions.SECOND) {

@@ -89,7 +89,10 @@ public record EntryKind<T extends Record>(
             throw new ZaffreException(
                     ErrorCode.DATA_CORRUPT,
                     "No running node has the content of the catalog entry " + key
-                            + ". Start a node that has it, or drop the object");
+                            + ". Start a node that has it, or "
+                            + (equals(GRANTS)
+                                    ? "discard those grants with REVOKE ALL ON ... FROM PUBLIC CASCADE"
+                                    : "drop the object"));
         }
     }
 

@@ -141,6 +141,22 @@ class CatalogSizeTest {
     }
 
     @Test
+    void aVersion10EntryAboveTheLimitMovesToABlob() throws IOException {
+        cluster.close();
+        PlainView view = new PlainView("ann", "x".repeat(17 << 20), List.of(), new ViewBinding(Map.of()));
+        cluster.writeEntries(Map.of(
+                "cluster/version",
+                EntryKind.CLUSTER.encodeValue(new ClusterUpgrade.VersionEntry(ClusterVersions.FIRST)),
+                EntryKind.VIEW.createKey("large"),
+                EntryKind.VIEW.encodeValue(view)));
+        cluster.startNodes(2);
+
+        finalizeCluster();
+
+        assertThat(view.equals(getTables().getState().findEntry(EntryKind.VIEW, "large"))).isTrue();
+    }
+
+    @Test
     void temporaryViewsCountAgainstTheirUser() throws IOException {
         try (WriteTransaction first = cluster.getWriter().getStatementWriter().createTransaction();
                 WriteTransaction second =

@@ -1,5 +1,6 @@
 package dev.zaffre.table.transaction;
 
+import dev.zaffre.common.NodeAddress;
 import static dev.zaffre.table.StorageCluster.WRITER;
 import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -119,6 +120,28 @@ class CommitSafetyTest {
             assertThat(listing).failsWithin(Duration.ofMillis(500));
             StorageCluster.listWorkerIds(2).forEach(cluster::startWorker);
             assertThat(listing).succeedsWithin(TIMEOUT);
+        }
+    }
+
+    @Test
+    void anotherCoordinatorDoesNotListTheTablesWhileAChangeIsUndecided() {
+        cluster.startNodes(3);
+        waitForVoterCount(4);
+        addTable("t", writeSource(1, 1));
+        cluster.addCoordinator("coordinator-1");
+        try (Transport client = TestNodes.startTransport("client")) {
+            var probe = new CompletableFuture<Response<Empty>>();
+            var _ = runUntilProbe(
+                    client, probe, TableAdministration.CHANGE_TABLE, new TableChange(Action.DROP, "t", null));
+            StorageCluster.listWorkerIds(3).forEach(cluster::stopNode);
+            probe.complete(Response.of(Empty.INSTANCE));
+
+            for (NodeAddress address : cluster.listCoordinatorAddresses()) {
+                if (!address.equals(cluster.getWriterAddress())) {
+                    assertThat(client.connect(address).call(TableAdministration.LIST_TABLES, Empty.INSTANCE, TIMEOUT))
+                            .failsWithin(Duration.ofMillis(500));
+                }
+            }
         }
     }
 

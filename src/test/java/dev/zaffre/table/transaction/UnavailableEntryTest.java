@@ -1,5 +1,6 @@
 package dev.zaffre.table.transaction;
 
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Named.named;
@@ -43,13 +44,11 @@ class UnavailableEntryTest {
     }
 
     static Stream<Named<Operation>> listChangesOfGrants() {
-        AccessChange revocation = new AccessChange.GrantChange(
-                List.of(new AccessChange.ObjectGrants(SOURCE, "ann", List.of())), true, Set.of());
         return Stream.of(
                 named("rename", (tables, update) -> new Definitions(update).renameRelation(tables, "source", "next")),
                 named("column rename", (_, update) -> AccessEntries.moveColumnGrants(update, SOURCE, "a", "b")),
                 named("private load", (_, update) -> AccessEntries.makePrivate(update, SOURCE)),
-                named("revocation", AccessUpdater.createOperation(revocation, null)),
+                named("revocation", createGrantChange(true, false)), named("grant", createGrantChange(false, false)),
                 named(
                         "role removal",
                         AccessUpdater.createOperation(new AccessChange.RoleRemoval(Set.of("analysts")), null)));
@@ -80,12 +79,28 @@ class UnavailableEntryTest {
     }
 
     @Test
+    void aCascadingRevocationDiscardsUnavailableGrants() throws IOException {
+        CatalogUpdate update = new CatalogUpdate(WITHOUT_GRANTS);
+
+        createGrantChange(true, true).applyTo(TableSet.EMPTY.advanceTo(WITHOUT_GRANTS, _ -> new byte[0], false), update);
+
+        assertThat(update.applyTo(WITHOUT_GRANTS).getUnavailableKeys()).isEmpty();
+    }
+
+    @Test
     void aTemporaryRelationHasNoReadersInOtherSchemas() {
         String key = new RelationName(RelationName.TEMPORARY_SCHEMA_PREFIX + "1", "v").getKey();
 
         CatalogState state = dropRelation(WITHOUT_VIEWS.withEntry(EntryKind.VIEW, key, VIEW), key);
 
         assertThat(state.findEntry(EntryKind.VIEW, key)).isNull();
+    }
+
+    private static Operation createGrantChange(boolean isRevoke, boolean cascades) {
+        return AccessUpdater.createOperation(
+                new AccessChange.GrantChange(
+                        List.of(new AccessChange.ObjectGrants(SOURCE, "ann", List.of())), isRevoke, cascades, Set.of()),
+                null);
     }
 
     private static CatalogState dropRelation(CatalogState state, String key) {
