@@ -1,5 +1,6 @@
 package dev.zaffre.cli;
 
+import dev.zaffre.table.placement.CopySets;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.zaffre.cli.cluster.ClusterOptions;
@@ -34,7 +35,7 @@ final class ClusterArguments {
     @Option(
             names = "--replicas",
             paramLabel = "N",
-            description = "Workers that hold each file. Default: 2, at most the worker count.")
+            description = "Workers that hold each file. Default: 2, or 3 from 16 workers on; at most the worker count.")
     @Nullable
     Integer replicaCount;
 
@@ -81,7 +82,7 @@ final class ClusterArguments {
         Arguments.requireRange("--lookup-shards", lookupShardCount, 1, MAXIMUM_NODE_COUNT);
         Arguments.requireRange("--racks", rackCount, 0, workerCount);
         Arguments.requireRange("--port", firstPort, 0, Arguments.LAST_PORT);
-        int replicas = requireNonNullElse(replicaCount, Math.min(2, workerCount));
+        int replicas = requireNonNullElse(replicaCount, Math.min(CopySets.getDefaultReplicaCount(workerCount), workerCount));
         Arguments.requireRange("--replicas", replicas, 1, workerCount);
         if (!Files.isDirectory(dataDirectory)) {
             throw Arguments.createError("--data " + dataDirectory + " is not a directory");
