@@ -170,6 +170,11 @@ public final class CoordinatorStorage implements AutoCloseable {
         return catalog;
     }
 
+    @VisibleForTesting
+    TablePins getPins() {
+        return pins;
+    }
+
     public ReplicaLocations getReplicaLocations() {
         return replicaLocations;
     }

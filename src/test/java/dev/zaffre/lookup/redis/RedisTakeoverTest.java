@@ -1,5 +1,6 @@
 package dev.zaffre.lookup.redis;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -82,6 +83,20 @@ class RedisTakeoverTest extends RedisSourceFixture {
             servers.getFirst().runCommands("HSET p:1 age 1");
 
             assertThat(joinProfiles(List.of(1L), "age")).containsExactly(List.of(1L));
+        }
+    }
+
+    @Test
+    @ExpectedToFail("A worker receives the same bytes as from a replica that is down, which must not fail the lookups of its primary")
+    void aTakeoverBehindAStalledHandshakeIsNoticed() throws IOException {
+        startCluster(1);
+        connectToPrimary(Duration.ofSeconds(25));
+        RedisServer replica = startReplica();
+        try (DelayingProxy proxy = new DelayingProxy(replica.port, Duration.ZERO)) {
+            proxy.halfOpenConnectionCount = Integer.MAX_VALUE;
+            announceProxy(replica, proxy);
+
+            assertTakeoverIsNoticed(replica);
         }
     }
 

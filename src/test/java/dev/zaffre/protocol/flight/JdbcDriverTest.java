@@ -1,5 +1,6 @@
 package dev.zaffre.protocol.flight;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -361,6 +362,26 @@ class JdbcDriverTest {
         try (Statement statement = connection.createStatement()) {
             return readRows(statement.executeQuery(sql));
         }
+    }
+
+    @Test
+    @ExpectedToFail("The driver converts a timestamp to milliseconds before it reads the parameter's type")
+    void setTimestampKeepsItsMicroseconds() throws SQLException {
+        String text = "2026-03-01 08:30:00.123456";
+
+        assertThat(runPrepared("SELECT ?::timestamp::text", Timestamp.valueOf(text))).containsExactly(text);
+    }
+
+    @Test
+    @ExpectedToFail("The driver truncates a fraction for BIGINT, the only type in which it sends every long exactly")
+    void aFractionEqualsNoLargeInteger() throws SQLException {
+        assertThat(runPrepared("SELECT n FROM (VALUES (2), (9007199254740993)) t(n) WHERE n = ?", 2.5)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("The driver sends a date as its day number where the parameter's type is numeric")
+    void aDateThatIsAddedToAnIntegerStaysADate() throws SQLException {
+        assertThat(runPrepared("SELECT 7 + ?", Date.valueOf("2026-01-03"))).containsExactly("2026-01-10");
     }
 
     private static List<String> runPrepared(String sql, Object... values) throws SQLException {

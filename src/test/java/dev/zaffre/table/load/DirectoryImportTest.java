@@ -1,5 +1,11 @@
 package dev.zaffre.table.load;
 
+import dev.zaffre.table.metadata.DirectoryImports;
+import dev.zaffre.table.transaction.TableEntry;
+import dev.zaffre.table.transaction.EntryKind;
+import dev.zaffre.storage.file.ContentHash;
+import dev.zaffre.table.transaction.CatalogUpdate;
+import dev.zaffre.storage.file.MetadataCodec;
 import static dev.zaffre.table.StorageCluster.WRITER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -151,6 +157,28 @@ class DirectoryImportTest {
         writeSource("data/t", 3);
 
         assertThat(cluster.importTables(1, 1)).singleElement().asString().contains("data/t is not imported");
+    }
+
+    /** No known source gives such a manifest, so the load is replaced. */
+    @Test
+    void aSourceWithAnUndecodableManifestKeepsTheStoredVersion() throws IOException {
+        record OtherRoot(String unknownComponent) {}
+        byte[] blob = MetadataCodec.encode(new OtherRoot("value"));
+        writeSource("data/t", 2);
+        startCluster(1, 1);
+        writeSource("data/t", 3);
+
+        var directory = new DirectoryImport.Request(cluster.getDataDirectory(), Set.of(), List.of("worker-0"), 1);
+
+        List<String> warnings = DirectoryImports.importTables(cluster.getWriter(), directory, (request, change) -> {
+            CatalogUpdate update = new CatalogUpdate(change.readLatestTables().getState());
+            update.getNewBlobs().put(ContentHash.compute(blob), blob);
+            update.putEntry(EntryKind.TABLE, request.tableName(), new TableEntry(1, List.of(ContentHash.compute(blob))));
+            var _ = change.commitUpdate(update);
+        });
+
+        assertThat(warnings).singleElement().asString().contains("keeps its stored version", "manifest of table t");
+        assertHasStoredRow("t");
     }
 
     @Test

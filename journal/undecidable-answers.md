@@ -1,0 +1,20 @@
+# Answers that no server can get right
+
+Each case here has two situations that need different answers, and in which Zaffre receives the same bytes. Each has a test that is expected to fail.
+
+| case | the other situation | what a refusal would cost |
+| --- | --- | --- |
+| A Redis replica that is cut off has run `CLUSTER FAILOVER TAKEOVER` | The replica is down. In both, it sends nothing, and every other node sends the old topology | Each lost replica would be an outage of its primary. [That was built](bugs/takeover-during-redis-handshake.md), and failed 3 of 3 lookups with a paused replica |
+| Arrow's JDBC driver binds `08:30:00.123456` | It binds `08:30:00.123`. Avatica converts both to milliseconds before the driver sees the parameter's type | Every `setTimestamp` |
+| It binds 2.5 for a `BIGINT` parameter | It binds 2. The only other type that takes both, `DOUBLE`, rounds keys from 2^53 on, so Zaffre suggests it wherever the keys are smaller | Every large key |
+| It binds a date for a numeric parameter | It binds that day number | Every number, so Zaffre refuses only where a date fits too |
+| It shifts a `TIMESTAMP` in `getTimestamp` | The JVM's zone is UTC. No request names the zone | Every result with a timestamp |
+| An Iceberg writer stored the next `NNNNN-UUID.metadata.json`, and ended before its commit | It committed. The commit changes only a row in the catalog, and no file | Every directory of a table whose catalog is not a REST catalog. The next commit reuses the number, and the directory is then refused |
+| `NULL NOT IN` a Redis table of which no key was found | The table has one key among millions of others. Only reading all keys tells them apart, and the store is never scanned | None: this is refused, as `UNSUPPORTED` |
+
+`JdbcDriverLimitsTest` shows without a server that the driver's inputs become equal, and is the only test of the shifted timestamp. A commit of a coordinator that is
+cut off is [in doubt](lease-expiry-notice.md) for the same kind of reason, and says so.
+
+One more case can be decided, but is not. A table from stored format 3 or 4 has no record of its source files, so a new file counts as a copy only if the table
+has one of its 64 sampled rows. Comparing all rows would find the copy of a file of which almost all rows were deleted. It would also scan the table for every
+append whose bounds overlap the old rows, and refuse each that shares a single row with them by chance.
