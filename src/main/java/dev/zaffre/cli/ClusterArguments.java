@@ -1,10 +1,10 @@
 package dev.zaffre.cli;
 
-import dev.zaffre.table.placement.CopySets;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.zaffre.cli.cluster.ClusterOptions;
 import dev.zaffre.cli.cluster.CpuList;
+import dev.zaffre.table.placement.CopySets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -82,7 +82,8 @@ final class ClusterArguments {
         Arguments.requireRange("--lookup-shards", lookupShardCount, 1, MAXIMUM_NODE_COUNT);
         Arguments.requireRange("--racks", rackCount, 0, workerCount);
         Arguments.requireRange("--port", firstPort, 0, Arguments.LAST_PORT);
-        int replicas = requireNonNullElse(replicaCount, Math.min(CopySets.getDefaultReplicaCount(workerCount), workerCount));
+        int replicas =
+                requireNonNullElse(replicaCount, Math.min(CopySets.getDefaultReplicaCount(workerCount), workerCount));
         Arguments.requireRange("--replicas", replicas, 1, workerCount);
         if (!Files.isDirectory(dataDirectory)) {
             throw Arguments.createError("--data " + dataDirectory + " is not a directory");

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param syntax the parsed {@code text}, which may then have more values than parameters; if absent, the planner parses it
  * @param arraysByIndex the elements of the parameters that are arrays, for which {@code parameters} has placeholders
+ * @param commentedText what the history shows: {@code text} with any comments that the protocol has removed around it
  */
 public record SqlStatement(
         String text,
@@ -33,7 +34,8 @@ public record SqlStatement(
         List<Literal> parameters,
         Map<Integer, List<Literal>> arraysByIndex,
         Session session,
-        @Nullable TransactionHandle transaction) {
+        @Nullable TransactionHandle transaction,
+        String commentedText) {
     /** The uncommitted writes of a session. Only the coordinator's storage looks into it. */
     public interface TransactionHandle {
         boolean hasWrites();
@@ -50,7 +52,7 @@ public record SqlStatement(
             List<Literal> parameters,
             Map<Integer, List<Literal>> arraysByIndex,
             Session session) {
-        this(text, syntax, parameters, arraysByIndex, session, null);
+        this(text, syntax, parameters, arraysByIndex, session, null, text);
     }
 
     public SqlStatement(String text) {
@@ -62,7 +64,7 @@ public record SqlStatement(
     }
 
     public SqlStatement withSession(Session newSession) {
-        return new SqlStatement(text, syntax, parameters, arraysByIndex, newSession, transaction);
+        return new SqlStatement(text, syntax, parameters, arraysByIndex, newSession, transaction, commentedText);
     }
 
     /** Returns whether the session lets materialized views answer the statement. */
@@ -83,7 +85,7 @@ public record SqlStatement(
     }
 
     public SqlStatement withSyntax(Statement newSyntax) {
-        return new SqlStatement(text, newSyntax, parameters, arraysByIndex, session, transaction);
+        return new SqlStatement(text, newSyntax, parameters, arraysByIndex, session, transaction, commentedText);
     }
 
     /** Binds booleans, numbers, strings, byte arrays, dates, times, Intervals and Literals, or throws INVALID_VALUE. */

@@ -33,9 +33,9 @@ final class ExecutionHandle {
     }
 
     /** Creates the handle of an execution that ended in an earlier process, whose plan is unknown. */
-    ExecutionHandle(Statistics statistics, Reservation heap) {
+    ExecutionHandle(Statistics statistics, boolean mayHaveCommitted, Reservation heap) {
         this.heap = heap;
-        state = new Released(statistics, new PlanOutline(List.of(), List.of()), /* mayHaveCommitted= */ false);
+        state = new Released(statistics, new PlanOutline(List.of(), List.of()), mayHaveCommitted);
     }
 
     /** Returns the heap to reserve for an execution of {@code plan}. */

@@ -83,6 +83,7 @@ public final class Query {
     private boolean isPlanDiscarded;
 
     private volatile boolean wasSpooled;
+    private volatile boolean isInterrupted;
     private volatile Durability durability = Durability.NONE;
 
     Query(
@@ -94,7 +95,7 @@ public final class Query {
             SpooledResult result) {
         this.id = id;
         this.owner = submission.owner();
-        this.sql = truncateText(submission.statement().text(), MAX_SQL_LENGTH);
+        this.sql = truncateText(submission.statement().commentedText(), MAX_SQL_LENGTH);
         this.sessionId = submission.statement().session().settings().get(PostgresCatalog.PROCESS_ID_KEY);
         this.retainsRows = submission.retainsRows();
         this.submitNanos = submission.submitNanos();
@@ -136,7 +137,8 @@ public final class Query {
         Query query = new Query(
                 id,
                 submission,
-                new ExecutionHandle(statistics, quotas.reserveHeap(owner, /* isInteractive= */ false, 0)),
+                new ExecutionHandle(
+                        statistics, stored.mayBeWrite(), quotas.reserveHeap(owner, /* isInteractive= */ false, 0)),
                 quotas.restoreOpenQuery(owner),
                 stored.columns(),
                 result);
@@ -260,6 +262,11 @@ public final class Query {
         return error != null && error.code() == ErrorCode.COMMIT_UNKNOWN;
     }
 
+    /** Records that the query is about to be closed before its client is done with it, so that it does not count as finished. */
+    public void recordInterruption() {
+        isInterrupted |= !isClosed();
+    }
+
     /** Restarts the idle timeout. */
     public void recordActivity() {
         lastActivityNanos = System.nanoTime();
@@ -306,7 +313,7 @@ public final class Query {
     public QueryRecord createRecord(String coordinatorId) {
         ResultStatus status = result.getStatus();
         QueryState state = computeState(status);
-        boolean isFinished = wasSpooled && (state == QueryState.CANCELLED || mayHaveCommitted());
+        boolean isFinished = wasSpooled && ((state == QueryState.CANCELLED && !isInterrupted) || mayHaveCommitted());
         ErrorDetail error = isFinished ? null : describeFailure(status);
         PreparedQuery.Statistics statistics = execution.getStatistics();
         double elapsedMillis = getElapsedMillis();

@@ -13,8 +13,8 @@ import java.util.List;
 public interface QueryCatalog {
     List<TableSchema> listTables(User user);
 
-    /** Returns an object that stays the same instance while the catalog of {@code statement}, with its own writes, is unchanged. */
-    Object readVersion(SqlStatement statement);
+    /** Returns objects that stay the same instances while the catalog of {@code statement}, with its own writes, is unchanged. */
+    List<Object> readVersions(SqlStatement statement);
 
     /** Plans {@code statement}, which may omit its values, or throws a ZaffreException. It belongs on a planning thread. */
     StatementDescription describeStatement(User user, SqlStatement statement);

@@ -5,6 +5,8 @@ import dev.zaffre.common.Units;
 import dev.zaffre.common.UserText;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
+import dev.zaffre.sql.system.IncompleteRow;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +36,8 @@ public record QueryRecord(
         double lookupMs,
         double clientMs,
         int retryCount,
-        @Nullable Integer pid) {
+        @Nullable Integer pid)
+        implements IncompleteRow {
     private static final int MAX_MESSAGE_LENGTH = 500;
 
     /** Those of {@link QueryState}, and two that only the history has. */
@@ -78,6 +81,12 @@ public record QueryRecord(
                 0,
                 0,
                 null);
+    }
+
+    /** The workers report their work when they release a query. */
+    @Override
+    public Set<String> listUnknownComponents() {
+        return state == State.RUNNING ? Set.of("cpuMs", "diskMs", "lookupMs", "scannedBytes") : Set.of();
     }
 
     public boolean isVisibleTo(User user) {

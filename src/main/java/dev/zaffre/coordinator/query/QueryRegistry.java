@@ -142,7 +142,7 @@ public final class QueryRegistry implements AutoCloseable {
             User user, int connection, SqlStatement statement, boolean retainsRows) {
         long submitNanos = System.nanoTime();
         QueryOwner owner = createOwner(user, connection, statement.text());
-        CompletableFuture<Query> future = createSubmissionFuture(user, statement.text());
+        CompletableFuture<Query> future = createSubmissionFuture(user, statement.commentedText());
         try {
             recentRefusals.repeatCheck(owner);
         } catch (ZaffreException e) {
@@ -260,6 +260,9 @@ public final class QueryRegistry implements AutoCloseable {
 
     private void deleteQuery(Query query, User canceller) {
         if (openQueries.containsKey(query.getId())) {
+            if (!canceller.name().equals(query.getOwner().name())) {
+                query.recordInterruption();
+            }
             query.closeQuery(createCancellationError(query.getOwner(), canceller));
             DeletedQuery deleted = new DeletedQuery(query, canceller);
             deletedQueriesById.put(query.getId(), deleted);

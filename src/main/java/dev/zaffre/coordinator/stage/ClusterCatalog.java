@@ -85,6 +85,11 @@ final class ClusterCatalog implements Catalog {
                 getState().getEntries(EntryKind.VIEW).keySet());
     }
 
+    /** See {@link LookupCatalog#listTables}. */
+    List<TableSchema> listLookupTables() {
+        return lookups.listTables();
+    }
+
     @Override
     public List<? extends Record> listClusterRows(String relationName) {
         return systemTables.listRows(USER.get(), relationName);

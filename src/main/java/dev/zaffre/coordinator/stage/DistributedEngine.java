@@ -147,9 +147,9 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
     }
 
     @Override
-    public Object readVersion(SqlStatement statement) {
+    public List<Object> readVersions(SqlStatement statement) {
         try (TableSnapshot tables = storage.pinTables(statement)) {
-            return tables.getTables();
+            return List.of(tables.getTables(), catalog.listLookupTables());
         }
     }
 

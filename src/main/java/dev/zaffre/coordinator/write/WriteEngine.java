@@ -39,7 +39,7 @@ public record WriteEngine(
                         user,
                         statement,
                         owner,
-                        change -> change.setAuthor(new CommittedChange.Author(user.name(), statement.text())))
+                        change -> change.setAuthor(new CommittedChange.Author(user.name(), statement.commentedText())))
                 : engine.prepare(user, statement, owner, replanner);
     }
 
@@ -126,8 +126,8 @@ public record WriteEngine(
     }
 
     @Override
-    public Object readVersion(SqlStatement statement) {
-        return engine.readVersion(statement);
+    public List<Object> readVersions(SqlStatement statement) {
+        return engine.readVersions(statement);
     }
 
     @Override

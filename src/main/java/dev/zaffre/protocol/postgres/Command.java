@@ -74,13 +74,17 @@ sealed interface Command {
 
     /** The input of the planner, which parses {@code sql} unless there is a {@code syntax}. */
     record QueryText(
-            String sql, int parameterCount, @Nullable Statement syntax) {
+            String sql, int parameterCount, @Nullable Statement syntax, String commentedSql) {
+        QueryText(String sql, int parameterCount, Statement syntax) {
+            this(sql, parameterCount, syntax, sql);
+        }
+
         QueryText(String sql, ParsedStatement statement) {
-            this(sql, statement.parameterCount(), null);
+            this(sql, statement.parameterCount(), null, statement.commentedText());
         }
 
         QueryText withSyntax(Statement newSyntax) {
-            return new QueryText(sql, parameterCount, newSyntax);
+            return new QueryText(sql, parameterCount, newSyntax, commentedSql);
         }
     }
 

@@ -96,8 +96,8 @@ final class QueryRunner {
 
     BindingContext readBindingContext() {
         var session = parameters.createSession(writes.findTemporarySchema());
-        SqlStatement statement = new SqlStatement("", null, List.of(), Map.of(), session, writes);
-        return new BindingContext(catalog.readVersion(statement), session);
+        SqlStatement statement = new SqlStatement("", null, List.of(), Map.of(), session, writes, "");
+        return new BindingContext(catalog.readVersions(statement), session);
     }
 
     StatementDescription describeQuery(QueryText query, List<@Nullable Object> values) {
@@ -171,7 +171,8 @@ final class QueryRunner {
         ArrayDecoder.checkValueCount(scalars.size()
                 + arraysByIndex.values().stream().mapToInt(List::size).sum());
         var session = parameters.createSession(writes.findTemporarySchema()).withLiteralZone(literalZone);
-        return new SqlStatement(query.sql(), query.syntax(), scalars, arraysByIndex, session, writes);
+        return new SqlStatement(
+                query.sql(), query.syntax(), scalars, arraysByIndex, session, writes, query.commentedSql());
     }
 
     private <T> T runPlanning(String sql, Supplier<T> task) {

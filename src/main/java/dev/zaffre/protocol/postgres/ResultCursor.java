@@ -154,7 +154,10 @@ final class ResultCursor implements AutoCloseable {
 
     private void readPages(long maxRowCount, Consumer<Page> pageConsumer, LongConsumer rowCountConsumer) {
         long startRow = nextRow;
-        steps.addGuardedStep(() -> readRemainingPages(maxRowCount, pageConsumer), this::close);
+        steps.addGuardedStep(() -> readRemainingPages(maxRowCount, pageConsumer), () -> {
+            query.recordInterruption();
+            close();
+        });
         steps.addStep(() -> {
             if (isFinished) {
                 close();

@@ -120,7 +120,12 @@ public sealed interface WriteStatement extends Statement {
     record Grant(List<Privilege> privileges, GrantScope scope, List<QualifiedName> names, List<Identifier> grantees)
             implements WriteStatement {}
 
-    record Revoke(List<Privilege> privileges, GrantScope scope, List<QualifiedName> names, List<Identifier> grantees, boolean cascades)
+    record Revoke(
+            List<Privilege> privileges,
+            GrantScope scope,
+            List<QualifiedName> names,
+            List<Identifier> grantees,
+            boolean cascades)
             implements WriteStatement {}
 
     record ColumnDefinition(Identifier name, TypeReference type, boolean isNotNull) {}

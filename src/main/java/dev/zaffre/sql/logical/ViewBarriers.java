@@ -1,9 +1,9 @@
 package dev.zaffre.sql.logical;
 
-import dev.zaffre.columnar.Type;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Layout;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -154,7 +154,8 @@ public final class ViewBarriers {
         };
     }
 
-    private static void collectLeakingColumns(Relation node, Predicate<Relation> isOpaque, Predicate<Expression> isLeakproof, BitSet ids) {
+    private static void collectLeakingColumns(
+            Relation node, Predicate<Relation> isOpaque, Predicate<Expression> isLeakproof, BitSet ids) {
         if (isOpaque.test(node)) {
             return;
         }

@@ -107,11 +107,21 @@ public final class Parser {
 
     private ParsedStatement parseTerminatedStatement() {
         Position start = tokens.getPosition();
+        int commentOffset = tokens.getEndOffset();
         Statement syntax = tokens.accept("explain") ? parseExplain() : parseCommand();
         if (!tokens.isStatementEnd(0)) {
             throw tokens.createSyntaxError();
         }
-        return new ParsedStatement(tokens.getTextFrom(start), syntax, tokens.takeParameterCount());
+        String text = tokens.getTextFrom(start);
+        String commentedText = start.sql()
+                .substring(commentOffset, tokens.getPosition().offset())
+                .strip();
+        // A session retains both, so equal texts share their characters.
+        return new ParsedStatement(
+                text,
+                commentedText.length() == text.length() ? text : commentedText,
+                syntax,
+                tokens.takeParameterCount());
     }
 
     private Statement parseExplain() {

@@ -254,6 +254,11 @@ final class TokenStream {
         return new Position(sql, peek().offset());
     }
 
+    /** Returns the offset after the last consumed token. */
+    int getEndOffset() {
+        return endOffset;
+    }
+
     /** Returns the source text from {@code start} to the end of the last consumed token. */
     String getTextFrom(Position start) {
         return sql.substring(start.offset(), endOffset);

@@ -74,9 +74,13 @@ public record SystemRelation(String schemaName, String name, List<Column> column
 
     private static List<?> readComponents(List<RecordComponent> components, Record record) {
         List<@Nullable Object> values = new ArrayList<>();
+        Set<String> unknownNames = record instanceof IncompleteRow row ? row.listUnknownComponents() : Set.of();
         for (RecordComponent component : components) {
             try {
-                values.add(component.getAccessor().invoke(record));
+                values.add(
+                        unknownNames.contains(component.getName())
+                                ? null
+                                : component.getAccessor().invoke(record));
             } catch (ReflectiveOperationException e) {
                 throw new LinkageError("Cannot read " + component, e);
             }

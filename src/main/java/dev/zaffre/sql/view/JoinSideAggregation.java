@@ -125,9 +125,12 @@ record JoinSideAggregation(
         List<QueryBlock.Operand> operands = new ArrayList<>(block.operands());
         operands.subList(operandIndex + 1, operands.size()).forEach(operand -> laterReads.addAll(operand.conditions()));
         List<ColumnReference> keys = columns.list(Relations.intersect(Relations.findIds(laterReads), sideIds));
-        // Unless an outermost barrier encloses the side, the join may be that of a view, which excludes some of its rows.
+        // Unless an outermost barrier encloses the side, the join may be that of a view, which excludes some of its
+        // rows.
         boolean canLeak = (columns.hasNestedBarrier()
-                        || (columns.hasHiddenRows() && !ViewBarriers.hidesRows(Decomposition.of(side).base())))
+                        || (columns.hasHiddenRows()
+                                && !ViewBarriers.hidesRows(
+                                        Decomposition.of(side).base())))
                 && (!early.values().stream().allMatch(ViewBarriers::isLeakproof)
                         || partials.values().stream().anyMatch(ViewBarriers::canOverflow));
         Relation groups = canGroupBy(keys) && !canLeak

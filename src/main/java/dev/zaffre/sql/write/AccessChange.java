@@ -21,7 +21,9 @@ public sealed interface AccessChange extends WritePlan {
             List<String> grantedNames, List<String> memberNames, boolean isRevoke, Set<String> roleNames)
             implements AccessChange {}
 
-    record GrantChange(List<ObjectGrants> objects, boolean isRevoke, boolean discardsUnavailableGrants, Set<String> roleNames) implements AccessChange {}
+    record GrantChange(
+            List<ObjectGrants> objects, boolean isRevoke, boolean discardsUnavailableGrants, Set<String> roleNames)
+            implements AccessChange {}
 
     /** {@code ownerName} is the owner that {@code object} had when the statement was authorized. */
     record ObjectGrants(Securable object, @Nullable String ownerName, List<Grant> grants) {}

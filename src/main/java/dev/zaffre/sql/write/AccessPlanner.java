@@ -55,13 +55,15 @@ final class AccessPlanner {
                         grant.privileges(),
                         resolveTargets(grant.scope(), grant.names()),
                         grant.grantees(),
-                        /* isRevoke= */ false, /* cascades= */ false);
+                        /* isRevoke= */ false,
+                        /* cascades= */ false);
             case WriteStatement.Revoke revoke ->
                 planGrants(
                         revoke.privileges(),
                         resolveTargets(revoke.scope(), revoke.names()),
                         revoke.grantees(),
-                        /* isRevoke= */ true, revoke.cascades());
+                        /* isRevoke= */ true,
+                        revoke.cascades());
             default -> null;
         };
     }
@@ -119,7 +121,8 @@ final class AccessPlanner {
             List<WriteStatement.Privilege> privileges,
             List<Target> targets,
             List<Identifier> grantees,
-            boolean isRevoke, boolean cascades) {
+            boolean isRevoke,
+            boolean cascades) {
         targets.forEach(target -> authorizer.requireOwnership(target.object()));
         for (Identifier grantee : grantees) {
             // The grants of a user outlast its line in the users file.

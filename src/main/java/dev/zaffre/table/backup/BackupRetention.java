@@ -1,18 +1,17 @@
 package dev.zaffre.table.backup;
 
-import java.util.concurrent.atomic.LongAccumulator;
-import java.util.Collections;
-import java.time.Instant;
-import dev.zaffre.consensus.VoterGroup;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.consensus.VoterGroup;
 import dev.zaffre.table.backup.BackupMessages.Summary;
 import java.io.IOException;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.concurrent.atomic.LongAccumulator;
 
 /** Applies {@code --keep} after the backup {@code latest}. Its methods block. */
 final class BackupRetention {

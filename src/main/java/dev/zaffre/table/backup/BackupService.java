@@ -1,7 +1,5 @@
 package dev.zaffre.table.backup;
 
-import dev.zaffre.storage.file.StorageDirectory;
-import dev.zaffre.table.transaction.CopyMarker;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -9,6 +7,7 @@ import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.consensus.VoterGroup;
 import dev.zaffre.storage.file.BlockingHandlers;
+import dev.zaffre.storage.file.StorageDirectory;
 import dev.zaffre.storage.object.ObjectStores;
 import dev.zaffre.table.backup.BackupMessages.BackupList;
 import dev.zaffre.table.backup.BackupMessages.BackupRequest;
@@ -21,6 +20,7 @@ import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.transaction.CatalogChange;
 import dev.zaffre.table.transaction.CoordinatorCatalog;
+import dev.zaffre.table.transaction.CopyMarker;
 import dev.zaffre.table.write.LoadReport;
 import dev.zaffre.table.write.WorkerCalls;
 import dev.zaffre.transport.Connection;
@@ -57,8 +57,9 @@ public record BackupService(
         try (ObjectStores store = new ObjectStores(options.configuration())) {
             BackupRepository repository = new BackupRepository(store, request.location());
             catalog.awaitLease();
-            BackupOrigin origin =
-                    new BackupOrigin(catalog.getHistoryPosition(), new CopyMarker(new StorageDirectory(options.directory())).readCopyMillis());
+            BackupOrigin origin = new BackupOrigin(
+                    catalog.getHistoryPosition(),
+                    new CopyMarker(new StorageDirectory(options.directory())).readCopyMillis());
             BackupResult result;
             try (TableSnapshot snapshot = pins.pinWithBlobs()) {
                 BackupWriter writer =

@@ -43,7 +43,9 @@ public final class AccessUpdater {
             case AccessChange.MembershipChange membership ->
                 membership.memberNames().forEach(name -> updater.changeMemberships(name, membership));
             case AccessChange.GrantChange grants ->
-                grants.objects().forEach(object -> updater.changeGrants(object, grants.isRevoke(), grants.discardsUnavailableGrants()));
+                grants.objects()
+                        .forEach(object ->
+                                updater.changeGrants(object, grants.isRevoke(), grants.discardsUnavailableGrants()));
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.zaffre.table.transaction;
 
-import java.util.function.IntSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
@@ -10,6 +9,7 @@ import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.migration.ClusterUpgrade;
+import java.util.function.IntSupplier;
 
 /**
  * Bounds the {@link CatalogUsage}, so that nodes with the smallest default heaps can load whatever was committed. Only growth is

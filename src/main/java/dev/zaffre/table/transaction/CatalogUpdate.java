@@ -266,7 +266,9 @@ public final class CatalogUpdate {
     public <T extends Record> void putEntry(EntryKind<T> kind, String name, @Nullable T value) {
         String json = kind.encodeValue(value);
         CatalogLimits.requireStorableEntry(
-                kind.createKey(name), json, () -> kind.encodeValue(base.findEntry(kind, name)).length());
+                kind.createKey(name),
+                json,
+                () -> kind.encodeValue(base.findEntry(kind, name)).length());
         putJson(kind, name, value, json);
     }
 

@@ -2,7 +2,6 @@ package dev.zaffre.table.transaction;
 
 import dev.zaffre.consensus.DiskOrigin;
 import dev.zaffre.consensus.GroupId;
-import dev.zaffre.storage.file.MetadataCodec;
 import dev.zaffre.storage.file.StorageDirectory;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -179,7 +179,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
       responses:
         "200":
-          description: A range of the matches. Each has the columns of system.queries, with times in microseconds since 1970.
+          description: A range of the matches. Each has the columns of system.queries, with times in microseconds since 1970. A sum that is not known yet is 0.
           content:
             application/json:
               schema:

@@ -14,7 +14,12 @@ export function updateQueryCells(row, query, userName) {
 export function updateHistoryRow(row, record) {
   updateQueryCells(row, record, record.user_name);
   setText(row, ".submitted", formatInstant(record.submitted_at));
-  setText(row, ".scanned", formatSize(record.scanned_bytes));
+  setText(row, ".scanned", formatWork(record, record.scanned_bytes, formatSize));
+}
+
+/** The workers report their work at the end of a query. */
+function formatWork(record, value, formatter) {
+  return record.state === "RUNNING" ? "pending" : formatter(value);
 }
 
 /** Returns the terms and values that say where the time of a query went. */
@@ -25,12 +30,12 @@ export function createTimeItems(record) {
     "Until the last row": formatMillis(record.elapsed_ms),
     Queues: formatMillis(record.queued_ms),
     Planning: formatMillis(record.planning_ms),
-    "CPU, all tasks": formatMillis(record.cpu_ms),
-    "Disk, all tasks": formatMillis(record.disk_ms),
-    "Lookups, all tasks": formatMillis(record.lookup_ms),
+    "CPU, all tasks": formatWork(record, record.cpu_ms, formatMillis),
+    "Disk, all tasks": formatWork(record, record.disk_ms, formatMillis),
+    "Lookups, all tasks": formatWork(record, record.lookup_ms, formatMillis),
     Retries: formatCount(record.retry_count),
     "Client, afterwards": formatMillis(record.client_ms),
-    Scanned: formatSize(record.scanned_bytes),
+    Scanned: formatWork(record, record.scanned_bytes, formatSize),
   }).flatMap(([term, value]) => [createElement("dt", "", term), createElement("dd", "", value)]);
 }
 

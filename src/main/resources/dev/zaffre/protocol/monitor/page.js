@@ -93,6 +93,7 @@ async function fetchResponses() {
   return () => {
     showError(findElement("#request-error"), null);
     setSignedIn(true);
+    document.body.classList.remove("outdated");
     showCluster(cluster);
     showQueries(queryList);
     historyTable.showItems(history.queries, history.match_count);
@@ -120,6 +121,10 @@ function showFailure(error) {
   const isFirstPrompt = isUnauthenticated && !sessionStorage.getItem(TOKEN_KEY);
   const message = error.status ? error.message : `The coordinator does not answer (${error.message})`;
   showError(findElement("#request-error"), isFirstPrompt ? null : message);
+  document.body.classList.add("outdated");
+  setText(document, "#worker-total", "Unknown");
+  setText(document, "#worker-states", "");
+  workerTable.showItems([], 0);
   if (isUnauthenticated) {
     sessionStorage.removeItem(TOKEN_KEY);
     setSignedIn(false);

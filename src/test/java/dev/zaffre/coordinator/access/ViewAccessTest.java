@@ -179,8 +179,7 @@ final class ViewAccessTest {
 
         assertThat(fetchRows(bob, """
                 SELECT code FROM known_accounts
-                JOIN wide_keys ON id = CASE code WHEN 'secret' THEN 9007199254740992::float8 ELSE 1::float8 END"""))
-                .containsExactly("7");
+                JOIN wide_keys ON id = CASE code WHEN 'secret' THEN 9007199254740992::float8 ELSE 1::float8 END""")).containsExactly("7");
     }
 
     @Test

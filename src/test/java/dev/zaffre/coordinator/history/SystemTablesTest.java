@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.zaffre.client.ClientSecurity;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.coordinator.write.SqlSessions;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.NodeEndpoints;
 import dev.zaffre.testing.QueryRows;
@@ -16,6 +17,9 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -79,6 +83,21 @@ class SystemTablesTest {
                                     "[\"coordinator-0\",\"ACTIVE\"]",
                                     "[\"worker-0\",\"ACTIVE\"]",
                                     "[\"worker-1\",\"ABSENT\"]")));
+        }
+    }
+
+    @Test
+    void aPostgresStatementIsRecordedWithItsComments() throws IOException, SQLException {
+        Files.createDirectory(directory.resolve("data"));
+        try (var _ = startCluster();
+                Connection session = DriverManager.getConnection(
+                        cluster.getUrl().replace("http", "jdbc:postgresql") + "/zaffre?preferQueryMode=simple",
+                        "ann",
+                        ANN)) {
+            SqlSessions.execute(session, "/* report */ SELECT 1 -- first\n; SELECT 2");
+
+            assertThat(fetchRows(ANN, "SELECT sql FROM system.queries WHERE pid IS NOT NULL ORDER BY submitted_at"))
+                    .containsExactly("[\"/* report */ SELECT 1 -- first\"]", "[\"SELECT 2\"]");
         }
     }
 

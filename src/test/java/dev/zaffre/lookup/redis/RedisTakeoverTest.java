@@ -1,6 +1,5 @@
 package dev.zaffre.lookup.redis;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Promotes a replica of a Redis Cluster without the knowledge of its primary. */
 @EnabledIf(value = RedisServer.IS_INSTALLED, disabledReason = "redis-server must be on PATH")
@@ -87,7 +87,8 @@ class RedisTakeoverTest extends RedisSourceFixture {
     }
 
     @Test
-    @ExpectedToFail("A worker receives the same bytes as from a replica that is down, which must not fail the lookups of its primary")
+    @ExpectedToFail(
+            "A worker receives the same bytes as from a replica that is down, which must not fail the lookups of its primary")
     void aTakeoverBehindAStalledHandshakeIsNoticed() throws IOException {
         startCluster(1);
         connectToPrimary(Duration.ofSeconds(25));

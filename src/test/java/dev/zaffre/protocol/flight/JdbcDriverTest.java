@@ -1,6 +1,5 @@
 package dev.zaffre.protocol.flight;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -36,6 +35,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Uses the stock Flight SQL JDBC driver, as a reporting tool does. */
 @Timeout(120)
@@ -369,13 +369,15 @@ class JdbcDriverTest {
     void setTimestampKeepsItsMicroseconds() throws SQLException {
         String text = "2026-03-01 08:30:00.123456";
 
-        assertThat(runPrepared("SELECT ?::timestamp::text", Timestamp.valueOf(text))).containsExactly(text);
+        assertThat(runPrepared("SELECT ?::timestamp::text", Timestamp.valueOf(text)))
+                .containsExactly(text);
     }
 
     @Test
     @ExpectedToFail("The driver truncates a fraction for BIGINT, the only type in which it sends every long exactly")
     void aFractionEqualsNoLargeInteger() throws SQLException {
-        assertThat(runPrepared("SELECT n FROM (VALUES (2), (9007199254740993)) t(n) WHERE n = ?", 2.5)).isEmpty();
+        assertThat(runPrepared("SELECT n FROM (VALUES (2), (9007199254740993)) t(n) WHERE n = ?", 2.5))
+                .isEmpty();
     }
 
     @Test

@@ -129,6 +129,12 @@ class WebPageTest {
         browser.waitForTexts("#workers .tasks", counts -> !counts.contains("0"));
 
         browser.clickElement("#queries .id");
+        browser.waitForTexts("#details dd", values -> values.contains("pending"));
+        assertThat(
+                        QueryRows.fetchAll(
+                                alice,
+                                "SELECT cpu_ms FROM system.queries WHERE state = 'RUNNING' AND sql LIKE 'SELECT * FROM sales JOIN%'"))
+                .containsExactly("[null]");
         browser.waitForTexts("#details .tree > li > ul h3", titles -> titles.contains("Fragment 0 · source"));
         browser.waitForTexts(
                 "#details .statistics", lines -> lines.stream().anyMatch(line -> line.matches("rows [1-9].*")));
@@ -156,6 +162,17 @@ class WebPageTest {
     }
 
     @Test
+    void noWorkerIsShownAsActiveWhileTheCoordinatorDoesNotAnswer() {
+        signIn(ALICE_TOKEN);
+        browser.waitForTexts("#workers .state", "ACTIVE", "ACTIVE");
+
+        browser.failRequests();
+
+        browser.waitForTexts("#worker-total", "Unknown");
+        assertThat(browser.readTexts("#workers .state")).isEmpty();
+    }
+
+    @Test
     void aCancellationByAnAdministratorNamesTheAdministrator() throws IOException {
         Query export = submitQuery(alice, "SELECT * FROM sales");
         signIn(ADMINISTRATOR_TOKEN);
@@ -167,6 +184,19 @@ class WebPageTest {
         assertThatThrownBy(() -> QueryRows.appendRemainingPages(export, new ArrayList<>()))
                 .hasMessage("The query was cancelled by the administrator root");
         assertThat(export.fetchStatus().toString()).contains("the administrator root");
+    }
+
+    @Test
+    void aSpooledQueryThatAnAdministratorDeletesHasNotFinished() throws IOException {
+        submitQuery(alice, "SELECT 'unread'");
+        signIn(ADMINISTRATOR_TOKEN);
+        browser.waitForTexts("#queries .state", "SPOOLED");
+
+        browser.clickElement("#queries .cancel");
+        browser.acceptDialog();
+
+        browser.typeText("#history input", "unread");
+        browser.waitForTexts("#history .state", "CANCELLED");
     }
 
     @Test

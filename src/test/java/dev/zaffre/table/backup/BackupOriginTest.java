@@ -56,7 +56,8 @@ class BackupOriginTest {
         BackupResult first = createBackup("original", 1);
 
         assertThat(first.deletedNames()).isEmpty();
-        assertThat(createBackup("original", 1).deletedNames()).containsExactly(first.backup().name());
+        assertThat(createBackup("original", 1).deletedNames())
+                .containsExactly(first.backup().name());
     }
 
     @Test

@@ -1,23 +1,23 @@
 package dev.zaffre.table.load;
 
-import dev.zaffre.table.metadata.DirectoryImports;
-import dev.zaffre.table.transaction.TableEntry;
-import dev.zaffre.table.transaction.EntryKind;
-import dev.zaffre.storage.file.ContentHash;
-import dev.zaffre.table.transaction.CatalogUpdate;
-import dev.zaffre.storage.file.MetadataCodec;
 import static dev.zaffre.table.StorageCluster.WRITER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.storage.file.ContentHash;
+import dev.zaffre.storage.file.MetadataCodec;
 import dev.zaffre.storage.file.StorageDirectory;
 import dev.zaffre.table.StorageCluster;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.Source;
 import dev.zaffre.table.load.TableAdministration.TableChange;
 import dev.zaffre.table.load.TableAdministration.TableSummary;
+import dev.zaffre.table.metadata.DirectoryImports;
 import dev.zaffre.table.placement.WorkerAdministration;
 import dev.zaffre.table.placement.WorkerAdministration.WorkerChange;
+import dev.zaffre.table.transaction.CatalogUpdate;
+import dev.zaffre.table.transaction.EntryKind;
+import dev.zaffre.table.transaction.TableEntry;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.transport.Empty;
 import java.io.IOException;
@@ -173,7 +173,8 @@ class DirectoryImportTest {
         List<String> warnings = DirectoryImports.importTables(cluster.getWriter(), directory, (request, change) -> {
             CatalogUpdate update = new CatalogUpdate(change.readLatestTables().getState());
             update.getNewBlobs().put(ContentHash.compute(blob), blob);
-            update.putEntry(EntryKind.TABLE, request.tableName(), new TableEntry(1, List.of(ContentHash.compute(blob))));
+            update.putEntry(
+                    EntryKind.TABLE, request.tableName(), new TableEntry(1, List.of(ContentHash.compute(blob))));
             var _ = change.commitUpdate(update);
         });
 

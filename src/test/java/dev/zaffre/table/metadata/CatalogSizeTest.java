@@ -153,7 +153,8 @@ class CatalogSizeTest {
 
         finalizeCluster();
 
-        assertThat(view.equals(getTables().getState().findEntry(EntryKind.VIEW, "large"))).isTrue();
+        assertThat(view.equals(getTables().getState().findEntry(EntryKind.VIEW, "large")))
+                .isTrue();
     }
 
     @Test

@@ -10,7 +10,8 @@ public final class DirectoryImports {
 
     /** Runs {@code request} on a running coordinator, with {@code command} in place of each load. Returns the warnings. */
     public static List<String> importTables(
-            CoordinatorStorage coordinator, DirectoryImport.Request request, DirectoryImport.TableCommand command) throws IOException {
+            CoordinatorStorage coordinator, DirectoryImport.Request request, DirectoryImport.TableCommand command)
+            throws IOException {
         return new DirectoryImport(
                         request,
                         coordinator.getCatalog()::beginChange,

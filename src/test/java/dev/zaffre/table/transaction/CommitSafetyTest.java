@@ -1,12 +1,12 @@
 package dev.zaffre.table.transaction;
 
-import dev.zaffre.common.NodeAddress;
 import static dev.zaffre.table.StorageCluster.WRITER;
 import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.common.DiskOperations;
+import dev.zaffre.common.NodeAddress;
 import dev.zaffre.storage.file.BlockingHandlers;
 import dev.zaffre.storage.file.StorageDirectory;
 import dev.zaffre.table.StorageCluster;

@@ -1,6 +1,5 @@
 package dev.zaffre.table.transaction;
 
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Named.named;
@@ -13,6 +12,7 @@ import dev.zaffre.plan.ViewBinding;
 import dev.zaffre.plan.access.Securable;
 import dev.zaffre.sql.write.AccessChange;
 import dev.zaffre.table.metadata.TableSet;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,7 +48,8 @@ class UnavailableEntryTest {
                 named("rename", (tables, update) -> new Definitions(update).renameRelation(tables, "source", "next")),
                 named("column rename", (_, update) -> AccessEntries.moveColumnGrants(update, SOURCE, "a", "b")),
                 named("private load", (_, update) -> AccessEntries.makePrivate(update, SOURCE)),
-                named("revocation", createGrantChange(true, false)), named("grant", createGrantChange(false, false)),
+                named("revocation", createGrantChange(true, false)),
+                named("grant", createGrantChange(false, false)),
                 named(
                         "role removal",
                         AccessUpdater.createOperation(new AccessChange.RoleRemoval(Set.of("analysts")), null)));
@@ -82,7 +83,8 @@ class UnavailableEntryTest {
     void aCascadingRevocationDiscardsUnavailableGrants() throws IOException {
         CatalogUpdate update = new CatalogUpdate(WITHOUT_GRANTS);
 
-        createGrantChange(true, true).applyTo(TableSet.EMPTY.advanceTo(WITHOUT_GRANTS, _ -> new byte[0], false), update);
+        createGrantChange(true, true)
+                .applyTo(TableSet.EMPTY.advanceTo(WITHOUT_GRANTS, _ -> new byte[0], false), update);
 
         assertThat(update.applyTo(WITHOUT_GRANTS).getUnavailableKeys()).isEmpty();
     }
