@@ -68,11 +68,16 @@ public final class Backlog {
         total = new BacklogMeter(maxDelaySeconds);
     }
 
+    boolean refusesQuery(QueryOwner owner, int minCount) {
+        return refusesQuery(owner, minCount, MIXED_COUNT_FACTOR * minCount);
+    }
+
     /**
      * Returns whether a new query of {@code owner} must be refused: for the backlog of its application, or for the whole one unless
-     * its demand is small. Outside an overload, that takes {@code minCount} queries.
+     * its demand is small. That takes {@code minCount} queries. The shorter limit of an overload takes those of one
+     * application, or {@code minOverloadCount} in all, so that it ends although queries stay slow for another reason.
      */
-    synchronized boolean refusesQuery(QueryOwner owner, int minCount) {
+    synchronized boolean refusesQuery(QueryOwner owner, int minCount, int minOverloadCount) {
         double nowSeconds = advanceTime();
         if (load != null) {
             load.recordSubmission();
@@ -83,11 +88,8 @@ public final class Backlog {
                 exceedsLimit(application, minCount, owner.application() == 0 ? mixedCount : minCount, nowSeconds);
         boolean isFull = isApplicationFull
                 || exceedsLimit(total, minCount, mixedCount, nowSeconds)
-                || (isOverloaded(nowSeconds)
-                        ? total.isDelayed(MEAN_DELAY_FRACTION, nowSeconds) || application.isDelayed(1, nowSeconds)
-                        : load != null
-                                && load.isSurging()
-                                && (total.isGrowing(nowSeconds) || application.isGrowing(nowSeconds)));
+                || ((total.getCount() >= minOverloadCount || application.getCount() >= minCount)
+                        && exceedsOverloadLimit(application, nowSeconds));
         if (!isFull || !hasTypicalDemand(owner)) {
             return isApplicationFull;
         }
@@ -116,6 +118,15 @@ public final class Backlog {
     synchronized double getBatchFraction() {
         var _ = advanceTime();
         return load == null ? 1 : load.getBatchFraction(total);
+    }
+
+    @GuardedBy("this")
+    private boolean exceedsOverloadLimit(BacklogMeter application, double nowSeconds) {
+        return isOverloaded(nowSeconds)
+                ? total.isDelayed(MEAN_DELAY_FRACTION, nowSeconds) || application.isDelayed(1, nowSeconds)
+                : load != null
+                        && load.isSurging()
+                        && (total.isGrowing(nowSeconds) || application.isGrowing(nowSeconds));
     }
 
     private boolean exceedsLimit(BacklogMeter meter, int minCount, int minBurstCount, double nowSeconds) {

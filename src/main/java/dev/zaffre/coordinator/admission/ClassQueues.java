@@ -21,6 +21,9 @@ public final class ClassQueues {
     /** A cluster of fewer workers than this runs proportionally more attempts. */
     private static final int LARGE_WORKER_COUNT = 256;
 
+    /** An overload still admits the configured count, or proportionally fewer on more workers than this, where each takes longer. */
+    private static final int SMALL_WORKER_COUNT = 32;
+
     /** After this time, an attempt is left to the workers' priorities, so that long queries cannot starve others. */
     private static final Duration BATCH_PERMIT_TIMEOUT = Duration.ofSeconds(10);
 
@@ -105,10 +108,12 @@ public final class ClassQueues {
     public void checkCapacity(QueryOwner owner, int workerCount) {
         // A batch query that gets a permit at once does not wait, however long the others take.
         int minCount = Math.max(Backlog.MIN_COUNT, isInteractive ? 0 : computeLimit(workerCount, 1));
+        int minOverloadCount = Math.max(
+                Backlog.MIN_COUNT, minRunningCount * SMALL_WORKER_COUNT / Math.max(SMALL_WORKER_COUNT, workerCount));
         String reason;
         if (imageWaits.refusesQuery(owner, MAX_STARTING_COUNT)) {
             reason = "Queries like this one have waited for the image of a table for longer than";
-        } else if (backlog.refusesQuery(owner, minCount)) {
+        } else if (backlog.refusesQuery(owner, minCount, minOverloadCount)) {
             reason = "Queries like this one arrive faster than the workers complete them, and would exceed";
         } else {
             return;

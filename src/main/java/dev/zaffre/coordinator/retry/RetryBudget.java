@@ -24,6 +24,11 @@ public final class RetryBudget {
     /** With {@code cluster.lease_timeout} before it, or the detection of a broken link before and after it, it stays below 30 s. */
     public static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(16);
 
+    /** What a query waits for all its faults together, unless a worker has become absent within {@link #MIN_OUTAGE_WAIT}. */
+    private static final Duration MAX_TOTAL_WAIT = Duration.ofSeconds(30);
+
+    private static final Duration MIN_OUTAGE_WAIT = Duration.ofSeconds(10);
+
     /** Bounds the series of one rule, and separately the attempts that the returns of workers add to a series. */
     private static final int MAX_EXTENSION_COUNT = 8;
 
@@ -76,11 +81,19 @@ public final class RetryBudget {
     @GuardedBy("this")
     private int reschedulingCount;
 
+    /** The time spent between attempts since the last progress, and until when that is counted. */
+    @GuardedBy("this")
+    private long totalWaitNanos;
+
+    @GuardedBy("this")
+    private long waitEndNanos;
+
     public RetryBudget(WorkerHealth health, Duration lookupTimeout) {
         this.health = health;
         clock = health.getClock();
         lookupDeadlineNanos = clock.getNanos() + lookupTimeout.toNanos();
         waitStartNanos = clock.getNanos();
+        waitEndNanos = waitStartNanos;
     }
 
     /** Returns since when the query has waited for its rows. Every queue orders it by that, so that it waits for its turn only once. */
@@ -115,8 +128,9 @@ public final class RetryBudget {
         return switch (rule.action) {
             case FAIL -> throw failure;
             case REQUEUE -> Retry.AT_ONCE;
-            case WAIT -> waitForFile(failure, startNanos);
-            case RETRY, AVOID_WORKER -> planRetry(rule, countFailure(rule, failure, workerId, startNanos), startNanos);
+            case WAIT -> limitWait(waitForFile(failure, startNanos), failure);
+            case RETRY, AVOID_WORKER ->
+                limitWait(planRetry(rule, countFailure(rule, failure, workerId, startNanos), startNanos), failure);
         };
     }
 
@@ -174,6 +188,7 @@ public final class RetryBudget {
         long nowNanos = clock.getNanos();
         seriesByRule.replaceAll((_, last) -> new Series(0, 0, nowNanos, last.lastFailureNanos(), last.failure()));
         reschedulingCount = 0;
+        totalWaitNanos = 0;
         lossTimesByDomain.clear();
     }
 
@@ -198,6 +213,29 @@ public final class RetryBudget {
     /** Returns the workers that have recently failed any query in a way in which this one has failed, the latest first. */
     public synchronized List<String> listFaultyWorkers() {
         return seriesByRule.isEmpty() ? List.of() : health.listFaultyWorkers(seriesByRule.keySet());
+    }
+
+    /** Each rule has its own window, and this bounds their sum. */
+    @GuardedBy("this")
+    private Retry limitWait(Retry retry, ZaffreException failure) {
+        if (clock.getTimeSince(waitEndNanos).compareTo(WorkerHealth.EXPIRY_TIME) > 0) {
+            totalWaitNanos = 0;
+        }
+        waitEndNanos = clock.getNanos();
+        return () -> {
+            boolean isDue = retry.checkDue();
+            if (countWait().compareTo(MAX_TOTAL_WAIT) > 0 && !isDue && !health.hasAbsenceWithin(MIN_OUTAGE_WAIT)) {
+                throw new FinalFailure(failure.getCode(), failure.getMessage());
+            }
+            return isDue;
+        };
+    }
+
+    private synchronized Duration countWait() {
+        long nowNanos = clock.getNanos();
+        totalWaitNanos += nowNanos - waitEndNanos;
+        waitEndNanos = nowNanos;
+        return Duration.ofNanos(totalWaitNanos);
     }
 
     /** A loss looks the same to every query on a worker, so only the worker's own report blames one. */

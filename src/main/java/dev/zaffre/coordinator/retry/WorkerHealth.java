@@ -148,6 +148,11 @@ public final class WorkerHealth {
         return absence == null ? OptionalLong.empty() : OptionalLong.of(absence.startNanos());
     }
 
+    boolean hasAbsenceWithin(Duration duration) {
+        return findLastAbsence().stream()
+                .anyMatch(nanos -> clock.getTimeSince(nanos).compareTo(duration) < 0);
+    }
+
     /** Returns when the latest of the current absences began. */
     OptionalLong findLastAbsence() {
         absencesByWorkerId.values().removeIf(absence -> hasExpired(absence.lastReportNanos()));

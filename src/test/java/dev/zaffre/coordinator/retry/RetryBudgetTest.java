@@ -180,6 +180,22 @@ class RetryBudgetTest {
         assertThat(clock.getTimeSince(0).toSeconds()).isEqualTo(16);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 30", "true, 38"})
+    void theWaitsForSeveralFaultsShareOneLimitThatLeavesANewFaultTenSeconds(boolean isWorkerLost, int expectedSeconds) {
+        while (clock.getTimeSince(0).toSeconds() < 28) {
+            waitUntilDue(failAttempt(ErrorCode.DATA_UNAVAILABLE, null, 0));
+            if (clock.getTimeSince(0).toSeconds() == 14) {
+                budget.recordPlacement();
+            }
+        }
+        health.recordState("worker-0", !isWorkerLost);
+
+        assertThatThrownBy(() -> repeatFailure(ErrorCode.WORKER_LOST, "worker-0", 0))
+                .hasMessage("WORKER_LOST");
+        assertThat(clock.getTimeSince(0).toSeconds()).isEqualTo(expectedSeconds);
+    }
+
     @Test
     void aPlacedAttemptEndsAnOutage() {
         for (int second = 0; second < 60; second++) {

@@ -64,12 +64,12 @@ class AdmissionSimulationTest {
         AdmissionSimulation simulation = new AdmissionSimulation(seed, 4, 300);
         List<Application> dashboards = createDashboards(150, 80);
         simulation.runLoad(60, 20, dashboards);
-        simulation.runLoad(20, 200, dashboards);
+        simulation.runLoad(20, 450, dashboards);
         simulation.clearResults();
 
-        simulation.runLoad(20, 200, dashboards);
+        simulation.runLoad(20, 450, dashboards);
         assertThat(simulation.responses).hasSizeGreaterThan(20 * 140);
-        assertThat(simulation.computeResponseSeconds(0.99)).isLessThan(1.3);
+        assertThat(simulation.computeResponseSeconds(0.99)).isLessThan(1.5);
 
         simulation.runLoad(3, 20, dashboards);
         simulation.clearResults();
@@ -101,7 +101,9 @@ class AdmissionSimulationTest {
         simulation.runLoad(90, 40, DASHBOARDS);
 
         assertThat(simulation.responses).hasSizeGreaterThan(90 * 19);
-        assertThat(simulation.computeResponseSeconds(1)).isLessThan(45);
+        // The first 10 s are admitted, and the most expensive application arrives five times as fast as its share
+        // serves it.
+        assertThat(simulation.computeResponseSeconds(1)).isLessThan(10 * 5);
     }
 
     @ParameterizedTest
