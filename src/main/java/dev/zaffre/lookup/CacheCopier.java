@@ -2,130 +2,73 @@ package dev.zaffre.lookup;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.columnar.VectorBuilder;
 import dev.zaffre.common.NodeAddress;
-import dev.zaffre.common.ZaffreException;
-import dev.zaffre.lookup.CopyProtocol.Copy;
 import dev.zaffre.lookup.CopyProtocol.CopyRows;
-import dev.zaffre.lookup.CopyProtocol.Entries;
-import dev.zaffre.lookup.CopyProtocol.Position;
-import dev.zaffre.lookup.table.ScanPosition;
-import dev.zaffre.memory.MemoryContext;
-import dev.zaffre.transport.Priority;
-import dev.zaffre.transport.Response;
-import dev.zaffre.transport.TransportException;
-import io.netty.buffer.Unpooled;
-import java.time.Duration;
+import dev.zaffre.lookup.CopySource.Checkpoint;
+import dev.zaffre.lookup.CopySource.Role;
+import dev.zaffre.transport.Connection;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Fills a packed cache that misses many keys with all rows that the cluster has read, while it has room. One worker collects
- * them from the owners, and the others copy them along a tree: first by a scan, and then as their parent gains more. The keys that
- * no owner has seen travel up that tree, and the collector reads them. A copy that fails or omits a key costs only a later miss.
- * Methods that are not private are thread-safe, and the others run on {@link CacheResources#copyExecutor}.
+ * Fills a packed cache that misses many keys with all rows that the cluster has read, while it has room. The workers form a tree. The
+ * rows that one reads travel up to the root, and each worker copies all rows of its parent. A copy that fails or omits a key costs only
+ * a later miss. The methods from {@link #startPreload(NodeAddress)} on run on {@link CacheResources#copyExecutor}, and the others are thread-safe.
  */
 final class CacheCopier {
-    /** Requesting a key costs about ten times as much as copying it. */
+    /** Requesting a key costs over ten times as much as copying it. */
     static final int MIN_MISS_COUNT = 32_768;
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(CacheCopier.class);
     private static final long POLL_INTERVAL_MILLIS = 250;
-    /** While a parent gains many keys, each level of the tree delays them by at most this. */
-    private static final long BACKLOG_POLL_INTERVAL_MILLIS = 25;
 
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+    /** While many keys travel, each level of the tree delays them by at most this. */
+    private static final long BACKLOG_POLL_INTERVAL_MILLIS = 50;
+
+    /** Applies once there has been no backlog for {@link #SETTLING_NANOS}. The checkpoints are then too old to need barriers. */
+    private static final long SETTLED_POLL_INTERVAL_MILLIS = 1_000;
+
+    private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** Without a miss or a follower for this long, new rows are not worth copying. */
     private static final long MAX_IDLE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-    private static final int MIN_BACKLOG_KEY_COUNT = 16_384;
+    /** Fewer rows wait for the next poll of the regular interval. */
+    private static final int MIN_EARLY_OFFER_COUNT = 4096;
 
-    private static final int MAX_PRELOAD_FAILURE_COUNT = 8;
-    private static final long RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-    private enum Role {
-        ANCESTOR,
-        /** This worker collects the keys that the source owns. */
-        OWNER,
-        /** Any worker, which is scanned once. It gets no requested keys, because it may be a descendant. */
-        PRELOAD
-    }
-
-    private record SourceId(NodeAddress address, Role role) {}
-
-    private static final class Source {
-        final SourceId id;
-        final EntryDecoder decoder;
-
-        @Nullable
-        Position position;
-
-        boolean isInFlight;
-        boolean hasTimer;
-
-        /** Whether the last call got no response. */
-        boolean isLost;
-
-        int failureCount;
-        long responseNanos;
-
-        /** The rows of the last response, or at least {@link #MIN_BACKLOG_KEY_COUNT} if more are on their way. */
-        int backlogCount;
-
-        Source(SourceId id, RowCache cache) {
-            this.id = id;
-            decoder = new EntryDecoder(cache);
-        }
-
-        boolean isScanning() {
-            return position != null && !position.scan().equals(ScanPosition.END);
-        }
-
-        void recordCopy(Copy copy) {
-            position = copy.position();
-            backlogCount = copy.hasMore() || copy.isBehind() ? MIN_BACKLOG_KEY_COUNT : copy.getRowCount();
-        }
-
-        void recordOutcome(@Nullable Throwable failure) {
-            isInFlight = false;
-            failureCount += failure == null ? 0 : 1;
-            isLost = failure != null && ZaffreException.from(failure) instanceof TransportException;
-            responseNanos = System.nanoTime();
-            backlogCount = 0;
-        }
-    }
-
-    /** A row that was current at {@code nanos} reflects the changes up to {@code changeSequence}. */
-    private record Checkpoint(long nanos, long changeSequence) {}
+    /** Above this, the children keep their rows while the parent takes this worker's. */
+    private static final int MAX_UPWARD_BACKLOG_COUNT = PackedCache.MAX_UPWARD_KEY_COUNT / 2;
 
     private final CacheResources resources;
     private final RowCache cache;
-    private final RequestedKeys requestedKeys;
     private final AtomicLong missCount = new AtomicLong();
     private final AtomicBoolean isPolling = new AtomicBoolean();
-    private Map<SourceId, Source> sourcesById = Map.of();
-    private @Nullable SourceId preloadId;
+    private final Map<Connection, CopySource> childrenByConnection = new HashMap<>();
+    private Map<NodeAddress, CopySource> ancestorsByAddress = Map.of();
+    private @Nullable CopySource preloadSource;
 
     /** That of the poll before the last. A source rarely needs another barrier to cover it. */
     private @Nullable Checkpoint checkpoint;
 
     private @Nullable Checkpoint nextCheckpoint;
+    private boolean hasPreloaded;
+    private boolean hasParent;
+    private boolean hasEarlyPoll;
+    private boolean isBehind;
+    private long lastBacklogNanos;
+    private long lastTakeNanos;
     private volatile long lastDemandNanos;
     private volatile boolean hasStarted;
-    private volatile boolean isFilling;
-    private volatile boolean isBehind;
 
     CacheCopier(CacheResources resources, RowCache cache) {
         this.resources = resources;
         this.cache = cache;
-        requestedKeys = new RequestedKeys(resources, cache);
     }
 
     /** Counts the keys that a query of this worker has missed. */
@@ -135,37 +78,68 @@ final class CacheCopier {
         }
     }
 
-    /** Asks the cluster to cache the row of {@code key}, and to send it here. */
-    void requestKey(long key) {
-        requestedKeys.addKey(key);
-    }
-
     boolean hasStarted() {
         return hasStarted;
-    }
-
-    /** Returns whether the rows that the owners gain will arrive here. */
-    boolean isFilling() {
-        return isFilling;
-    }
-
-    /** Returns whether many rows of the owners have not arrived yet. */
-    boolean isBehind() {
-        return isBehind;
-    }
-
-    /** Scans the cache of the worker at {@code address}, before it follows its own parent. Runs on the executor. */
-    void startPreload(NodeAddress address) {
-        preloadId = new SourceId(address, Role.PRELOAD);
-        startPolling();
     }
 
     void startPolling() {
         lastDemandNanos = System.nanoTime();
         if (cache.getFeed() != null && isPolling.compareAndSet(false, true)) {
             hasStarted = true;
-            isFilling = true;
-            resources.copyExecutor().execute(this::pollSources);
+            resources.copyExecutor().execute(() -> {
+                lastBacklogNanos = System.nanoTime();
+                lastTakeNanos = lastBacklogNanos;
+                pollSources();
+            });
+        }
+    }
+
+    /** Scans the cache of the worker at {@code address}, before it follows its own parent. */
+    void startPreload(NodeAddress address) {
+        startPreload(createSource(Role.PRELOAD, address));
+        startPolling();
+    }
+
+    /** Returns whether many rows of the cluster have not arrived yet. */
+    boolean isBehind() {
+        return isBehind;
+    }
+
+    boolean hasParent() {
+        return hasParent;
+    }
+
+    /** Takes the rows that {@code request} of a child offers. A root that lacks most rows of that child scans it instead. */
+    void acceptOffer(Connection child, CopyRows request) {
+        if (checkpoint == null || !request.projection().equals(cache.getProjection())) {
+            return;
+        }
+        long minScannedCount = Math.max(
+                CopyServer.MIN_SKIPPED_ENTRY_COUNT, 2 * cache.getPackedCache().countEntries());
+        if (!hasParent && request.entryCount() > minScannedCount) {
+            startPreload(new CopySource(resources, cache, Role.PRELOAD, () -> child));
+        }
+        if (request.offersRows()) {
+            CopySource source = childrenByConnection.computeIfAbsent(
+                    child, _ -> new CopySource(resources, cache, Role.CHILD, () -> child));
+            source.recordOffer();
+            requestRows(source);
+        }
+    }
+
+    /** Moves the next keys for the parent to {@code keys}, and returns whether many remain. */
+    boolean takeUpwardKeys(VectorBuilder keys) {
+        lastTakeNanos = System.nanoTime();
+        getUpwardKeys().takeKeys(keys, CopyProtocol.MAX_KEY_COUNT);
+        childrenByConnection.values().forEach(this::requestRows);
+        return getUpwardKeys().getSize() >= MIN_EARLY_OFFER_COUNT;
+    }
+
+    /** A cache has one preload, which bounds the scans if it cannot store their rows. */
+    private void startPreload(CopySource source) {
+        if (!hasPreloaded) {
+            hasPreloaded = true;
+            preloadSource = source;
         }
     }
 
@@ -174,33 +148,22 @@ final class CacheCopier {
         if (nowNanos - lastDemandNanos > MAX_IDLE_NANOS
                 || !cache.getFreshness().isTrackedAt(nowNanos)
                 || !cache.getPackedCache().isOpen()) {
+            checkpoint = null;
             nextCheckpoint = null;
-            isFilling = false;
             isBehind = false;
             isPolling.set(false);
             return;
         }
-        var _ = resources.copyExecutor().schedule(this::pollSources, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        long delayMillis =
+                nowNanos - lastBacklogNanos > SETTLING_NANOS ? SETTLED_POLL_INTERVAL_MILLIS : POLL_INTERVAL_MILLIS;
+        var _ = resources.copyExecutor().schedule(this::pollSources, delayMillis, TimeUnit.MILLISECONDS);
         if (!requireNonNull(cache.getFeed()).whenStarted().isDone()) {
             return;
         }
         advanceCheckpoint();
-        boolean isCollector = updateSources();
-        sourcesById.values().forEach(this::requestRows);
-        if (isCollector) {
-            requestedKeys.fetchRows();
-        }
+        updateSources();
+        listSources().forEach(source -> requestRows(source, 1));
         updateBacklog();
-    }
-
-    private void updateBacklog() {
-        isFilling = requireNonNull(cache.getFeed()).isAvailable()
-                && cache.getPackedCache().hasRoom();
-        isBehind = isFilling
-                && sourcesById.values().stream()
-                                .mapToInt(source -> source.backlogCount)
-                                .sum()
-                        >= MIN_BACKLOG_KEY_COUNT;
     }
 
     private void advanceCheckpoint() {
@@ -211,122 +174,100 @@ final class CacheCopier {
         nextCheckpoint = current;
     }
 
-    /**
-     * Chooses the source of a preload, or else the ancestors up to the first that is not lost. If there is none, it adds the owners and
-     * returns true.
-     */
-    private boolean updateSources() {
-        PeerTopology topology = resources.owners().getTopology();
-        Map<SourceId, Source> previousSources = sourcesById;
-        sourcesById = new HashMap<>();
-        if (preloadId != null) {
-            Source source = addSource(preloadId, previousSources);
-            if (source.failureCount < MAX_PRELOAD_FAILURE_COUNT
-                    && !source.isLost
-                    && (source.position == null || source.isScanning())) {
-                return false;
-            }
-            sourcesById.remove(preloadId);
-            preloadId = null;
+    /** Chooses the ancestors up to the first that is not lost. During a preload there is none, which would scan the same rows. */
+    private void updateSources() {
+        childrenByConnection.keySet().removeIf(child -> !child.isOpen());
+        if (preloadSource != null && preloadSource.hasEndedScan()) {
+            preloadSource = null;
         }
-        for (NodeAddress address : topology.listCopyAncestors()) {
-            if (!addSource(new SourceId(address, Role.ANCESTOR), previousSources).isLost) {
-                return false;
+        Map<NodeAddress, CopySource> previousAncestors = ancestorsByAddress;
+        ancestorsByAddress = new HashMap<>();
+        hasParent = false;
+        for (NodeAddress address : resources.owners().getTopology().listCopyAncestors()) {
+            if (!hasParent && preloadSource == null) {
+                CopySource previous = previousAncestors.get(address);
+                CopySource source = previous != null ? previous : createSource(Role.ANCESTOR, address);
+                ancestorsByAddress.put(address, source);
+                hasParent = !source.isLost();
             }
         }
-        topology.listOtherOwners().forEach(address -> addSource(new SourceId(address, Role.OWNER), previousSources));
-        return true;
     }
 
-    private Source addSource(SourceId id, Map<SourceId, Source> previousSources) {
-        return sourcesById.computeIfAbsent(
-                id, _ -> previousSources.containsKey(id) ? previousSources.get(id) : new Source(id, cache));
+    private CopySource createSource(Role role, NodeAddress address) {
+        return new CopySource(resources, cache, role, () -> resources.owners().connect(address));
     }
 
-    private void requestRows(Source source) {
-        if (source.isInFlight
-                || !isPolling.get()
-                || !source.equals(sourcesById.get(source.id))
-                || (source.isLost && System.nanoTime() - source.responseNanos < RETRY_INTERVAL_NANOS)
-                || !requireNonNull(cache.getFeed()).isAvailable()
-                || !(source.isScanning() || cache.getPackedCache().hasRoom())
-                || !cache.tryRetain()) {
-            return;
+    private List<CopySource> listSources() {
+        List<CopySource> sources = new ArrayList<>(ancestorsByAddress.values());
+        sources.addAll(childrenByConnection.values());
+        if (preloadSource != null) {
+            sources.add(preloadSource);
         }
-        source.isInFlight = true;
-        Checkpoint sentCheckpoint = requireNonNull(checkpoint);
-        long sendNanos = System.nanoTime();
-        var _ = CompletableFuture.completedFuture(source)
-                .thenCompose(_ -> sendRequest(source, sendNanos - sentCheckpoint.nanos()))
-                .handleAsync(
-                        (response, failure) -> {
-                            source.recordOutcome(failure);
-                            if (failure != null) {
-                                throw ZaffreException.from(failure);
-                            }
-                            acceptCopy(source, response, sendNanos, sentCheckpoint.changeSequence());
-                            return response;
-                        },
-                        resources.copyExecutor())
-                .whenComplete((_, failure) -> {
-                    cache.release();
-                    if (failure != null) {
-                        LOGGER.debug("A copy of lookup rows from {} failed: {}", source.id, failure.getMessage());
-                    }
-                });
+        return sources;
     }
 
-    private CompletableFuture<Response<Copy>> sendRequest(Source source, long ageNanos) {
-        CopyRows request = new CopyRows(
-                cache.getProjection(),
-                requireNonNull(cache.getServerSetId()),
-                source.id.role() == Role.OWNER,
-                source.position,
-                cache.getPackedCache().countEntries(),
-                ageNanos,
-                source.id.role() == Role.ANCESTOR && !source.isLost ? requestedKeys.takeFrame() : null,
-                source.decoder.getKnownCodes());
-        return resources
-                .owners()
-                .connect(source.id.address())
-                .call(CopyProtocol.COPY_ROWS, request, Unpooled.EMPTY_BUFFER, Priority.BULK, CALL_TIMEOUT);
-    }
-
-    private void acceptCopy(Source source, Response<Copy> response, long sendNanos, long changeSequence) {
-        Copy copy = response.header();
-        try (MemoryContext memory = resources.client().bufferMemory().createChild()) {
-            source.recordCopy(copy);
-            // The source prepares its next response while this one is stored.
-            continueCopy(source, copy);
-            if (copy.getRowCount() == 0) {
-                return;
-            }
-            Entries entries = copy.entries();
-            CopiedRows copied = entries != null
-                    ? source.decoder.decodeEntries(entries, response.payload(), memory)
-                    : CopiedRows.decodeRows(cache, copy.keyFrame(), requireNonNull(copy.rows()), memory);
-            // A scan delivers one range of keys after another, and the first ranges would take all pages of the budget.
-            cache.getPackedCache().growTable(copy.pageCount());
-            cache.getFreshness().limitExpiry(sendNanos + copied.ttlNanos());
-            cache.recordRowSizes(copy.getRowCount(), 0);
-            resources.copyProber().addRows(cache, copied.keys(), copied.rows(), changeSequence, this::requestKey);
-            resources.owners().countCopiedKeys(copy.getRowCount());
-        } finally {
-            response.payload().release();
+    /** Only the root counts its children, so that no two workers keep each other behind. */
+    private void updateBacklog() {
+        int backlogCount = listSources().stream()
+                .filter(source -> source.getRole() != Role.CHILD || (!hasParent && source.hasMore()))
+                .mapToInt(CopySource::getBacklogCount)
+                .sum();
+        isBehind = backlogCount >= CopySource.MIN_BACKLOG_KEY_COUNT
+                && cache.getPackedCache().hasRoom();
+        if (isBehind || (hasParent && getUpwardKeys().getSize() >= MIN_EARLY_OFFER_COUNT && isParentTaking())) {
+            lastBacklogNanos = System.nanoTime();
+            scheduleEarlyPoll();
         }
     }
 
-    private void continueCopy(Source source, Copy copy) {
-        boolean isAncestor = source.id.role() == Role.ANCESTOR;
-        if (copy.hasMore() || (isAncestor && requestedKeys.hasFullRequest())) {
-            requestRows(source);
-        } else if (isAncestor && source.backlogCount >= MIN_BACKLOG_KEY_COUNT && !source.hasTimer) {
-            source.hasTimer = true;
+    private void scheduleEarlyPoll() {
+        if (hasParent && !hasEarlyPoll) {
+            hasEarlyPoll = true;
             Runnable poll = () -> {
-                source.hasTimer = false;
-                requestRows(source);
+                hasEarlyPoll = false;
+                ancestorsByAddress.values().forEach(this::requestRows);
             };
             var _ = resources.copyExecutor().schedule(poll, BACKLOG_POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
+
+    /** A parent takes no rows if it has no room, or cluster version 10. */
+    private boolean isParentTaking() {
+        return System.nanoTime() - lastTakeNanos < SETTLING_NANOS;
+    }
+
+    private void requestRows(CopySource source) {
+        requestRows(source, MIN_EARLY_OFFER_COUNT);
+    }
+
+    private void requestRows(CopySource source, int minOfferCount) {
+        int upwardCount = getUpwardKeys().getSize();
+        boolean isWaiting = source.getRole() == Role.CHILD
+                && (!source.hasMore() || (hasParent && upwardCount > MAX_UPWARD_BACKLOG_COUNT && isParentTaking()));
+        if (checkpoint != null
+                && !isWaiting
+                && requireNonNull(cache.getFeed()).isAvailable()
+                && (source.isScanning() || cache.getPackedCache().hasRoom())) {
+            source.requestRows(
+                    checkpoint, source.getRole() == Role.ANCESTOR && upwardCount >= minOfferCount, this::continueCopy);
+        }
+    }
+
+    private void continueCopy(CopySource source) {
+        if (source.hasMore() && listSources().contains(source)) {
+            requestRows(source);
+        }
+        updateBacklog();
+    }
+
+    private KeyQueue getUpwardKeys() {
+        return cache.getPackedCache().getUpwardKeys();
+    }
+
+    // Removed with their last use.
+    boolean isFilling() {
+        return false;
+    }
+
+    void requestKey(long key) {}
 }

@@ -46,12 +46,14 @@ final class CopyProtocol {
      * A request for the next rows.
      *
      * @param serverSetId see {@link OwnerProtocol.GetRows}
-     * @param isOwnedOnly whether the caller collects the keys that the receiver owns
+     * @param isOwnedOnly whether the caller, which then has cluster version 10, collects the keys that the receiver owns
      * @param position absent in the first request
      * @param entryCount the size of the caller's cache
      * @param ageNanos the rows must have been current this long before the request, or later
-     * @param requestedKeyFrame keys that the response includes if the receiver has them, and that it otherwise requests in turn
+     * @param requestedKeyFrame keys that the response includes if the receiver has them
      * @param knownCodes absent if the caller has cluster version 10, and cannot read {@link Entries}
+     * @param offersRows whether the caller, as a child, has rows for a request with {@code isFromParent} on the same connection
+     * @param isFromParent whether the response has only the rows that the receiver and its descendants have read, each of them once
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record CopyRows(
@@ -62,7 +64,9 @@ final class CopyProtocol {
             long entryCount,
             @Ignorable long ageNanos,
             @Ignorable byte @Nullable [] requestedKeyFrame,
-            @Ignorable @Nullable KnownCodes knownCodes) {}
+            @Ignorable @Nullable KnownCodes knownCodes,
+            @Ignorable boolean offersRows,
+            boolean isFromParent) {}
 
     /**
      * The next rows.

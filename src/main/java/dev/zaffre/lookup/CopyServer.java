@@ -17,11 +17,10 @@ import dev.zaffre.lookup.table.PackedRowTable;
 import dev.zaffre.lookup.table.PartitionedKeys;
 import dev.zaffre.lookup.table.ScanPosition;
 import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Response;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,28 +54,31 @@ final class CopyServer {
         this.resources = resources;
     }
 
-    CompletableFuture<Response<Copy>> serveCopy(CopyRows request) {
+    CompletableFuture<Response<Copy>> serveCopy(Connection caller, CopyRows request) {
         long freshNanos = Ages.toLocalNanos(request.ageNanos());
         return CompletableFuture.completedFuture(request)
-                .thenComposeAsync(_ -> awaitBarrier(request, freshNanos), resources.copyExecutor());
+                .thenComposeAsync(_ -> awaitBarrier(caller, request, freshNanos), resources.copyExecutor());
     }
 
-    private CompletableFuture<Response<Copy>> awaitBarrier(CopyRows request, long freshNanos) {
+    private CompletableFuture<Response<Copy>> awaitBarrier(Connection caller, CopyRows request, long freshNanos) {
         RowCache cache = registry.acquireCache(request.projection(), freshNanos, /* mayTrack= */ true);
         ChangeFeed feed = cache.getFeed();
-        if (!request.isOwnedOnly()) {
+        if (!request.isOwnedOnly() && !request.isFromParent()) {
             cache.getCopier().startPolling();
         }
         CompletableFuture<?> barrier =
                 feed == null ? CompletableFuture.completedFuture(true) : feed.requestBarrier(freshNanos, null);
-        return barrier.thenApplyAsync(_ -> readCopy(request, cache, freshNanos), resources.copyExecutor())
+        return barrier.thenApplyAsync(_ -> readCopy(caller, request, cache, freshNanos), resources.copyExecutor())
                 .whenComplete((_, _) -> cache.release());
     }
 
-    private Response<Copy> readCopy(CopyRows request, RowCache cache, long freshNanos) {
+    private Response<Copy> readCopy(Connection caller, CopyRows request, RowCache cache, long freshNanos) {
         if (!cache.getFreshness().isFreshAt(freshNanos)
                 || !request.serverSetId().equals(cache.getServerSetId())) {
             throw new ZaffreException(ErrorCode.BUSY, "The worker has no current cache of " + request.projection());
+        }
+        if (request.knownCodes() != null && !request.isFromParent()) {
+            cache.getCopier().acceptOffer(caller, request);
         }
         try (MemoryContext memory = resources.client().bufferMemory().createChild()) {
             VectorBuilder keys = new VectorBuilder(request.projection().keyType(), memory);
@@ -85,14 +87,8 @@ final class CopyServer {
                 Batch requested = Frames.decodeBatch(requestedKeyFrame, List.of(keys.getType()), memory);
                 keys.appendRange(requested.getColumn(0), 0, requested.rowCount());
             }
-            int requestedCount = keys.getRowCount();
             Progress progress = listKeys(request, cache, keys);
             Vector keyVector = keys.build();
-            IntConsumer missedIndexes = index -> {
-                if (index < requestedCount) {
-                    cache.getCopier().requestKey(keyVector.getLong(index));
-                }
-            };
             KnownCodes knownCodes = request.knownCodes();
             if (knownCodes == null) {
                 CachedRows cached = CachedRows.readRows(
@@ -101,11 +97,9 @@ final class CopyServer {
                         keys.getRowCount(),
                         request.projection().columns(),
                         memory);
-                Arrays.stream(cached.missIndexes()).forEach(missedIndexes);
                 return encodeRows(cache, keyVector, cached, progress, memory);
             }
-            Vector hitKeys =
-                    encoder.readEntries(cache.getPackedCache(), keyVector, keys.getRowCount(), missedIndexes, memory);
+            Vector hitKeys = encoder.readEntries(cache.getPackedCache(), keyVector, keys.getRowCount(), memory);
             if (encoder.getHitCount() == 0) {
                 return progress.createEmptyResponse();
             }
@@ -134,6 +128,14 @@ final class CopyServer {
     private Progress listKeys(CopyRows request, RowCache cache, VectorBuilder keys) {
         PackedCache packedCache = cache.getPackedCache();
         KeyLog log = packedCache.getKeyLog();
+        if (request.isFromParent()) {
+            // The parent grows only by the rows that it gets, so it is told of one page.
+            return new Progress(
+                    new Position(log.getId(), NO_LOG_COUNT, ScanPosition.END),
+                    cache.getCopier().takeUpwardKeys(keys),
+                    1,
+                    false);
+        }
         boolean isBehind = !request.isOwnedOnly() && cache.getCopier().isBehind();
         Position position = request.position();
         if (position == null || position.logId() != log.getId() || !log.hasKeys(position.logCount())) {

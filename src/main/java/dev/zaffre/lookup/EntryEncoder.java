@@ -20,7 +20,6 @@ import dev.zaffre.transport.Payloads;
 import dev.zaffre.transport.Response;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntConsumer;
 
 /** Encodes cached rows as {@link Entries}, without a look at their values. Reusable; not thread-safe. */
 final class EntryEncoder {
@@ -30,13 +29,8 @@ final class EntryEncoder {
     private int hitCount;
     private long usedBits;
 
-    /**
-     * Reads the entries of {@code keys}, and passes the index of each key without a row to {@code missedIndexes}. The rows are as fresh
-     * as {@code cache} was before the call.
-     *
-     * @return the keys that have a row
-     */
-    Vector readEntries(PackedCache cache, Vector keys, int keyCount, IntConsumer missedIndexes, MemoryContext memory) {
+    /** Reads the entries of {@code keys}, and returns the keys that have a row. The rows are as fresh as {@code cache} was before the call. */
+    Vector readEntries(PackedCache cache, Vector keys, int keyCount, MemoryContext memory) {
         if (entries.length < keyCount) {
             entries = new long[Math.max(keyCount, 2 * entries.length)];
         }
@@ -50,7 +44,7 @@ final class EntryEncoder {
             return true;
         });
         Buffer hitKeys = memory.allocate(8L * keyCount);
-        selectHits(isRead ? keyCount : 0, hitKeys.address(), missedIndexes);
+        selectHits(isRead ? keyCount : 0, hitKeys.address());
         return new Vector(keys.type(), hitKeys, null, null);
     }
 
@@ -82,7 +76,7 @@ final class EntryEncoder {
                 Payloads.copyOf(new BatchEncoder(memory).encode(batch).asSegment()));
     }
 
-    private void selectHits(int keyCount, long hitKeys, IntConsumer missedIndexes) {
+    private void selectHits(int keyCount, long hitKeys) {
         int count = 0;
         long bits = 0;
         for (int index = 0; index < keyCount; index++) {
@@ -91,8 +85,6 @@ final class EntryEncoder {
                 NativeMemory.setLong(hitKeys + 8L * count, packedKeys.getKey(index));
                 entries[count++] = entry;
                 bits |= entry;
-            } else {
-                missedIndexes.accept(index);
             }
         }
         hitCount = count;

@@ -245,7 +245,8 @@ public final class LookupService implements AutoCloseable {
         transport.registerHandler(
                 OwnerProtocol.GET_ROWS,
                 (_, request, _) -> server.serveRows(request).thenApply(Response::of));
-        transport.registerHandler(CopyProtocol.COPY_ROWS, (_, request, _) -> copyServer.serveCopy(request));
+        transport.registerHandler(
+                CopyProtocol.COPY_ROWS, (caller, request, _) -> copyServer.serveCopy(caller, request));
         preloader.registerHandlers(transport);
         transport.registerSyncHandler(OwnerProtocol.PING, (_, ping) -> {
             server.checkProgress(ping.maxSilenceNanos());

@@ -25,11 +25,14 @@ final class PackedCache implements CacheBudget.Member, AutoCloseable {
     /** Keys that arrive in the order of a scan may stay in one half through this many splits. */
     private static final int MAX_ADDED_PAGE_COUNT = 8;
 
+    static final int MAX_UPWARD_KEY_COUNT = (1 << 20) - 1;
+
     private final CacheBudget budget;
     private final MemoryContext memory;
     private final Lock writerLock = new ReentrantLock();
     private final ReadWriteLock structureLock = new ReentrantReadWriteLock();
     private final KeyLog keyLog = new KeyLog(System::nanoTime);
+    private final KeyQueue upwardKeys = new KeyQueue(MAX_UPWARD_KEY_COUNT);
     private volatile @Nullable PackedRowTable table;
     private final AtomicInteger pageCount = new AtomicInteger();
     private volatile long lastProbeNanos = System.nanoTime();
@@ -61,6 +64,11 @@ final class PackedCache implements CacheBudget.Member, AutoCloseable {
 
     KeyLog getKeyLog() {
         return keyLog;
+    }
+
+    /** Returns the keys that this worker or its descendants have read, and that its parent has not taken yet. */
+    KeyQueue getUpwardKeys() {
+        return upwardKeys;
     }
 
     /** Returns whether most further rows would evict none. */

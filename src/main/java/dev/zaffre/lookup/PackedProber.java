@@ -79,18 +79,23 @@ final class PackedProber {
                 cache.getKeyLog().appendKeys(packedKeys, codes, entries, rows.getRowCount());
             }
             table.putEntries(packedKeys, rows.getRowCount(), entries);
+            if (rowCache.getFeed() != null && table.hasRoom()) {
+                cache.getUpwardKeys().addKeys(packedKeys, entries, rows.getRowCount());
+            }
             return true;
         });
     }
 
     /**
-     * Caches those of {@code rows} that are missing and have room. A key that a change after {@code changeSequence} may have superseded
-     * goes to {@code changedKeys} instead.
+     * Caches those of {@code copied} that are missing and have room. A key that a change after {@code changeSequence} may have superseded
+     * goes to {@code changedKeys} instead. With {@code isUpward}, the parent gets the added rows too.
      */
-    void addRows(RowCache rowCache, Vector keys, CodedRows rows, long changeSequence, LongConsumer changedKeys) {
+    void addRows(
+            RowCache rowCache, CopiedRows copied, long changeSequence, LongConsumer changedKeys, boolean isUpward) {
+        CodedRows rows = copied.rows();
         PackedCache cache = rowCache.getPackedCache();
         int rowCount = rows.getRowCount();
-        loadKeys(keys, rowCount);
+        loadKeys(copied.keys(), rowCount);
         var _ = cache.writeTable(table -> {
             if (!cache.trySetLayout(table, table.getLayout().widenForKeys(packedKeys))
                     || !cache.trySetLayout(table, table.getLayout().widenForRows(rows, codes))) {
@@ -101,6 +106,9 @@ final class PackedProber {
             table.addMissingEntries(packedKeys, rowCount, entries, codes);
             if (cache.getKeyLog().isOpen()) {
                 cache.getKeyLog().appendKeys(packedKeys, codes, entries, rowCount);
+            }
+            if (isUpward) {
+                cache.getUpwardKeys().addKeys(packedKeys, entries, rowCount);
             }
             return true;
         });

@@ -91,6 +91,13 @@ public final class PeerTopology {
             node = (node - 1) / COPY_FAN_OUT;
             copyAncestors.add(addresses.get(ranking.reversed().get(node)));
         }
+        // Without the root, its first child takes its place.
+        if (ownerCount > 0 && workerCount - 1 - rank > 1) {
+            NodeAddress successor = addresses.get(ranking.reversed().get(1));
+            if (!copyAncestors.contains(successor)) {
+                copyAncestors.add(successor);
+            }
+        }
         long[] ownerHashes =
                 ownerWorkers.stream().mapToLong(index -> hashes[index]).toArray();
         fingerprint = Arrays.stream(ownerHashes).reduce(0, Hashing::combine);
@@ -110,16 +117,9 @@ public final class PeerTopology {
         return parents;
     }
 
-    /** Returns the path from this worker's parent to the root of the tree along which caches are copied. */
+    /** Returns the path from this worker's parent to the root of the tree along which caches are copied, and then the root's substitute. */
     List<NodeAddress> listCopyAncestors() {
         return copyAncestors;
-    }
-
-    List<NodeAddress> listOtherOwners() {
-        return IntStream.range(0, owners.size())
-                .filter(index -> index != ownIndex)
-                .mapToObj(owners::get)
-                .toList();
     }
 
     /** Returns whether the workers at two addresses are known to share one of several racks, or are the same. */

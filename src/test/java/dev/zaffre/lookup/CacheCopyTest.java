@@ -33,6 +33,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CacheCopyTest {
     private static final List<Column> COLUMNS =
@@ -56,7 +58,7 @@ class CacheCopyTest {
             checkJoin(workers.getWorker(4), 0, 200_000);
             checkJoin(leaf, 0, 2 * CacheCopier.MIN_MISS_COUNT);
             awaitEntries(leaf, 199_900);
-            checkJoin(workers.getWorker(3), 200_000, 201_000);
+            checkJoin(workers.getWorker(4), 200_000, 201_000);
             awaitEntries(leaf, 200_900);
             long missCount = leaf.readCounter("zaffre_lookup_cache_misses_total");
 
@@ -80,7 +82,7 @@ class CacheCopyTest {
             assertThat(leaf.readCounter("zaffre_lookup_sent_keys_total")).isEqualTo(100);
             awaitEntries(workers.getWorker(2), CacheCopier.MIN_MISS_COUNT + 100);
             checkJoin(workers.getWorker(2), 100_000, 100_100);
-            assertThat(store.listRequestedKeys()).hasSize(200);
+            assertThat(store.listRequestedKeys()).hasSize(100);
 
             checkJoin(leaf, 200_000, 201_000);
             assertThat(leaf.readCounter("zaffre_lookup_sent_keys_total")).isEqualTo(100);
@@ -152,7 +154,8 @@ class CacheCopyTest {
             source.release();
 
             checkJoin(workers.getWorker(1), 0, 100);
-            startCopy(workers.getWorker(1));
+            // The root scans a child that has far more rows.
+            startCopy(workers.getWorker(0));
 
             awaitEntries(workers.getWorker(1), entryCount - entryCount / 100);
         }
@@ -215,7 +218,16 @@ class CacheCopyTest {
             checkJoin(receiver, 0, 1);
             RowCache cache = acquireCache(receiver);
             CopyProtocol.CopyRows request = new CopyProtocol.CopyRows(
-                    cache.getProjection(), requireNonNull(cache.getServerSetId()), false, null, 0, 0, null, null);
+                    cache.getProjection(),
+                    requireNonNull(cache.getServerSetId()),
+                    false,
+                    null,
+                    0,
+                    0,
+                    null,
+                    null,
+                    false,
+                    false);
 
             CopyProtocol.Copy copy = transport
                     .connect(workers.getAddress(0))
@@ -226,8 +238,7 @@ class CacheCopyTest {
                     copy.keyFrame(),
                     requireNonNull(copy.rows()),
                     harness.getFragment().memory());
-            new PackedProber(new KeyClaims())
-                    .addRows(cache, copied.keys(), copied.rows(), cache.getChangeSequence(), _ -> {});
+            new PackedProber(new KeyClaims()).addRows(cache, copied, cache.getChangeSequence(), _ -> {}, false);
             cache.release();
 
             assertThat(copy.entries()).isNull();
@@ -261,15 +272,35 @@ class CacheCopyTest {
     }
 
     @Test
-    void aWorkerWhoseAncestorsAreLostCollectsFromTheOwners() {
+    void theLocalKeysOfAllWorkersReachEachOneWithoutASecondRead() {
+        PlanNode.LookupJoin join =
+                LookupFixture.createJoin(JoinType.LEFT, Type.BIGINT, COLUMNS, /* hasLocalKeys= */ true);
+        int workerCount = 14;
+        try (LookupWorkers workers = new LookupWorkers(store, workerCount, Map.of())) {
+            for (int index = 0; index < workerCount; index++) {
+                workers.getWorker(index).runJoin(join, createKeys(index * 5_000L, (index + 1) * 5_000L), 4096);
+            }
+
+            IntStream.range(0, workerCount).forEach(index -> startCopy(workers.getWorker(index)));
+
+            IntStream.range(0, workerCount)
+                    .forEach(index -> awaitEntries(workers.getWorker(index), workerCount * 5_000L));
+            checkJoin(workers.getWorker(0), 0, workerCount * 5_000L);
+            assertThat(store.listRequestedKeys()).hasSize(workerCount * 5_000);
+        }
+    }
+
+    /** Worker 6 is the root of the copies and the parent of worker 3. Worker 5 is the parent of worker 2. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6})
+    void rowsPassAroundALostAncestor(int lostIndex) {
         try (LookupWorkers workers = new LookupWorkers(store, 7, Map.of("lookup.owner_count", "2"))) {
             checkJoin(workers.getWorker(3), 0, 5_000);
-            // Worker 6 is the root of the copies, and worker 5 is the parent of worker 2.
-            workers.disconnectWorker(5);
-            workers.disconnectWorker(6);
+            workers.disconnectWorker(lostIndex);
 
             checkJoin(workers.getWorker(2), 0, 1);
             startCopy(workers.getWorker(2));
+            startCopy(workers.getWorker(3));
 
             awaitEntries(workers.getWorker(2), 5_000);
             checkJoin(workers.getWorker(2), 0, 5_000);
@@ -344,7 +375,9 @@ class CacheCopyTest {
             checkJoin(fixture, 1000, 1001);
             List<Long> changedKeys = new ArrayList<>();
 
-            new PackedProber(new KeyClaims()).addRows(cache, keys.getColumn(0), rows, changeSequence, changedKeys::add);
+            new PackedProber(new KeyClaims())
+                    .addRows(
+                            cache, new CopiedRows(keys.getColumn(0), rows, 0), changeSequence, changedKeys::add, false);
             cache.release();
             store.requests.clear();
 
@@ -435,7 +468,7 @@ class CacheCopyTest {
         for (long key = start; key < end; key += 4096) {
             keys.reset();
             LongStream.range(key, key + 4096).forEach(index -> keys.appendLong(100 * index));
-            prober.addRows(cache, keys.build(), rows, cache.getChangeSequence(), _ -> {});
+            prober.addRows(cache, new CopiedRows(keys.build(), rows, 0), cache.getChangeSequence(), _ -> {}, false);
         }
     }
 
