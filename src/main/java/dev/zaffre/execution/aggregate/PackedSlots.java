@@ -11,10 +11,11 @@ import dev.zaffre.memory.NativeMemory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Groups in a {@link PackedFormat}. A slot holds all the words of a group, so a row touches one cache line. Keys of few bits
- * index the slots directly, and are not stored; others are hashed, with linear probing. The rare carries of totals are
+ * index the slots directly, and are not stored; others are hashed, with linear probing, unless they are {@link SortedSlots}. The rare carries of totals are
  * counted in a map.
  */
 final class PackedSlots implements PackedGroups {
@@ -36,7 +37,7 @@ final class PackedSlots implements PackedGroups {
     static final int BLOCK_ROW_COUNT = 512;
 
     /** Set in the stored key of every occupied slot, and in word 1 of a group with carries. */
-    private static final long FLAG = Long.MIN_VALUE;
+    static final long FLAG = Long.MIN_VALUE;
 
     private final PackedFormat format;
     private final long seed;
@@ -48,6 +49,12 @@ final class PackedSlots implements PackedGroups {
     private Buffer slots = Buffer.EMPTY;
     /** While the table grows: the next slots, how many of their bytes are cleared, and how many old bytes are moved. */
     private Buffer grownSlots = Buffer.EMPTY;
+
+    /** Present while it holds the groups instead of {@link #slots}. */
+    private @Nullable SortedSlots sortedSlots;
+
+    /** Whether {@link #slots} are those of {@link #sortedSlots}, so that they must be moved before a row is added. */
+    private boolean needsHashing;
 
     private long clearedByteCount;
     private long movedByteCount;
@@ -68,6 +75,15 @@ final class PackedSlots implements PackedGroups {
         if (isDirect) {
             slots = memory.allocateZeroed((long) slotSize << format.countKeyBits());
         }
+    }
+
+    /** Lets an empty table keep its groups in order for as long as its input is sorted. */
+    void expectSortedRuns() {
+        sortedSlots = isDirect ? null : new SortedSlots(slotSize, memory);
+    }
+
+    boolean isSorted() {
+        return sortedSlots != null;
     }
 
     /** Lets a table that has outgrown the small sizes skip those below {@code count} groups. */
@@ -111,6 +127,9 @@ final class PackedSlots implements PackedGroups {
 
     @Override
     public boolean tryAdd(int count) {
+        if (sortedSlots != null) {
+            return tryAddSorted(sortedSlots, count);
+        }
         if (!reserveSlots(count)) {
             return false;
         }
@@ -129,6 +148,7 @@ final class PackedSlots implements PackedGroups {
 
     @Override
     public SlotCursor createCursor() {
+        endSortedRuns();
         return new SlotCursor();
     }
 
@@ -149,16 +169,43 @@ final class PackedSlots implements PackedGroups {
         memory.close();
     }
 
+    private boolean tryAddSorted(SortedSlots sorted, int count) {
+        long[][] words = format.getScratchWords(count);
+        if (!sorted.tryReserveSlots(words[0], count)) {
+            endSortedRuns();
+            return groupCount == 0 && tryAdd(count);
+        }
+        long[] slotIndexes = GroupScratch.getForThread(count).slotIndexes;
+        for (int start = 0, end; start < count; start = end) {
+            end = sorted.findSlots(words[0], slotIndexes, start, Math.min(count, start + BLOCK_ROW_COUNT));
+            addTotals(sorted.getAddress(), words, slotIndexes, start, end);
+        }
+        groupCount = sorted.getGroupCount();
+        return true;
+    }
+
+    private void endSortedRuns() {
+        if (sortedSlots != null) {
+            slots = sortedSlots.takeSlots();
+            sortedSlots = null;
+            needsHashing = true;
+        }
+    }
+
     private void addBlock(long[][] words, long[] slotIndexes, int start, int end) {
         if (!isDirect) {
             groupCount += findSlots(slots, words[0], slotIndexes, start, end);
         }
+        addTotals(slots.address(), words, slotIndexes, start, end);
+    }
+
+    private void addTotals(long address, long[][] words, long[] slotIndexes, int start, int end) {
         for (int wordIndex = 1; wordIndex < format.getWordCount(); wordIndex++) {
-            long firstAddress = slots.address() + getWordOffset(wordIndex);
+            long firstAddress = address + getWordOffset(wordIndex);
             long carryBits = format.getCarryBits(wordIndex);
             int row = addUntilCarry(firstAddress, slotSize, slotIndexes, words[wordIndex], start, end, carryBits);
             while (row < end) {
-                recordCarries(words[0][row], slots.address() + slotIndexes[row] * slotSize, wordIndex);
+                recordCarries(words[0][row], address + slotIndexes[row] * slotSize, wordIndex);
                 row = addUntilCarry(firstAddress, slotSize, slotIndexes, words[wordIndex], row + 1, end, carryBits);
             }
         }
@@ -254,9 +301,12 @@ final class PackedSlots implements PackedGroups {
     /** At most 5/8 of the slots are occupied. */
     @Override
     public long getGrowthByteCount(int addedRowCount) {
+        if (sortedSlots != null) {
+            return sortedSlots.getGrowthByteCount(addedRowCount);
+        }
         long minSlotCount = 8 * ((long) groupCount + addedRowCount) / 5;
         long slotCount = slots.size() / slotSize;
-        if (isDirect || slotCount >= minSlotCount || grownSlots.size() > 0) {
+        if (isDirect || (slotCount >= minSlotCount && !needsHashing) || grownSlots.size() > 0) {
             return 0;
         }
         long expectedCount = Long.highestOneBit(Math.min(MAX_GROWTH_FACTOR * slotCount, 16 * expectedGroupCount / 5));
@@ -292,6 +342,7 @@ final class PackedSlots implements PackedGroups {
         memory.free(slots);
         slots = grownSlots;
         grownSlots = Buffer.EMPTY;
+        needsHashing = false;
         return true;
     }
 

@@ -36,6 +36,7 @@ final class PackedTable implements AggregateTable {
         memory = context.getMemory().createChild();
         PackedSlots slots = new PackedSlots(format, seed, memory);
         slots.setExpectedGroupCount(expectedGroupCount);
+        slots.expectSortedRuns();
         groups = slots;
     }
 
@@ -79,6 +80,7 @@ final class PackedTable implements AggregateTable {
     @Override
     public boolean tryAdd(Batch batch) {
         if (groups instanceof PackedSlots slots
+                && !slots.isSorted()
                 && slots.getGrowthByteCount(batch.rowCount()) > MAX_UNPARTITIONED_BYTE_COUNT) {
             groups = new PackedPartitions(format, seed, slots, memory);
             slots.close();

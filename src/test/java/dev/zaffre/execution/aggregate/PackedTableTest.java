@@ -66,6 +66,37 @@ class PackedTableTest {
         }
     }
 
+    /** The runs have repeated keys, gaps and carries, and may be followed by rows in no order. */
+    @Property(tries = 40, seed = "1")
+    void sortedRunsMatchTheModel(@ForAll Random random) {
+        List<Type> types = List.of(Type.BIGINT, Type.BIGINT);
+        List<List<Object>> rows = new ArrayList<>();
+        int keyCount = 1 + random.nextInt(1 << random.nextInt(16));
+        for (int run = random.nextInt(12); run >= 0; run--) {
+            int maxStep = 2 + random.nextInt(4);
+            for (long key = random.nextInt(keyCount) / 4; key < keyCount; key += random.nextInt(maxStep)) {
+                for (int copy = random.nextInt(5_000) == 0 ? 5_000 : 1; copy > 0; copy--) {
+                    rows.add(List.of(key * 1_000_003, random.nextLong(1L << 45)));
+                }
+            }
+            rows.add(Arrays.asList(random.nextBoolean() ? null : 0L, 1L));
+        }
+        for (int row = random.nextBoolean() ? keyCount : 0; row > 0; row--) {
+            rows.add(List.of(random.nextLong(2 * keyCount) * 1_000_003, random.nextLong(1L << 45)));
+        }
+        List<AggregateCall> calls = List.of(
+                new AggregateCall(Function.COUNT_ROWS, 0, Type.BIGINT), new AggregateCall(Function.SUM, 1, WIDE));
+        Aggregation aggregation = describeAggregation(types, List.of(0), calls);
+        try (OperatorHarness harness = new OperatorHarness(random.nextBoolean() ? 4096 : 1 + random.nextInt(300))) {
+            List<List<Object>> actual = harness.run(
+                    createSource(types, rows),
+                    createFactory(aggregation, random.nextBoolean()),
+                    createFactory(aggregation.createMerge(), false));
+            assertThat(AggregateModel.findDifferences(actual, AggregateModel.aggregate(rows, List.of(0), calls)))
+                    .isEmpty();
+        }
+    }
+
     /** Each phase has its own prefix, lengths and alphabet, so that some strings do not fit an earlier format or any. */
     @Property(tries = 150, seed = "1")
     void shortStringsArePackedWithoutMergingGroups(@ForAll Random random) {
