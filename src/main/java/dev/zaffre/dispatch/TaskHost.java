@@ -9,6 +9,7 @@ import dev.zaffre.common.Timers;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.dispatch.layout.TaskGroup;
+import dev.zaffre.exchange.AttemptExchanges;
 import dev.zaffre.exchange.ExchangeService;
 import dev.zaffre.exchange.RetainedOutputs;
 import dev.zaffre.execution.AllocationMeter;
@@ -180,6 +181,11 @@ public final class TaskHost implements AutoCloseable {
         RetainedOutputs outputs = acquireRetainedOutputs(attemptId, end);
         outputs.open(pool);
         return outputs;
+    }
+
+    /** Returns the streams of an attempt that has been created here and has not ended. */
+    public AttemptExchanges getExchanges(String attemptId) {
+        return exchanges.openAttempt(attemptId);
     }
 
     /** Drops the frames that have arrived, and that still arrive, for an attempt that will not start here. */

@@ -46,6 +46,8 @@ public final class AttemptExchanges {
     @GuardedBy("this")
     private Work reportedWork = Work.NONE;
 
+    private volatile @Nullable ReceivedStreams receivedStreams;
+
     AttemptExchanges(String attemptId, int maxTaskWindow) {
         this.attemptId = attemptId;
         this.maxTaskWindow = maxTaskWindow;
@@ -65,6 +67,17 @@ public final class AttemptExchanges {
         return stream;
     }
 
+    /** Copies the messages that arrive from now on to {@code streams}. The attempt has one task on this node. */
+    public void retainInputs(ReceivedStreams streams) {
+        receivedStreams = streams;
+    }
+
+    /** Feeds each input of task {@code taskId} that is a key of {@code sourcesByInput} with that value's input of {@code streams}. */
+    public void replayInputs(ReceivedStreams streams, int taskId, Map<Integer, Integer> sourcesByInput) {
+        sourcesByInput.forEach(
+                (inputIndex, source) -> streams.replayInput(source, this, new StreamId(attemptId, taskId, inputIndex)));
+    }
+
     /** Returns whether nothing has arrived for input {@code inputIndex} of the open task {@code taskId}. */
     public boolean awaitsFirstMessage(int taskId, int inputIndex) {
         return getInbox(taskId).awaitsFirstMessage(inputIndex);
@@ -79,6 +92,7 @@ public final class AttemptExchanges {
     public synchronized void close() {
         isDrained = !closed && inputs.stream().allMatch(InboundStreams::hasEnded);
         inputs.clear();
+        receivedStreams = null;
         closed = true;
         inUse = false;
         unusedSinceNanos = System.nanoTime();
@@ -98,6 +112,10 @@ public final class AttemptExchanges {
             synchronized (this) {
                 receivedWork = receivedWork.add(data.end().work());
             }
+        }
+        ReceivedStreams streams = receivedStreams;
+        if (streams != null) {
+            streams.addMessage(connection, data, payload);
         }
         getInbox(data.stream().taskId()).offer(connection, data, payload);
     }

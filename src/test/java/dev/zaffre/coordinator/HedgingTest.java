@@ -3,16 +3,23 @@ package dev.zaffre.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.QueryRows;
 import dev.zaffre.testing.TestCluster;
+import dev.zaffre.transport.RequestInterceptor;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,6 +79,28 @@ class HedgingTest {
                     "workers hold no task and no retained output",
                     () -> cluster.sumMetric("zaffre_active_tasks") + cluster.sumMetric("zaffre_query_memory_bytes")
                             == 0);
+        }
+    }
+
+    @Test
+    void aWorkerThatStartsItsTasksLateIsReplaced() throws Exception {
+        Map<String, String> settings = Map.of("exchange.fan_in", "2", "exchange.rows_per_task", "1000");
+        try (TestCluster cluster = TestCluster.start(
+                        dataDirectory, stateDirectory, WORKER_COUNT, List.of("profile:id"), settings);
+                ZaffreClient client = cluster.createClient()) {
+            RequestInterceptor.wrapHandler(
+                    cluster.getNode("worker-1"), ControlMessages.START, handler -> (parent, start, spec) -> {
+                        ByteBuf copy = Unpooled.copiedBuffer(spec);
+                        return CompletableFuture.completedFuture(copy)
+                                .thenComposeAsync(
+                                        payload -> handler.handleRequest(parent, start, payload),
+                                        CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS));
+                    });
+
+            for (String sql : STATEMENTS.subList(0, 5)) {
+                assertThat(QueryRows.fetchAll(client, sql)).as(sql).isEqualTo(runInDuckDb(sql));
+            }
+            assertThat(cluster.sumMetric("zaffre_backup_commits_total")).isPositive();
         }
     }
 

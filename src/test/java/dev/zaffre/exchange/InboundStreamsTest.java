@@ -23,6 +23,7 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -130,6 +131,38 @@ class InboundStreamsTest {
 
         assertThat(pool.getUsedBytes()).isZero();
         assertThat(payload.refCnt()).isOne();
+    }
+
+    @Test
+    void aBackupReadsTheStreamsThatHaveArrivedCompletely() {
+        for (int seed = 0; seed < 50; seed++) {
+            List<Data> messages = createMessages(new Random(seed));
+            int incompleteInput = messages.removeLast().stream().inputIndex();
+            ReceivedStreams received = new ReceivedStreams();
+            messages.forEach(message ->
+                    received.addMessage(connection, message, message.tag() == null ? Unpooled.EMPTY_BUFFER : payload));
+            assertThat(received.listCompleteInputs()).hasSize(INPUT_COUNT - 1).doesNotContain(incompleteInput);
+
+            int source = (incompleteInput + 1) % INPUT_COUNT;
+            InboundStreams streams = exchanges.openInput(seed, 1, memory);
+            exchanges.replayInputs(received, seed, Map.of(0, source));
+            FrameCursor cursor = streams.openOne(0);
+            for (int index = 0; index < FRAMES_PER_INPUT; index++) {
+                assertThat(cursor.poll().tag().sourceId()).isEqualTo(source * FRAMES_PER_INPUT + index);
+            }
+            assertThat(cursor.poll()).isNull();
+            assertThat(streams.getCoverage()).isEqualTo(SplitCoverage.ofScan(0, SplitSet.ofRange(source, source + 1)));
+        }
+    }
+
+    @Test
+    void aStreamWithAFrameBeyondTheRetentionLimitIsNotComplete() {
+        ReceivedStreams received = new ReceivedStreams();
+        received.addMessage(
+                connection, createFrame(0, 0, null), Unpooled.wrappedBuffer(new byte[ReceivedStreams.MAX_BYTE_COUNT]));
+        received.addMessage(connection, createFrame(0, 1, new End(2, SplitCoverage.NONE, Work.NONE)), payload);
+
+        assertThat(received.listCompleteInputs()).isEmpty();
     }
 
     /** Returns the messages of every input in random order. An end marker is either alone or on the last frame. */

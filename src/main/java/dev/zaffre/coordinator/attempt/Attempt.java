@@ -16,6 +16,7 @@ import dev.zaffre.dispatch.layout.LayoutSpec;
 import dev.zaffre.dispatch.layout.TaskLayout;
 import dev.zaffre.exchange.DelegatingFrameSink;
 import dev.zaffre.exchange.FrameSink;
+import dev.zaffre.exchange.ReceivedStreams;
 import dev.zaffre.exchange.SplitCoverage;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.plan.PlanStatistics;
@@ -62,6 +63,7 @@ final class Attempt {
             FinishedAttempts finishedAttempts,
             AttemptPlacement placement,
             AttemptSpec spec,
+            ReceivedStreams primaryInputs,
             RootTask.Factory rootTasks,
             SinkFactory sinks) {
         this.placement = placement;
@@ -87,7 +89,11 @@ final class Attempt {
                 dispatchSpec::findHead,
                 index -> getWorker(index).getConnection());
         rootTask = rootTasks.createTask(
-                id, placement.layout(), spec, context -> new EndTrackingSink(sinks.openSink(context, this)));
+                id,
+                placement.layout(),
+                spec,
+                primaryInputs,
+                context -> new EndTrackingSink(sinks.openSink(context, this)));
     }
 
     String getId() {

@@ -1,6 +1,8 @@
 package dev.zaffre.coordinator.attempt;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.EventClock;
 import dev.zaffre.common.Futures;
@@ -20,6 +22,7 @@ import dev.zaffre.dispatch.DispatchTree;
 import dev.zaffre.dispatch.layout.BackupSpec;
 import dev.zaffre.dispatch.layout.WorkerStates;
 import dev.zaffre.exchange.FrameSink;
+import dev.zaffre.exchange.ReceivedStreams;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.transport.Connection;
@@ -49,6 +52,7 @@ public final class AttemptGroup implements AttemptRace.Cluster {
     private static final Duration FORCED_DELAY = Duration.ofMillis(500);
 
     private static final Duration MIN_WAIT_SEARCH_TIMEOUT = Duration.ofMillis(10);
+    private static final Duration PENALTY_SEARCH_TIMEOUT = Duration.ofMillis(50);
 
     /** An attempt with lookups is first checked for a slow store after this time, and then at doubling intervals. */
     private static final Duration FIRST_STORE_CHECK_DELAY = Duration.ofMillis(200);
@@ -77,6 +81,7 @@ public final class AttemptGroup implements AttemptRace.Cluster {
     private final AttemptRace race;
     private final ShutdownHandover handover;
     private final List<Attempt> attempts = new ArrayList<>();
+    private final ReceivedStreams primaryInputs = new ReceivedStreams();
     private final AtomicBoolean isCommitted = new AtomicBoolean();
     private final CompletableFuture<AttemptOutcome> outcome = new CompletableFuture<>();
     private Runnable timerCancellation = () -> {};
@@ -93,8 +98,14 @@ public final class AttemptGroup implements AttemptRace.Cluster {
         handover = new ShutdownHandover(clock, owner.target(), spec.layout().fragments());
         isHedged = spec.retainsOutputs() && scope.allowsBackups();
         int shapeKey = Objects.hash(
-                spec.workload().application(), spec.layout().fragments().size());
-        HedgePolicy.Shape shape = isHedged ? services.hedging().policy().recordAttempt(shapeKey) : null;
+                spec.workload().application(),
+                spec.layout().fragments().size(),
+                Integer.highestOneBit(placement.workers().size()));
+        HedgePolicy.Shape shape = isHedged
+                ? services.hedging()
+                        .policy()
+                        .recordAttempt(shapeKey, placement.workers().size())
+                : null;
         race = new AttemptRace(this, scope.getRetries(), shape, clock::getNanos);
     }
 
@@ -112,6 +123,10 @@ public final class AttemptGroup implements AttemptRace.Cluster {
 
     String getQueryId() {
         return scope.getQueryId();
+    }
+
+    ReceivedStreams getPrimaryInputs() {
+        return primaryInputs;
     }
 
     RetryBudget getRetries() {
@@ -239,12 +254,24 @@ public final class AttemptGroup implements AttemptRace.Cluster {
     }
 
     @Override
+    public boolean haveScansEnded() {
+        return attempts.getFirst().whenAcknowledged().isDone();
+    }
+
+    @Override
     public boolean tryStartBackup(Set<Integer> replacedWorkers, int shift) {
         List<BackupSpec.ReplicaScan> scans = placement.placeReplicaScans(replacedWorkers);
         if (scans == null) {
             return false;
         }
-        BackupSpec backup = new BackupSpec(attempts.getFirst().getId(), replacedWorkers, scans, shift);
+        boolean bypassesRelays = placement.view().supportsVersion(ClusterVersions.SECOND);
+        BackupSpec backup = new BackupSpec(
+                attempts.getFirst().getId(),
+                replacedWorkers,
+                scans,
+                shift,
+                bypassesRelays,
+                bypassesRelays ? primaryInputs.listCompleteInputs() : Set.of());
         services.hedging().backupCount().increment();
         var _ = startAttempt(placement.placeBackup(backup), spec.withBackup(backup), Runnable::run);
         return true;
@@ -277,8 +304,8 @@ public final class AttemptGroup implements AttemptRace.Cluster {
 
     @Override
     public void handleCommit(int attemptIndex, Set<Integer> replacedWorkers) {
-        for (int workerIndex : services.hedging().mode() == HedgingMode.ALWAYS ? Set.<Integer>of() : replacedWorkers) {
-            services.hedging().penalties().recordStraggler(getWorkerId(workerIndex), startNanos, clock.getNanos());
+        if (services.hedging().mode() != HedgingMode.ALWAYS && !replacedWorkers.isEmpty()) {
+            penalizeStragglers(replacedWorkers);
         }
         if (attemptIndex != AttemptRace.PRIMARY) {
             services.hedging().backupCommitCount().increment();
@@ -288,6 +315,17 @@ public final class AttemptGroup implements AttemptRace.Cluster {
                 var _ = services.attempts().releaseAttempt(attempts.get(index));
             }
         }
+    }
+
+    /** A backup may have replaced many workers, of which it has overtaken only those that are still late. */
+    private void penalizeStragglers(Set<Integer> replacedWorkers) {
+        CompletableFuture<Set<Integer>> stragglers = replacedWorkers.size() == 1 || haveScansEnded()
+                ? CompletableFuture.completedFuture(replacedWorkers)
+                : attempts.getFirst().findStragglers(PENALTY_SEARCH_TIMEOUT);
+        var _ = stragglers.thenAccept(indexes -> Sets.intersection(indexes, replacedWorkers)
+                .forEach(index -> services.hedging()
+                        .penalties()
+                        .recordStraggler(getWorkerId(index), startNanos, clock.getNanos())));
     }
 
     private void startPrimary(PlanMonitor monitor) {
@@ -306,7 +344,15 @@ public final class AttemptGroup implements AttemptRace.Cluster {
         }
         if (isForced) {
             int[] workerIndexes = primary.getWorkerIndexes().stream().toArray();
-            race.forceBackup(workerIndexes[random.nextInt(workerIndexes.length)]);
+            int workerIndex = workerIndexes[random.nextInt(workerIndexes.length)];
+            if (random.nextBoolean()) {
+                race.forceBackup(workerIndex);
+            } else {
+                // By then, some of the root task's streams have arrived.
+                var _ = primary.whenHalfAcknowledged()
+                        .thenRun(() ->
+                                scope.getEvents().execute(() -> advanceRace(() -> race.forceBackup(workerIndex))));
+            }
         }
     }
 

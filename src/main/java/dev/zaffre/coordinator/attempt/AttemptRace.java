@@ -52,6 +52,9 @@ final class AttemptRace {
         /** Returns whether the primary attempt has a task that a shift would move. */
         boolean hasConsumerOnWorker();
 
+        /** Returns whether every worker has acknowledged the primary attempt. */
+        boolean haveScansEnded();
+
         /** Starts the next attempt, as a {@link dev.zaffre.dispatch.layout.BackupSpec} describes, if replicas allow it. */
         boolean tryStartBackup(Set<Integer> replacedWorkers, int shift);
 
@@ -94,6 +97,9 @@ final class AttemptRace {
     private long quorumNanos;
     private long delayNanos;
     private long deadlineNanos;
+    /** Until then, only scans are late. */
+    private long consumerDeadlineNanos;
+
     private long nextRescheduleCheckNanos;
     private @Nullable AttemptOutcome lastFailure;
     private @Nullable AttemptOutcome outcome;
@@ -127,6 +133,8 @@ final class AttemptRace {
         }
         if (!mayStartBackup()) {
             state = State.AWAITING_COMMIT;
+        } else if (!areConsumersLate() && cluster.haveScansEnded()) {
+            deadlineNanos = consumerDeadlineNanos;
         } else if (requireNonNull(hedging).hasBudget()) {
             state = State.FINDING_STRAGGLERS;
             cluster.findStragglers(Duration.ofNanos(Math.max(HedgePolicy.MIN_DELAY_NANOS, delayNanos / 2)));
@@ -170,17 +178,18 @@ final class AttemptRace {
 
     /** Starts a backup outside the budget: without {@code workerIndex} if possible, or else with moved consumers. */
     void forceBackup(int workerIndex) {
-        var _ = tryStartBackup(Set.of(workerIndex)) || tryMoveConsumers();
+        var _ = state == State.COMMITTED || tryStartBackup(Set.of(workerIndex)) || tryMoveConsumers();
     }
 
     private void handleQuorum() {
         if (state == State.AWAITING_QUORUM) {
             quorumNanos = clock.getAsLong();
             delayNanos = requireNonNull(hedging)
-                    .computeDelayNanos(
+                    .computeScanDelayNanos(
                             quorumNanos - startNanos,
                             cluster.getWorkers(PRIMARY).cardinality());
             deadlineNanos = quorumNanos + delayNanos;
+            consumerDeadlineNanos = quorumNanos + hedging.computeDelayNanos(quorumNanos - startNanos);
             state = State.AWAITING_DEADLINE;
         }
     }
@@ -198,9 +207,17 @@ final class AttemptRace {
         boolean isLate =
                 delayedWorkers.isEmpty() || !replacedByAttempt.getLast().containsAll(lateWorkers);
         if (isLate && policy.hasBudget() && tryHedge(lateWorkers)) {
-            policy.chargeHedge();
+            policy.chargeHedge(countWorkersOfLastAttempt());
         }
         awaitNextDeadline();
+    }
+
+    private int countWorkersOfLastAttempt() {
+        return cluster.getWorkers(replacedByAttempt.size() - 1).cardinality();
+    }
+
+    private boolean areConsumersLate() {
+        return clock.getAsLong() - consumerDeadlineNanos >= 0;
     }
 
     private boolean areRare(Set<Integer> waitingWorkers) {
@@ -215,10 +232,10 @@ final class AttemptRace {
                         > MIN_PARTITION_WAIT_NANOS + PARTITION_WAIT_FACTOR * (quorumNanos - startNanos);
     }
 
-    /** Leaves a new backup the time of a whole attempt. */
+    /** Leaves a new backup at least the time in which the primary attempt reached its quorum. */
     private void awaitNextDeadline() {
         delayNanos += delayNanos / 2;
-        deadlineNanos = clock.getAsLong() + (quorumNanos - startNanos) + delayNanos;
+        deadlineNanos = clock.getAsLong() + Math.max(quorumNanos - startNanos, delayNanos);
         state = State.AWAITING_DEADLINE;
     }
 
@@ -227,7 +244,7 @@ final class AttemptRace {
         Set<Integer> replaced = replacedByAttempt.getLast();
         Set<Integer> newStragglers = Sets.difference(stragglers, replaced);
         if (newStragglers.isEmpty()) {
-            return tryMoveConsumers();
+            return areConsumersLate() && tryMoveConsumers();
         }
         if (newStragglers.size() > 1 + cluster.getWorkers(PRIMARY).cardinality() / WORKERS_PER_STRAGGLER) {
             return false;
@@ -247,7 +264,7 @@ final class AttemptRace {
 
     private void handleCommit(int attemptIndex) {
         if (hedging != null && attemptIndex != PRIMARY) {
-            hedging.recordBackupCommit(cluster.getWorkers(PRIMARY).cardinality());
+            hedging.recordBackupCommit(cluster.getWorkers(attemptIndex).cardinality());
         } else if (hedging != null && !hasWaitedForStore) {
             hedging.recordTail(state == State.AWAITING_QUORUM ? 0 : clock.getAsLong() - quorumNanos);
         }
@@ -309,7 +326,7 @@ final class AttemptRace {
             return false;
         }
         retries.recordBackup(failure, cluster.getWorkerId(workerIndex), startNanos);
-        hedging.chargeHedge();
+        hedging.chargeHedge(countWorkersOfLastAttempt());
         return true;
     }
 

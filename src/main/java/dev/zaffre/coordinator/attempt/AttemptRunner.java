@@ -75,7 +75,14 @@ public final class AttemptRunner {
             AttemptSpec spec,
             Attempt.SinkFactory sinks) {
         Attempt attempt = new Attempt(
-                incarnation, attemptCount.incrementAndGet(), finishedAttempts, placement, spec, rootTasks, sinks);
+                incarnation,
+                attemptCount.incrementAndGet(),
+                finishedAttempts,
+                placement,
+                spec,
+                group.getPrimaryInputs(),
+                rootTasks,
+                sinks);
         if (BarrierPrefetcher.isBarrierPushed(
                 attempt.getWorkerIndexes(), placement.dispatchSpec().getGrid().workerCount())) {
             lookupBarriers.pushBarriers(spec.layout().fragments(), spec.workload());

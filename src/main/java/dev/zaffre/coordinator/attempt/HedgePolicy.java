@@ -19,10 +19,16 @@ final class HedgePolicy {
     private static final int LATE_TAIL_FACTOR = 3;
 
     /**
-     * About the most workers that a backup for one straggler starts on. A wider attempt is late sooner,
-     * because its median tail is already that of a straggler; journal/hedging.md.
+     * Most attempts on more workers than this have a straggler, so their median tail does not tell when a scan is late. Their quorum
+     * does, and the more closely the more workers each relay waits for; journal/slow-workers.md.
      */
-    private static final double BACKUP_WORKER_COUNT = 32;
+    private static final int MAX_NARROW_WORKER_COUNT = 32;
+    /** The scans of an attempt on this many workers are late at twice the time of its quorum. */
+    private static final double DOUBLE_QUORUM_WORKER_COUNT = 128;
+
+    private static final double MIN_QUORUM_FACTOR = 0.25;
+    /** An attempt counts once in the budget for each this many workers, about those of a backup for one straggler in a tree. */
+    private static final double WORKERS_PER_TOKEN = 8;
 
     private static final int TAIL_SAMPLE_COUNT = 31;
     private static final int MAX_SHAPE_COUNT = 4096;
@@ -36,10 +42,10 @@ final class HedgePolicy {
     /** The delay grows by up to this factor as the tokens run out, so that the last ones go to the latest attempts. */
     private static final double MAX_DELAY_FACTOR = 8;
 
-    /** The part of its token that a backup of a narrow attempt keeps if it commits, because it then ends the primary's work. */
+    /** The part of its tokens that a backup keeps if it commits, because it then ends the primary's work. */
     private static final double COMMIT_COST = 0.5;
 
-    private final double tokensPerAttempt;
+    private final double budgetFraction;
     private final LongSupplier clock;
     private final LoadingCache<Integer, Shape> shapesByKey =
             CacheBuilder.newBuilder().maximumSize(MAX_SHAPE_COUNT).build(CacheLoader.from(_ -> new Shape()));
@@ -50,21 +56,21 @@ final class HedgePolicy {
     @GuardedBy("this")
     private long lastRefillNanos;
 
-    /** {@code budgetPercent} is the long-term number of hedges that do not commit, for each 100 attempts. */
+    /** {@code budgetPercent} is the long-term size of the hedges that do not commit, in percent of that of all attempts. */
     HedgePolicy(int budgetPercent, LongSupplier clock) {
         this.clock = clock;
         lastRefillNanos = clock.getAsLong();
-        tokensPerAttempt = budgetPercent / 100.0;
+        budgetFraction = budgetPercent / 100.0;
     }
 
     /** Counts an attempt toward the budget. {@code shapeKey} is equal for plans that differ only in their literals. */
-    Shape recordAttempt(int shapeKey) {
-        addTokens(tokensPerAttempt);
+    Shape recordAttempt(int shapeKey, int workerCount) {
+        addTokens(budgetFraction * computeCost(workerCount));
         return shapesByKey.getUnchecked(shapeKey);
     }
 
-    private static double computeCostInBackups(int workerCount) {
-        return Math.max(1, workerCount / BACKUP_WORKER_COUNT);
+    private static double computeCost(int workerCount) {
+        return Math.max(1, workerCount / WORKERS_PER_TOKEN);
     }
 
     private synchronized void addTokens(double addedCount) {
@@ -86,14 +92,24 @@ final class HedgePolicy {
         @GuardedBy("this")
         private long sampleCount;
 
-        /** Returns the tail after which to hedge an attempt that took {@code quorumNanos} to reach its quorum. */
-        long computeDelayNanos(long quorumNanos, int workerCount) {
-            double lateNanos = (double) quorumNanos / 2 + LATE_TAIL_FACTOR * (double) computeMedianTail();
-            double delayNanos = Math.max(
-                    (double) MIN_DELAY_NANOS,
-                    lateNanos / Math.min(LATE_TAIL_FACTOR, computeCostInBackups(workerCount)));
-            double usedShare = 1 - getTokenCount() / MAX_TOKEN_COUNT;
-            return (long) (delayNanos * Math.pow(MAX_DELAY_FACTOR, usedShare * usedShare));
+        /** Returns the tail after which any part of an attempt that took {@code quorumNanos} to reach its quorum is late. */
+        long computeDelayNanos(long quorumNanos) {
+            return scaleDelay((double) quorumNanos / 2 + LATE_TAIL_FACTOR * (double) computeMedianTail());
+        }
+
+        /** Returns the tail after which its scans are late. It is at most {@link #computeDelayNanos}. */
+        long computeScanDelayNanos(long quorumNanos, int workerCount) {
+            long delayNanos = computeDelayNanos(quorumNanos);
+            double factor = Math.max(MIN_QUORUM_FACTOR, DOUBLE_QUORUM_WORKER_COUNT / workerCount);
+            return workerCount <= MAX_NARROW_WORKER_COUNT
+                    ? delayNanos
+                    : Math.min(delayNanos, scaleDelay(factor * (double) quorumNanos));
+        }
+
+        private long scaleDelay(double nanos) {
+            double usedShare = Math.min(1, 1 - getTokenCount() / MAX_TOKEN_COUNT);
+            return (long)
+                    (Math.max((double) MIN_DELAY_NANOS, nanos) * Math.pow(MAX_DELAY_FACTOR, usedShare * usedShare));
         }
 
         synchronized void recordTail(long nanos) {
@@ -104,12 +120,13 @@ final class HedgePolicy {
             return getTokenCount() >= 1;
         }
 
-        void chargeHedge() {
-            addTokens(-1);
+        /** Charges a backup on {@code workerCount} workers. */
+        void chargeHedge(int workerCount) {
+            addTokens(-computeCost(workerCount));
         }
 
         void recordBackupCommit(int workerCount) {
-            addTokens(1 - COMMIT_COST / computeCostInBackups(workerCount));
+            addTokens((1 - COMMIT_COST) * computeCost(workerCount));
         }
 
         private synchronized long computeMedianTail() {

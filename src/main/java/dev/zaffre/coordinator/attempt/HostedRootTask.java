@@ -22,13 +22,18 @@ import java.util.function.Function;
 /** A root task on the threads and memory of a {@link TaskHost}. */
 public record HostedRootTask(LocalAttempt tasks) implements RootTask {
     public static Factory createFactory(TaskHost host) {
-        return (attemptId, layout, spec, openSink) -> new HostedRootTask(host.createAttempt(
-                attemptId,
-                layout.listGroups(TaskLayout.COORDINATOR, TaskLayout.LocalInputs.NONE, Map.of()),
-                new RootBindings(openSink),
-                spec.workload(),
-                spec.getWorkClass(),
-                spec.timed()));
+        return (attemptId, layout, spec, primaryInputs, openSink) -> {
+            List<TaskGroup> groups = layout.listGroups(TaskLayout.COORDINATOR, TaskLayout.LocalInputs.NONE, Map.of());
+            LocalAttempt tasks = host.createAttempt(
+                    attemptId, groups, new RootBindings(openSink), spec.workload(), spec.getWorkClass(), spec.timed());
+            if (spec.backup() != null) {
+                host.getExchanges(attemptId)
+                        .replayInputs(primaryInputs, groups.getFirst().firstTaskId(), layout.getPrimaryInputsByInput());
+            } else if (spec.retainsOutputs()) {
+                host.getExchanges(attemptId).retainInputs(primaryInputs);
+            }
+            return new HostedRootTask(tasks);
+        };
     }
 
     @Override

@@ -83,9 +83,10 @@ public final class AttemptPlanner {
         boolean hasShuffle =
                 spec.fragments().stream().anyMatch(fragment -> fragment.placement() == Placement.PARTITIONED);
         TaskLayout layout = new TaskLayout(hasShuffle ? spec : dispatchSpec);
-        boolean isNarrow = layout.findWorkers().cardinality() <= limits.fanIn();
-        return new AttemptPlacement(
-                view, layout, isNarrow ? dispatchSpec.withoutRelays() : dispatchSpec, batched, scans);
+        // An attempt on few workers has few packets to share, so it waits for no others.
+        return layout.findWorkers().cardinality() <= limits.fanIn()
+                ? new AttemptPlacement(view, layout, dispatchSpec.withoutRelays(), false, scans)
+                : new AttemptPlacement(view, layout, dispatchSpec, batched, scans);
     }
 
     private Map<Integer, ScanPlacement> placeScans(LayoutRequest request, ClusterView view, WorkerStates workers) {
@@ -110,7 +111,8 @@ public final class AttemptPlanner {
                                 getPlacement,
                                 view.getNumbering(),
                                 request.keepsFilesWhole(),
-                                bucketRotation.chooseHolders(workerIdsByBucket, view.getNumbering(), workers)));
+                                bucketRotation.chooseHolders(
+                                        scan.tableName(), workerIdsByBucket, view.getNumbering(), workers)));
             }
         }
         return scans;

@@ -57,7 +57,7 @@ public final class SchedulingSettings {
 
     public static final Setting<Integer> HEDGE_BUDGET = Setting.ofInteger(
             "query.hedge_budget",
-            "The percentage of interactive queries that a coordinator may hedge, beyond one a second and a burst of 100. A hedge that delivers the result counts half, or less for a query on more than 32 workers.",
+            "The percentage of interactive queries that a coordinator may hedge, beyond one a second and a burst of 100. Queries and hedges count once for every 8 workers, and a hedge that delivers the result counts half.",
             1,
             100,
             _ -> 5);

@@ -109,6 +109,10 @@ final class AttemptPlacer {
                     .penalties()
                     .selectAvoidedWorkers(
                             view.getMembers().size(), services.clock().getNanos()));
+        } else if (stage.kind() == StageKind.QUERY) {
+            avoidedIds.addAll(services.hedging()
+                    .penalties()
+                    .listSlowWorkers(view.getMembers().size(), services.clock().getNanos()));
         }
         avoidedIds.removeIf(stage::requiresWorker);
         Set<String> faultyIds = selectFaultyWorkers(request, view);

@@ -9,6 +9,9 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Derives the tasks of a backup attempt from those of the primary attempt.
@@ -16,6 +19,9 @@ import java.util.Map;
  * <p>A hop is affected if one of its ends is on a replaced worker or follows an affected hop. All consumers of an affected
  * hop run again, so they read the same execution of each producer. Its other producers replay their retained output, and
  * the groups that feed those take no part.
+ *
+ * <p>The root task needs no replay of a stream that has arrived, and reads the producers of an affected relay directly. So a backup
+ * for one straggler involves only its grid row and its replicas, on their connections to the coordinator.
  */
 final class BackupLayout {
     private final TaskLayout layout;
@@ -28,6 +34,9 @@ final class BackupLayout {
     private final IdentityHashMap<Hop, Boolean> isAffectedByHop = new IdentityHashMap<>();
     private final Map<Integer, TaskGroupBuilder> copiesByTaskId = new HashMap<>();
 
+    /** The groups of the primary attempt whose streams have arrived, by the placeholders that are connected for them. */
+    private final Map<TaskGroupBuilder, TaskGroupBuilder> receivedGroups = new HashMap<>();
+
     /** Adds the groups to {@code layout}. */
     BackupLayout(TaskLayout layout, BackupSpec backup) {
         this.layout = layout;
@@ -39,8 +48,20 @@ final class BackupLayout {
         }
     }
 
+    /** Adds all groups. Returns the input indexes of the root task that repeat inputs of {@code primaryRoot}, with the indexes of those. */
+    Map<Integer, Integer> addGroups(TaskGroupBuilder primaryRoot) {
+        var _ = addReplacement(primaryRoot);
+        Map<Integer, Integer> primaryInputsByInput = new HashMap<>();
+        receivedGroups.forEach((placeholder, group) -> {
+            for (int index = 0; index < group.taskCount; index++) {
+                primaryInputsByInput.put(placeholder.getFirstInputIndex() + index, group.getFirstInputIndex() + index);
+            }
+        });
+        return primaryInputsByInput;
+    }
+
     /** Adds the groups that produce the output of {@code group} of the primary attempt, and all that feed them. */
-    List<TaskGroupBuilder> addReplacement(TaskGroupBuilder group) {
+    private List<TaskGroupBuilder> addReplacement(TaskGroupBuilder group) {
         Hop input = group.getInputHop();
         if (input != null && isAffected(group)) {
             if (!copiesByTaskId.containsKey(group.firstTaskId)) {
@@ -70,8 +91,44 @@ final class BackupLayout {
             copiesByTaskId.put(consumer.firstTaskId, consumers.getLast());
         }
         List<TaskGroupBuilder> replacements = new ArrayList<>();
-        producers.forEach(producer -> replacements.addAll(addReplacement(producer)));
+        TaskGroupBuilder first = hop.consumers().getFirst();
+        for (TaskGroupBuilder producer : producers) {
+            if (first.workerIndex != TaskLayout.COORDINATOR) {
+                replacements.addAll(addReplacement(producer));
+            } else if (canReuseStreams(producer)) {
+                replacements.add(new TaskGroupBuilder(
+                        TaskLayout.COORDINATOR, TaskGroup.NO_TASK, producer.taskCount, producer.fragment, null));
+                receivedGroups.put(replacements.getLast(), producer);
+            } else {
+                bypassRelays(producer, first).forEach(source -> replacements.addAll(addReplacement(source)));
+            }
+        }
         hop.withConsumers(consumers).connect(replacements);
+    }
+
+    /** A consumer of an affected shuffle must not be reused, because the other consumers read another execution of its producers. */
+    private boolean canReuseStreams(TaskGroupBuilder producer) {
+        return IntStream.range(0, producer.taskCount)
+                        .allMatch(index -> backup.receivedInputs().contains(producer.getFirstInputIndex() + index))
+                && (!isAffected(producer) || sharesNoProducer(producer));
+    }
+
+    private static boolean sharesNoProducer(TaskGroupBuilder group) {
+        Hop input = group.getInputHop();
+        return input == null
+                || (input.consumers().size() == 1
+                        && group.getProducers().stream().allMatch(BackupLayout::sharesNoProducer));
+    }
+
+    /** Returns {@code group}, or its producers if it is an affected relay whose input {@code root} can read. */
+    private Stream<TaskGroupBuilder> bypassRelays(TaskGroupBuilder group, TaskGroupBuilder root) {
+        // Only the frames for a forwarding task have the row hashes that a forwarding root task needs.
+        return backup.bypassesRelays()
+                        && group.isInner()
+                        && isAffected(group)
+                        && (group.forwardsFrames() || !root.forwardsFrames())
+                ? group.getProducers().stream().flatMap(producer -> bypassRelays(producer, root))
+                : Stream.of(group);
     }
 
     private boolean isAffected(TaskGroupBuilder group) {
@@ -96,7 +153,30 @@ final class BackupLayout {
     private TaskGroupBuilder addMovedCopy(TaskGroupBuilder group) {
         boolean isMoved = group.workerIndex != TaskLayout.COORDINATOR
                 && (backup.shift() > 0 || backup.replacedWorkers().contains(group.workerIndex));
-        return addCopy(group, isMoved ? findSubstitute(group.workerIndex) : group.workerIndex, group.taskCount);
+        return addCopy(
+                group,
+                isMoved ? findReplica(group).orElseGet(() -> findSubstitute(group.workerIndex)) : group.workerIndex,
+                group.taskCount);
+    }
+
+    /** Returns a worker that repeats a scan whose only consumer was {@code group}, on the same worker. */
+    private OptionalInt findReplica(TaskGroupBuilder group) {
+        Hop input = group.getInputHop();
+        // A replica has no connections to the row or the column of the replaced worker.
+        if (!backup.bypassesRelays()
+                || input == null
+                || input.consumers().size() > 1
+                || group.isInner()
+                || group.getProducers().stream().anyMatch(TaskGroupBuilder::isInner)) {
+            return OptionalInt.empty();
+        }
+        return backup.replicaScans().stream()
+                .filter(scan -> scan.replacedIndex() == group.workerIndex
+                        && group.getProducers().stream()
+                                .anyMatch(producer -> producer.fragment.id() == scan.fragmentId()))
+                .mapToInt(BackupSpec.ReplicaScan::workerIndex)
+                .skip(backup.shift())
+                .findFirst();
     }
 
     private TaskGroupBuilder addCopy(TaskGroupBuilder group, int workerIndex, int taskCount) {

@@ -6,7 +6,7 @@ import java.util.Map;
 
 /**
  * Splits that one of their holders reads together. A unit goes to the same holder in every query, so that it is cached once,
- * unless the coordinator rotates its bucket among holders that would otherwise be idle.
+ * unless the coordinator rotates its bucket to spread the load.
  *
  * @param holderIndex selects the preferred one of the healthy holders, cyclically
  * @param id decides whether a holder with a reduced share takes the unit, and which replica reads it in a backup

@@ -108,6 +108,10 @@ final class TaskGroupBuilder {
         firstInputIndex = inputIndex;
     }
 
+    int getFirstInputIndex() {
+        return firstInputIndex;
+    }
+
     boolean isInner() {
         return innerChain != null;
     }

@@ -35,10 +35,12 @@ public final class TaskLayout {
 
     private final LayoutSpec spec;
     private final List<TaskGroupBuilder> builders = new ArrayList<>();
+    private final Map<Integer, Integer> primaryInputsByInput;
     private int nextTaskId;
 
     public TaskLayout(LayoutSpec spec) {
         this.spec = spec;
+        primaryInputsByInput = Map.of();
         var _ = addFragment(spec.fragments().getLast());
     }
 
@@ -49,7 +51,12 @@ public final class TaskLayout {
                 .filter(builder -> builder.workerIndex == COORDINATOR)
                 .findFirst()
                 .orElseThrow();
-        var _ = new BackupLayout(this, backup).addReplacement(root);
+        primaryInputsByInput = new BackupLayout(this, backup).addGroups(root);
+    }
+
+    /** Returns the inputs of a backup's root task that no task produces, with the inputs of the primary root task that they repeat. */
+    public Map<Integer, Integer> getPrimaryInputsByInput() {
+        return primaryInputsByInput;
     }
 
     /** Returns whether a worker runs a relay, a reducer or another task that reads streams. */

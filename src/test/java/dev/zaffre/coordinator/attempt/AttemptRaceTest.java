@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.dispatch.layout.WorkerGrid;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -64,6 +65,10 @@ class AttemptRaceTest {
                     random.nextInt(workerCount),
                     random.nextLong(MILLISECOND << random.nextInt(9)),
                     chooseFault(random));
+        }
+
+        if (seed % 4 == 0) {
+            cluster.useEarlierBackups();
         }
 
         AttemptOutcome outcome = cluster.runRace(new HedgePolicy(5, () -> 0));
@@ -126,7 +131,7 @@ class AttemptRaceTest {
         // A backup replays the outputs of this run.
         assertThat(cluster.runRace(new HedgePolicy(5, () -> 0))).isInstanceOf(AttemptOutcome.Completed.class);
         AttemptRace race =
-                new AttemptRace(cluster, cluster.retries, new HedgePolicy(5, () -> 0).recordAttempt(0), () -> 0);
+                new AttemptRace(cluster, cluster.retries, new HedgePolicy(5, () -> 0).recordAttempt(0, 8), () -> 0);
         race.forceBackup(0);
         ZaffreException brokenLink = new ZaffreException(ErrorCode.WORKER_LOST, "no response");
 
@@ -179,6 +184,33 @@ class AttemptRaceTest {
         assertThat(backupCount).isLessThan(latencies.length);
     }
 
+    @Property(tries = 20, seed = "7", shrinking = ShrinkingMode.OFF)
+    void aBackupForOneStragglerInvolvesOnlyItsRowAndItsReplicas(@ForAll long seed) {
+        Random random = new Random(seed);
+        SimulatedCluster cluster = SimulatedCluster.createWithGather(random, 300);
+        int straggler = random.nextInt(300);
+        cluster.stallWorker(straggler, 0, SimulatedCluster.NEVER);
+
+        assertThat(cluster.runRace(new HedgePolicy(5, () -> 0))).isInstanceOf(AttemptOutcome.Completed.class);
+        cluster.assertEveryRowOnce();
+        WorkerGrid.Range row = new WorkerGrid(300, 32).findRange(1, straggler);
+        assertThat(cluster.getWorkers(1).stream().boxed())
+                .allMatch(worker -> row.contains(worker) || Math.floorMod(worker - straggler, 300) <= 2);
+    }
+
+    @Example
+    void theScansOfAWideQueryAreHedgedEarlyAlthoughItsTailIsUsuallyLong() {
+        HedgePolicy policy = new HedgePolicy(5, () -> 0);
+        policy.recordAttempt(0, 300).recordTail(2_000 * MILLISECOND);
+        SimulatedCluster cluster = SimulatedCluster.createWithGather(new Random(8), 300);
+        cluster.useBuckets();
+        cluster.setScanTimes(worker -> (worker % 30 == 7 ? 2_000 : 20) * MILLISECOND);
+
+        assertThat(cluster.runRace(policy)).isInstanceOf(AttemptOutcome.Completed.class);
+        cluster.assertEveryRowOnce();
+        assertThat(cluster.getNanos()).isLessThan(300 * MILLISECOND);
+    }
+
     @Example
     void exceedingALimitIsFinalOnlyWithoutABackup() {
         assertThat(exceedLimit(/* hasBackup= */ false)).isEqualTo(ErrorCode.MEMORY_LIMIT_EXCEEDED);
@@ -190,7 +222,10 @@ class AttemptRaceTest {
         // A backup replays the outputs of this run.
         assertThat(cluster.runRace(new HedgePolicy(5, () -> 0))).isInstanceOf(AttemptOutcome.Completed.class);
         AttemptRace race = new AttemptRace(
-                cluster, SimulatedCluster.createRetryBudget(), new HedgePolicy(5, () -> 0).recordAttempt(0), () -> 0);
+                cluster,
+                SimulatedCluster.createRetryBudget(),
+                new HedgePolicy(5, () -> 0).recordAttempt(0, 8),
+                () -> 0);
         if (hasBackup) {
             race.forceBackup(0);
         }

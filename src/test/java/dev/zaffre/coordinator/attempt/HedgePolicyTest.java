@@ -12,9 +12,9 @@ class HedgePolicyTest {
         HedgePolicy policy = new HedgePolicy(5, () -> 0);
         int backupCount = 0;
         for (int attempt = 0; attempt < 1_000; attempt++) {
-            HedgePolicy.Shape shape = policy.recordAttempt(0);
+            HedgePolicy.Shape shape = policy.recordAttempt(0, 8);
             if (shape.hasBudget()) {
-                shape.chargeHedge();
+                shape.chargeHedge(8);
                 backupCount++;
             }
         }
@@ -26,15 +26,15 @@ class HedgePolicyTest {
     void anExhaustedBudgetRecoversWithinTwoMinutesWithoutQueries() {
         AtomicLong nowNanos = new AtomicLong();
         HedgePolicy policy = new HedgePolicy(5, nowNanos::get);
-        HedgePolicy.Shape shape = policy.recordAttempt(0);
-        long initialDelayNanos = shape.computeDelayNanos(0, 8);
+        HedgePolicy.Shape shape = policy.recordAttempt(0, 8);
+        long initialDelayNanos = shape.computeDelayNanos(0);
         while (shape.hasBudget()) {
-            shape.chargeHedge();
+            shape.chargeHedge(8);
         }
-        assertThat(shape.computeDelayNanos(0, 8)).isGreaterThan(7 * initialDelayNanos);
+        assertThat(shape.computeDelayNanos(0)).isGreaterThan(7 * initialDelayNanos);
 
         nowNanos.addAndGet(TimeUnit.MINUTES.toNanos(2));
 
-        assertThat(policy.recordAttempt(0).computeDelayNanos(0, 8)).isEqualTo(initialDelayNanos);
+        assertThat(policy.recordAttempt(0, 8).computeDelayNanos(0)).isEqualTo(initialDelayNanos);
     }
 }

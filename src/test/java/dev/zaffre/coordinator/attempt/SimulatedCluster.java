@@ -3,6 +3,7 @@ package dev.zaffre.coordinator.attempt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.SimulatedClock;
@@ -41,6 +42,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -74,6 +76,9 @@ final class SimulatedCluster implements AttemptRace.Cluster {
     private final PriorityQueue<Delivery> deliveries =
             new PriorityQueue<>(Comparator.comparingLong(Delivery::nanos).thenComparingLong(Delivery::sequence));
     private final Set<Integer> waitingWorkers = new TreeSet<>();
+    private boolean bypassesRelays = true;
+    private IntToLongFunction scanTimes = _ -> 0;
+    private boolean hasBuckets;
     private AttemptRace race;
     private long nowNanos;
     private long deliveryCount;
@@ -113,6 +118,21 @@ final class SimulatedCluster implements AttemptRace.Cluster {
         return new RetryBudget(new WorkerHealth(new SimulatedClock()), Duration.ZERO);
     }
 
+    /** Gives the backups the layouts of cluster version 10. */
+    void useEarlierBackups() {
+        bypassesRelays = false;
+    }
+
+    /** Each execution of a scan takes the {@code nanos} of its worker, and any other task a twentieth of that. */
+    void setScanTimes(IntToLongFunction nanos) {
+        scanTimes = nanos;
+    }
+
+    /** Makes the splits of each worker one bucket, with replicas on both of its neighbors. */
+    void useBuckets() {
+        hasBuckets = true;
+    }
+
     /** The worker does nothing from {@code startNanos} to {@code endNanos}. */
     void stallWorker(int workerIndex, long startNanos, long endNanos) {
         stallStarts[workerIndex] = startNanos;
@@ -139,7 +159,7 @@ final class SimulatedCluster implements AttemptRace.Cluster {
 
     /** Returns the outcome; null if the race would wait forever. */
     AttemptOutcome runRace(HedgePolicy policy) {
-        race = new AttemptRace(this, retries, policy.recordAttempt(0), this::getNanos);
+        race = new AttemptRace(this, retries, policy.recordAttempt(0, workerCount), this::getNanos);
         startAttempt(layout, Set.of());
         while (race.getOutcome() == null) {
             long timeoutNanos = nowNanos + Math.min(NEVER, race.getTimeoutNanos());
@@ -186,6 +206,13 @@ final class SimulatedCluster implements AttemptRace.Cluster {
     }
 
     @Override
+    public boolean haveScansEnded() {
+        SimulatedAttempt primary = attempts.getFirst();
+        return primary.childrenByWorker.get(TaskLayout.COORDINATOR).stream()
+                .allMatch(child -> primary.computeAcknowledgement(child) <= nowNanos);
+    }
+
+    @Override
     public boolean tryStartBackup(Set<Integer> replacedWorkers, int shift) {
         Set<BackupSpec.ReplicaScan> scans = new LinkedHashSet<>();
         for (Split split : listSplits()) {
@@ -198,9 +225,15 @@ final class SimulatedCluster implements AttemptRace.Cluster {
                 scans.add(new BackupSpec.ReplicaScan(0, primary, reader, 1));
             }
         }
-        startAttempt(
-                new TaskLayout(layout, new BackupSpec("", replacedWorkers, List.copyOf(scans), shift)),
-                replacedWorkers);
+        Set<Integer> receivedInputs = bypassesRelays
+                ? Maps.filterValues(
+                                attempts.getFirst().getRootInputs(),
+                                input -> input.get().endNanos() <= nowNanos)
+                        .keySet()
+                : Set.of();
+        BackupSpec backup =
+                new BackupSpec("", replacedWorkers, List.copyOf(scans), shift, bypassesRelays, receivedInputs);
+        startAttempt(new TaskLayout(layout, backup), replacedWorkers);
         return true;
     }
 
@@ -233,8 +266,7 @@ final class SimulatedCluster implements AttemptRace.Cluster {
                     addLatency(Math.max(stallStarts[worker], attempt.getArrival(worker))),
                     () -> race.handleEvent(event));
         });
-        TaskResult root = attempt.runTask(
-                attempt.groupsByWorker.get(TaskLayout.COORDINATOR).getFirst().firstTaskId());
+        TaskResult root = attempt.runTask(attempt.getRootTaskId());
         deliver(root.endNanos(), () -> {
             result = root.rows();
             race.handleEvent(new AttemptEvent.Committed(index));
@@ -272,12 +304,23 @@ final class SimulatedCluster implements AttemptRace.Cluster {
     }
 
     private List<Integer> listHolders(Split split) {
+        if (hasBuckets) {
+            return IntStream.of(0, 1, -1)
+                    .mapToObj(offset -> Math.floorMod(split.id() + offset, workerCount))
+                    .toList();
+        }
         return List.of(split.id() % workerCount, (split.id() + 1 + split.id() / workerCount % 2) % workerCount);
     }
 
     private int chooseReader(Split split, int primary, Set<Integer> replacedWorkers) {
         return new SplitAssignment(layout.getSpec().workers(), primary, replacedWorkers)
-                .chooseReader(listHolders(split), ReadUnit.of(split, FileDistribution.NO_BUCKET, false, Map.of()));
+                .chooseReader(
+                        listHolders(split),
+                        ReadUnit.of(
+                                split,
+                                hasBuckets ? split.id() % workerCount : FileDistribution.NO_BUCKET,
+                                false,
+                                Map.of()));
     }
 
     /** Returns a scan, up to two shuffles or single tasks, and a root, on a flat cluster or a tree. */
@@ -311,6 +354,7 @@ final class SimulatedCluster implements AttemptRace.Cluster {
 
     private final class SimulatedAttempt {
         private final BitSet workers;
+        private final LayoutSpec dispatchSpec;
         private final Map<Integer, Long> arrivalsByWorker = new HashMap<>();
         private final Map<Integer, List<Integer>> childrenByWorker = new HashMap<>();
         private final Map<Integer, List<TaskGroup>> groupsByWorker = new TreeMap<>();
@@ -319,6 +363,8 @@ final class SimulatedCluster implements AttemptRace.Cluster {
 
         SimulatedAttempt(TaskLayout attemptLayout, Set<Integer> replacedWorkers) {
             workers = attemptLayout.findWorkers();
+            dispatchSpec =
+                    attempts.isEmpty() ? layout.getSpec() : layout.getSpec().withoutRelays();
             sendStart(TaskLayout.COORDINATOR, 0, nowNanos);
             for (int worker : arrivalsByWorker.keySet()) {
                 groupsByWorker.put(
@@ -328,6 +374,21 @@ final class SimulatedCluster implements AttemptRace.Cluster {
                         .forEach(group ->
                                 IntStream.range(0, group.taskCount()).forEach(index -> addTask(worker, group, index)));
             }
+            attemptLayout
+                    .getPrimaryInputsByInput()
+                    .forEach((input, primaryInput) -> assertThat(getRootInputs()
+                                    .put(
+                                            input,
+                                            attempts.getFirst().getRootInputs().get(primaryInput)))
+                            .isNull());
+        }
+
+        int getRootTaskId() {
+            return groupsByWorker.get(TaskLayout.COORDINATOR).getFirst().firstTaskId();
+        }
+
+        Map<Integer, Supplier<TaskResult>> getRootInputs() {
+            return inputsByTask.computeIfAbsent(getRootTaskId(), _ -> new TreeMap<>());
         }
 
         long getArrival(int worker) {
@@ -377,14 +438,14 @@ final class SimulatedCluster implements AttemptRace.Cluster {
                     FinishedAttempts.NONE,
                     0,
                     0,
-                    layout.getSpec().getGrid(),
+                    dispatchSpec.getGrid(),
                     workers.toByteArray(),
                     0,
                     false,
                     0,
                     depth);
             List<DispatchTree.Child> children =
-                    new DispatchTree(start, worker, layout.getSpec()::findHead, _ -> null).getChildren();
+                    new DispatchTree(start, worker, dispatchSpec::findHead, _ -> null).getChildren();
             childrenByWorker.put(
                     worker,
                     children.stream().map(DispatchTree.Child::workerIndex).toList());
@@ -453,7 +514,10 @@ final class SimulatedCluster implements AttemptRace.Cluster {
                         .forEach(id -> rows.add(new Row(id, random.nextLong())));
             }
             long startNanos = inputs.stream().mapToLong(TaskResult::endNanos).reduce(getArrival(worker), Math::max);
-            return new TaskResult(skipStall(worker, addLatency(skipStall(worker, startNanos))), rows);
+            long scanNanos = worker == TaskLayout.COORDINATOR
+                    ? 0
+                    : scanTimes.applyAsLong(worker) / (group.splits().scanned().isEmpty() ? 20 : 1);
+            return new TaskResult(skipStall(worker, addLatency(skipStall(worker, startNanos) + scanNanos)), rows);
         }
     }
 }

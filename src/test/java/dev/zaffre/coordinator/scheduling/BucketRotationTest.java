@@ -66,15 +66,35 @@ class BucketRotationTest {
         assertThat(countReads(buckets, workers).elementSet()).hasSameElementsAs(holders.subList(1, 3));
     }
 
+    @Test
+    void theBucketsOfAvoidedWorkersAreSpreadOverBothNeighbors() {
+        List<List<String>> buckets = assignBuckets(WORKER_COUNT);
+        WorkerStates workers = createStates(new BitSet());
+        IntStream.of(10, 20, 22, 23).forEach(index -> workers.shares()[index] = WorkerStates.AVOIDED);
+        Multiset<Integer> readers = HashMultiset.create();
+
+        for (int scan = 0; scan < SCAN_COUNT; scan++) {
+            Multiset<Integer> scanReaders = HashMultiset.create(listReaders(buckets, workers));
+            assertThat(scanReaders.entrySet()).allMatch(reader -> reader.getCount() <= 2);
+            readers.addAll(scanReaders);
+        }
+
+        assertThat(readers.count(9)).isEqualTo(readers.count(11)).isEqualTo(SCAN_COUNT * 3 / 2);
+    }
+
+    private List<Integer> listReaders(List<List<String>> buckets, WorkerStates workers) {
+        Map<Integer, Integer> holderIndexes = rotation.chooseHolders("t", buckets, NUMBERING, workers);
+        return IntStream.range(0, buckets.size())
+                .mapToObj(bucket -> workers.chooseHolder(
+                        NUMBERING.findIndexes(buckets.get(bucket)),
+                        ReadUnit.of(new Split(0, 0, 0, 1), bucket, false, holderIndexes)))
+                .toList();
+    }
+
     private Multiset<Integer> countReads(List<List<String>> buckets, WorkerStates workers) {
         Multiset<Integer> readers = HashMultiset.create();
         for (int scan = 0; scan < SCAN_COUNT; scan++) {
-            Map<Integer, Integer> holderIndexes = rotation.chooseHolders(buckets, NUMBERING, workers);
-            List<Integer> scanReaders = IntStream.range(0, buckets.size())
-                    .mapToObj(bucket -> workers.chooseHolder(
-                            NUMBERING.findIndexes(buckets.get(bucket)),
-                            ReadUnit.of(new Split(0, 0, 0, 1), bucket, false, holderIndexes)))
-                    .toList();
+            List<Integer> scanReaders = listReaders(buckets, workers);
             assertThat(scanReaders).doesNotHaveDuplicates();
             readers.addAll(scanReaders);
         }

@@ -2,6 +2,8 @@ package dev.zaffre.coordinator.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,5 +42,17 @@ class StragglerPenaltiesTest {
 
         assertThat(penalties.selectAvoidedWorkers(15, 101)).containsExactly("b");
         assertThat(penalties.selectAvoidedWorkers(16, 101)).containsExactly("b", "c");
+    }
+
+    @Test
+    void aQuarterOfTheWorkersCanHaveLongPenaltiesWhichBatchAttemptsObserve() {
+        long nowNanos = TimeUnit.SECONDS.toNanos(10);
+        IntStream.range(0, 30).forEach(index -> penalties.recordStraggler("slow-" + index, 0, nowNanos));
+        penalties.recordStraggler("late", nowNanos - 100, nowNanos);
+
+        assertThat(penalties.selectAvoidedWorkers(100, nowNanos)).hasSize(25).doesNotContain("late");
+        assertThat(penalties.selectAvoidedWorkers(1_000, nowNanos)).hasSize(31);
+        assertThat(penalties.listSlowWorkers(1_000, nowNanos)).hasSize(30).doesNotContain("late");
+        assertThat(penalties.listSlowWorkers(3, nowNanos)).isEmpty();
     }
 }

@@ -95,7 +95,7 @@ final class ControlSimulation implements AutoCloseable {
         ViewRegistry views = new ViewRegistry(coordinator, membership, _ -> "", clock);
         Map<PartIndex, PartPlacement> placements = new HashMap<>();
         MemoryPressure memoryPressure = new MemoryPressure(clock::getNanos);
-        RootTask.Factory rootTasks = (attemptId, layout, spec, openSink) -> {
+        RootTask.Factory rootTasks = (attemptId, layout, spec, _, openSink) -> {
             SimulatedRoot root = new SimulatedRoot(
                     this,
                     views.getView(false),

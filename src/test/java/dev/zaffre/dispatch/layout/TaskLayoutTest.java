@@ -101,7 +101,8 @@ class TaskLayoutTest {
         List<BackupSpec.ReplicaScan> replicas = List.of(
                 new BackupSpec.ReplicaScan(0, replaced, (replaced + 1) % workerCount, 2),
                 new BackupSpec.ReplicaScan(0, replaced, (replaced + 2) % workerCount, 1));
-        TaskLayout backup = new TaskLayout(primary, new BackupSpec("primary", Set.of(replaced), replicas, 0));
+        TaskLayout backup = new TaskLayout(
+                primary, new BackupSpec("primary", Set.of(replaced), replicas, 0, random.nextBoolean(), Set.of()));
 
         assertThat(backup.findWorkers().get(replaced)).isFalse();
         for (TaskLayout layout : List.of(primary, backup)) {
