@@ -12,7 +12,7 @@ with a load, and an append that cannot tell refuses.
 | case | options | choice |
 | --- | --- | --- |
 | Other content at a loaded path | Load it; replace the earlier rows; refuse | Refuse. It may be a correction, a grown file or the next day's, and the table does not know which rows are the earlier ones. `--new-files-only` refuses it too, because [skipping lost rows](bugs/append-skipped-files-that-it-never-loaded.md) |
-| A Parquet object with another ETag | Hash every object; compare the footer; compare the last 64 KB | The last 64 KB, which the first request has anyway, but at least the footer and 32 KB before it. Hashing would download everything twice, and small files with equal bounds have equal footers. 64 KB alone were a wrong guess: they may hold only the schema |
+| A Parquet object with another ETag | Hash every object; compare the footer; compare the last 64 KB | Hash every object, although that downloads it twice. The last 64 KB were a wrong guess, because they may hold only the schema. So were the footer and 32 KB before it, because [a corrected value changes neither](bugs/objects-with-equal-tails-counted-as-copies.md) |
 | A deleted file | Always skip; always refuse; refuse beside loaded files | The last, because deleting a day and appending its directory again is the usual reload. A source of deleted and new files alone still counts as one |
 | A renamed partition directory | Store each rename; match values under other names | The latter, which also covers earlier renames. It misses two columns that swap their names |
 | A new request id without a new file | Refuse; change nothing; append all files | Unchanged: it appends all, with a warning. The id is the option that says "this is no repeat", and a job that polls has `--new-files-only` |
@@ -32,7 +32,7 @@ root and its id, and any of them finds it.
 Everything is a further item of the history's trie, or an ignorable field of a message, so the previous release reads it all and no cluster
 version is needed. An item does not name its index, so the paths of earlier loads are found by a scan for their shape. The first version indexed
 all of them in one commit, which at two million files would hold them and nearly all blobs on the heap. Each load now indexes 100,000, and
-appends scan until that is complete. Earlier loads have no hash of their last bytes, so a copy of one with another ETag at another key is new.
+appends scan until that is complete. Earlier loads have no hash of their bytes, so a copy of one with another ETag at another key is new.
 
 A state directory was opened by `e4b84e15` and by this change in turn, twice each, with appends and synchronizations of a directory, a Delta
 and an Iceberg table. No row was lost or repeated. This change refused changed files that `e4b84e15` had loaded, and synchronized only the new
