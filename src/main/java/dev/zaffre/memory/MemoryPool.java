@@ -82,7 +82,7 @@ public final class MemoryPool {
         trimTo(0);
     }
 
-    synchronized long getRetainedBytes() {
+    public synchronized long getRetainedBytes() {
         return retainedBytes;
     }
 

@@ -17,6 +17,7 @@ import dev.zaffre.lookup.LookupService;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.storage.StorageSettings;
 import dev.zaffre.storage.StorageSettings.CacheMode;
+import dev.zaffre.storage.scan.ColumnCache;
 import dev.zaffre.table.placement.WorkerStorage;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Transport;
@@ -180,8 +181,13 @@ public final class Worker implements Node {
                 "Allocated memory of the column, image and lookup caches, without zaffre_broadcast_mapped_bytes.",
                 () -> columnPool.getUsedBytes() + images.getAllocatedBytes() + lookups.getCachedBytes());
         WorkerStorage storage = new WorkerStorage(options, transport, columnPool, metrics);
+        QueryAllowance allowance =
+                QueryAllowance.create(configuration, Runtime.getRuntime().maxMemory());
+        ColumnCache columns = storage.getScanResources().getCache();
         images.borrowMemory(
-                columnPool.getLimit() / 2, storage.getScanResources().getCache()::setLentBytes);
+                columnPool.getLimit() / 2,
+                imageBytes -> columns.setLentBytes(imageBytes
+                        + allowance.computeBorrowedBytes(queryPool.getUsedBytes() + queryPool.getRetainedBytes())));
         boolean isJoinIndexOn = configuration.get(WorkerSettings.JOIN_INDEX) == CacheMode.ON;
         return new DataServices(
                 storage,

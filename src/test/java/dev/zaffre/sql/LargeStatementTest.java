@@ -98,6 +98,23 @@ class LargeStatementTest {
         assertThat(measurePlanningBytes(sql)).isLessThan(16 << 20);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CASE WHEN amount < 5 THEN 5 ELSE %s END",
+                "coalesce(%s, quantity)",
+                "length(concat_ws(',', %s, 1))"
+            })
+    void nestedGroupKeysAreNotEstimatedExponentiallyOften(String template) {
+        String key = "quantity";
+        for (int depth = 0; depth < 45; depth++) {
+            key = template.formatted(key);
+        }
+
+        assertThat(measurePlanningBytes("SELECT " + key + ", count(*) FROM sales GROUP BY 1"))
+                .isLessThan(16 << 20);
+    }
+
     private static long measurePlanningBytes(String sql) {
         AtomicLong byteCount = new AtomicLong();
         new PlanningBudget(Long.MAX_VALUE, "no limit", byteCount::set).runPlanning(() -> PLANNER.plan(sql));
