@@ -56,7 +56,8 @@ public final class Membership {
     private final Predicate<String> isDrained;
     private final Predicate<String> hasDiskFailed;
     private final EventClock clock;
-    private final Duration interval;
+    private final SharedOutages outages;
+private final Duration interval;
     private final Duration suspicionTimeout;
     private final Duration maxHeartbeatPeriod;
     private final Duration contactTimeout;
@@ -85,7 +86,8 @@ public final class Membership {
         this.hasDiskFailed = hasDiskFailed;
         this.isDrained = isDrained;
         interval = configuration.get(DispatchSettings.HEARTBEAT_INTERVAL);
-        suspicionTimeout = configuration.get(DispatchSettings.SUSPICION_TIMEOUT);
+        outages = new SharedOutages(interval, clock.getNanos());
+suspicionTimeout = configuration.get(DispatchSettings.SUSPICION_TIMEOUT);
         maxHeartbeatPeriod = DispatchSettings.computeMaxHeartbeatPeriod(configuration);
         contactTimeout = DispatchSettings.computeContactTimeout(configuration);
         leaseTimeout = configuration.get(TransportSettings.LEASE_TIMEOUT);
@@ -193,7 +195,7 @@ public final class Membership {
         joinListeners.forEach(listener -> listener.accept(session));
         LOGGER.info("Worker {} joined", connection);
         IdleTimeout.start(connection, interval.dividedBy(2), leaseTimeout, silence -> {
-            session.checkSilence(silence, suspicionTimeout);
+            session.checkSilence(silence, suspicionTimeout, outages);
             reportState(session);
         });
         connection.addCloseListener(() -> {

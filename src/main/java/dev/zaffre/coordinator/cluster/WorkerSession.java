@@ -243,15 +243,21 @@ public final class WorkerSession {
         skippedNanos = skippedTime.toNanos();
     }
 
-    /** Suspects the worker after {@code timeout}, or later if it has recently been late without being suspected. */
-    void checkSilence(Duration silence, Duration timeout) {
+    /** Suspects the worker after {@code timeout}, or later if it has recently been late without being suspected, or earlier as a part of {@code outages}. */
+void checkSilence(Duration silence, Duration timeout, SharedOutages outages) {
         brokenLinks.keySet().removeIf(WorkerSession::isLost);
         if (silence.isZero()) {
             // An overloaded worker has many delays just below the timeout. A paused one has one far above it.
             recentDelayNanos = Math.max(suspect ? 0 : silentNanos, (long) (recentDelayNanos * DELAY_DECAY));
         }
         silentNanos = silence.toNanos() - skippedNanos;
-        suspect = silentNanos > Math.max(timeout.toNanos(), DELAY_FACTOR * recentDelayNanos);
+        long nowNanos = clock.getNanos();
+if (silentNanos > Math.max(timeout.toNanos(), DELAY_FACTOR * recentDelayNanos)) {
+outages.recordSuspicion(nowNanos, silentNanos);
+suspect = true;
+} else {
+suspect = outages.includesWorker(nowNanos - silence.toNanos(), silentNanos);
+}
     }
 
     private WorkerSummary.State getState() {

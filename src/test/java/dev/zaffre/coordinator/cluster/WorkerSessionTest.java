@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.cluster;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.common.SimulatedClock;
@@ -138,7 +139,7 @@ class WorkerSessionTest {
 
     private static void recordSilences(WorkerSession worker, long... silenceMillis) {
         for (long millis : silenceMillis) {
-            worker.checkSilence(Duration.ofMillis(millis), TIMEOUT);
+            worker.checkSilence(Duration.ofMillis(millis), TIMEOUT, new SharedOutages(Duration.ofMillis(200), System.nanoTime() - TimeUnit.HOURS.toNanos(1)));
         }
     }
 }
