@@ -57,7 +57,8 @@ final class StoredLoad extends ColumnLoad {
                 return CompletableFuture.completedFuture(load.getPageCache().readFile(file.getPath(), reader));
             } catch (IOException _) {
                 // The blocking read also decides whether the copy is damaged.
-                return load.runIo(() -> file.read(reader));
+                ByteSource.Reader<Chunk> diskReader = convertToDiskReader(stored.extent(), reader);
+return load.runIo(() -> file.read(diskReader));
             }
         }
         if (file.getIndex().findStoredColumn(split.indexInFile(), column.column()) < 0
