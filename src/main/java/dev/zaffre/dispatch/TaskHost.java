@@ -159,7 +159,8 @@ public final class TaskHost implements AutoCloseable {
                 batchSize,
                 memory,
                 account,
-                operation -> ioThreads.getExecutor(account.isInteractive()).execute(operation),
+                operation -> ioThreads.getExecutor(workload.user(), account.isInteractive()).execute(operation),
+ioThreads.getSpillExecutor(workload.user()),
                 spillSpace.createAccount(memory));
     }
 
@@ -207,7 +208,7 @@ public final class TaskHost implements AutoCloseable {
     private void reclaimMemory() {
         attempts.forEach(LocalAttempt::checkBackpressure);
         if (System.nanoTime() - lastStartNanos > TimeUnit.SECONDS.toNanos(IDLE_SECONDS_BEFORE_TRIM)) {
-            Executor ioExecutor = ioThreads.getExecutor(/* isInteractive= */ false);
+            Executor ioExecutor = ioThreads.getExecutor(Workload.SYSTEM.user(), /* isInteractive= */ false);
             ioExecutor.execute(pool::trim);
             ioExecutor.execute(writeReserve::trim);
         }

@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
  * @param queryId identifies one attempt of a query
  * @param batchSize the most rows in a batch
  * @param ioExecutor for blocking I/O that does not touch query memory; see {@link OperatorContext#runIo}
+ * @param spillExecutor writes and deletes temporary files
  */
 public record FragmentContext(
         String queryId,
@@ -18,6 +19,7 @@ public record FragmentContext(
         QueryMemory queryMemory,
         CpuAccount cpuAccount,
         Executor ioExecutor,
+Executor spillExecutor,
         SpillSpace.Account spillAccount) {
     /** Returns the memory for state that tasks share; it is freed when the query ends on this node. */
     public MemoryContext memory() {

@@ -75,7 +75,7 @@ public final class SpillChannel implements AutoCloseable {
         account.reserveBytes(byteCount);
         size += byteCount;
         // An abandoned write may outlive its frames. Only the kernel accesses them, and its range is never read.
-        return context.runIo(addStallTimeout(isOptional ? Duration.ZERO : REQUIRED_WRITE_TIMEOUT, () -> {
+        return context.runIo(context.getFragment().spillExecutor(), addStallTimeout(isOptional ? Duration.ZERO : REQUIRED_WRITE_TIMEOUT, () -> {
             account.checkDiskSpace(byteCount);
             long position = startPosition;
             for (Buffer frame : frames) {
@@ -129,7 +129,7 @@ public final class SpillChannel implements AutoCloseable {
             long byteCount = size - unwrittenBytes;
             size = 0;
             unwrittenBytes = 0;
-            var _ = context.runIo(addStallTimeout(Duration.ZERO, () -> {
+            var _ = context.runIo(context.getFragment().spillExecutor(), addStallTimeout(Duration.ZERO, () -> {
                 try {
                     closeChannel();
                     return true;
