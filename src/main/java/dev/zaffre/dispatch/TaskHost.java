@@ -159,8 +159,10 @@ public final class TaskHost implements AutoCloseable {
                 batchSize,
                 memory,
                 account,
-                operation -> ioThreads.getExecutor(workload.user(), account.isInteractive()).execute(operation),
-ioThreads.getSpillExecutor(workload.user()),
+                operation -> ioThreads
+                        .getExecutor(workload.user(), account.isInteractive())
+                        .execute(operation),
+                ioThreads.getSpillExecutor(workload.user()),
                 spillSpace.createAccount(memory));
     }
 

@@ -31,7 +31,7 @@ final class BurstPriority {
         boolean shouldRaise = hasInteractiveWork && raisedTime.getFraction() < MAX_RAISED_FRACTION;
         if (shouldRaise != isRaised) {
             isRaised = shouldRaise;
-            niceValueSetters.forEach(setter -> setter.accept(shouldRaise ? ThreadPriorities.BURST_NICE_VALUE : 0));
+            niceValueSetters.forEach(setter -> setter.accept(shouldRaise ? ThreadPriorities.RAISED_NICE_VALUE : 0));
         }
     }
 }

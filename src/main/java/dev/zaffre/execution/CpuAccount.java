@@ -4,6 +4,8 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.Ages;
 import dev.zaffre.common.Work;
 import dev.zaffre.common.Workload;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The CPU time that one query has used on one node, which sets its priority for CPU, network and lookups. */
@@ -12,7 +14,11 @@ public final class CpuAccount {
     /** The CPU time after which a query goes behind the others of its level. */
     private static final long TURN_NANOS = 5_000_000_000L;
 
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    /** It excludes the time in which others had the core, so that a busy machine does not make a short query look long. */
     private final AtomicLong usedNanos = new AtomicLong();
+
     private final AtomicLong scannedBytes = new AtomicLong();
     private final AtomicLong diskNanos = new AtomicLong();
     private final long submissionNanos;
@@ -21,6 +27,9 @@ public final class CpuAccount {
     private final WorkClass workClass;
     private final LookupWaits lookupWaits = new LookupWaits(System::nanoTime);
     private volatile boolean isStreaming;
+
+    @GuardedBy("this")
+    private long endedSliceNanos;
 
     @GuardedBy("this")
     private int runningSliceCount;
@@ -71,9 +80,9 @@ public final class CpuAccount {
         return usedNanos.get();
     }
 
-    /** Returns {@link #getUsedNanos} plus the elapsed time of the running slices. */
+    /** Returns the elapsed time of all slices, the running ones included. */
     public synchronized long computeCurrentNanos() {
-        return usedNanos.get() + runningSliceCount * System.nanoTime() - sliceStartSum;
+        return endedSliceNanos + runningSliceCount * System.nanoTime() - sliceStartSum;
     }
 
     /**
@@ -109,10 +118,15 @@ public final class CpuAccount {
         sliceStartSum += sliceStartNanos;
     }
 
-    synchronized void endSlice(long sliceStartNanos, long elapsedNanos) {
+    synchronized void endSlice(long sliceStartNanos, long elapsedNanos, long cpuNanos) {
         runningSliceCount--;
         sliceStartSum -= sliceStartNanos;
-        add(elapsedNanos);
+        endedSliceNanos += elapsedNanos;
+        add(cpuNanos);
+    }
+
+    static long readThreadCpuNanos() {
+        return THREADS.getCurrentThreadCpuTime();
     }
 
     void add(long nanos) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A tree of queues. The children of a node that have elements share its time by weight (stride scheduling), and a child
- * accumulates no credit while it is empty. Not thread-safe.
+ * accumulates no credit while it is empty, unless {@link #setMaxCredit} allows that. Not thread-safe.
  */
 final class FairQueue<T> {
     /** How many times less the least of the children with {@link Priority} keys is charged than its siblings. */
@@ -28,7 +28,8 @@ final class FairQueue<T> {
 
     private final PriorityQueue<T> elements;
     private double weight = 1;
-    private double virtualNanos;
+    private double virtualNanos = Double.NEGATIVE_INFINITY;
+    private long maxCreditNanos;
     /** The virtual time of the child that was served last. */
     private double childVirtualNanos;
     /** The elements in this subtree, and those that have been removed from it but not yet charged. */
@@ -63,12 +64,17 @@ final class FairQueue<T> {
         return children.computeIfAbsent(childKey, _ -> new FairQueue<>(this, childKey, order));
     }
 
+    /** Lets a child that was empty while its siblings ran precede them, for up to {@code nanos} of the time that it has not used. */
+    void setMaxCredit(long nanos) {
+        maxCreditNanos = nanos;
+    }
+
     /** Adds {@code element} to this leaf. */
     void add(T element) {
         elements.add(element);
         for (FairQueue<T> node = this; node != null; node = node.parent) {
             if (node.queuedCount++ == 0 && node.parent != null) {
-                node.virtualNanos = Math.max(node.virtualNanos, node.parent.childVirtualNanos);
+                node.virtualNanos = Math.max(node.virtualNanos, node.parent.getMinVirtualNanos());
             }
         }
     }
@@ -99,6 +105,10 @@ final class FairQueue<T> {
         }
     }
 
+    private double getMinVirtualNanos() {
+        return childVirtualNanos - maxCreditNanos;
+    }
+
     /** Also removes unused children, unless one is ahead of others that compete for time. */
     private FairQueue<T> chooseChild(@Nullable Object skippedKey) {
         FairQueue<T> next = null;
@@ -110,7 +120,7 @@ final class FairQueue<T> {
             } else if (child.queuedCount > 0) {
                 next = next == null || child.virtualNanos < next.virtualNanos ? child : next;
                 firstLevel = child.key instanceof Priority(int level) ? Math.min(firstLevel, level) : firstLevel;
-            } else if (child.runningCount == 0 && (child.virtualNanos <= childVirtualNanos || queuedCount == 0)) {
+            } else if (child.runningCount == 0 && (child.virtualNanos <= getMinVirtualNanos() || queuedCount == 0)) {
                 iterator.remove();
             }
         }

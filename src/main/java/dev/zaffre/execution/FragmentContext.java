@@ -19,7 +19,7 @@ public record FragmentContext(
         QueryMemory queryMemory,
         CpuAccount cpuAccount,
         Executor ioExecutor,
-Executor spillExecutor,
+        Executor spillExecutor,
         SpillSpace.Account spillAccount) {
     /** Returns the memory for state that tasks share; it is freed when the query ends on this node. */
     public MemoryContext memory() {

@@ -1,6 +1,5 @@
 package dev.zaffre.execution;
 
-import java.lang.management.ManagementFactory;
 import jdk.jfr.Category;
 import jdk.jfr.Event;
 import jdk.jfr.Name;
@@ -25,7 +24,7 @@ final class SliceEvent extends Event {
 
     void beginSlice() {
         if (isEnabled()) {
-            cpuNanos = -readThreadCpuNanos();
+            cpuNanos = -CpuAccount.readThreadCpuNanos();
             startNanos = System.nanoTime();
         }
     }
@@ -34,7 +33,7 @@ final class SliceEvent extends Event {
     void endSlice(Task task, boolean isInteractive, long queuedAtNanos) {
         if (startNanos != 0) {
             endNanos = System.nanoTime();
-            cpuNanos += readThreadCpuNanos();
+            cpuNanos += CpuAccount.readThreadCpuNanos();
             id = task.getAttemptId();
             taskHash = System.identityHashCode(task);
             interactive = isInteractive;
@@ -43,9 +42,5 @@ final class SliceEvent extends Event {
             queuedNanos = queuedAtNanos;
             commit();
         }
-    }
-
-    private static long readThreadCpuNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 }

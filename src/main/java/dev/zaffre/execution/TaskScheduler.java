@@ -33,6 +33,9 @@ public final class TaskScheduler implements AutoCloseable {
     /** Of batch work whose rows leave as they are scanned, against 1 for the user's other applications. */
     private static final double STREAMING_WEIGHT = 0.25;
 
+    /** An interactive application precedes those of its user that have had more of the time, until it has caught up by this much. */
+    private static final long APPLICATION_CREDIT_NANOS = 500_000_000;
+
     private record Entry(
             Task task,
             CpuAccount account,
@@ -188,9 +191,11 @@ public final class TaskScheduler implements AutoCloseable {
         if (interactive && !urgent) {
             batchLimit.recordInteractiveTask(System.nanoTime());
         }
-        FairQueue<Entry> leaf = queue.getChild(workClass, getWeight(workClass))
-                .getChild(workload.user(), workload.weight())
-                .getChild(workload.application(), !interactive && account.isStreaming() ? STREAMING_WEIGHT : 1)
+        FairQueue<Entry> user =
+                queue.getChild(workClass, getWeight(workClass)).getChild(workload.user(), workload.weight());
+        user.setMaxCredit(interactive ? APPLICATION_CREDIT_NANOS : 0);
+        FairQueue<Entry> leaf = user.getChild(
+                        workload.application(), !interactive && account.isStreaming() ? STREAMING_WEIGHT : 1)
                 .getChild(new FairQueue.Priority(urgent ? 0 : computeLevel(account.getUsedNanos())));
         long rank = urgent ? Long.MIN_VALUE : account.getTurnStartNanos();
         leaf.add(new Entry(task, account, leaf, rank, nextSequence++, workClass, System.nanoTime()));
@@ -242,12 +247,13 @@ public final class TaskScheduler implements AutoCloseable {
             SliceEvent event = new SliceEvent();
             event.beginSlice();
             long startNanos = System.nanoTime();
+            long startCpuNanos = CpuAccount.readThreadCpuNanos();
             entry.account().beginSlice(startNanos);
             meter.beginSlice(entry.task().getAttemptId());
             boolean isRunnable = entry.task().runSlice(() -> System.nanoTime() - startNanos < getSliceNanos());
             meter.endSlice();
             long elapsedNanos = System.nanoTime() - startNanos;
-            entry.account().endSlice(startNanos, elapsedNanos);
+            entry.account().endSlice(startNanos, elapsedNanos, CpuAccount.readThreadCpuNanos() - startCpuNanos);
             event.endSlice(entry.task(), entry.isInteractive(), entry.queuedNanos());
             if (entry.isInteractive() && !isRunnable && queuedInteractiveCount.get() == 0) {
                 burstEndListener.run();

@@ -22,11 +22,8 @@ import java.util.function.IntConsumer;
  * journal/one-core-workers.md. Thread-safe.
  */
 public final class ThreadPriorities {
-    /** For threads that do little work for each wake-up. It is above {@link #BURST_NICE_VALUE}, so that messages leave during a burst. */
-    private static final int URGENT_NICE_VALUE = -15;
-
-    /** For execution threads with interactive work. It leaves each other runnable thread a tenth of the core. */
-    static final int BURST_NICE_VALUE = -10;
+    /** It leaves each other runnable thread a tenth of the core. Network threads get no more than interactive tasks, because they also carry bulk traffic. */
+    static final int RAISED_NICE_VALUE = -10;
 
     private static final int CALLING_THREAD_ID = 0;
     private static final int PRIO_PROCESS = 0;
@@ -46,7 +43,7 @@ public final class ThreadPriorities {
 
     /**
      * Applies to the threads that start from now on. Does nothing with several cores, or unless the process may raise priorities, which
-     * needs CAP_SYS_NICE or an RLIMIT_NICE of 35.
+     * needs CAP_SYS_NICE or an RLIMIT_NICE of 30.
      */
     public static void enablePriorities() {
         isEnabled = Runtime.getRuntime().availableProcessors() == 1
@@ -66,7 +63,7 @@ public final class ThreadPriorities {
         areBurstsEnabled = true;
     }
 
-    /** Lets the calling thread precede all tasks. */
+    /** Lets the calling thread precede batch tasks and background threads. */
     public static void raiseCurrentThread() {
         var _ = isEnabled && tryRaisePriority(CALLING_THREAD_ID);
     }
@@ -121,7 +118,7 @@ public final class ThreadPriorities {
     }
 
     private static boolean tryRaisePriority(int threadId) {
-        return tryResetOnFork(threadId) && trySetNiceValue(threadId, URGENT_NICE_VALUE);
+        return tryResetOnFork(threadId) && trySetNiceValue(threadId, RAISED_NICE_VALUE);
     }
 
     private static boolean tryResetOnFork(int threadId) {

@@ -18,7 +18,7 @@ class BurstPriorityTest {
         try (TaskScheduler scheduler = new TaskScheduler(1, () -> niceValues::add)) {
             Polling.waitUntil("the thread has started", scheduler::hasIdleThread);
             scheduler.executePreparation(burstEnd::join);
-            assertThat(niceValues).containsExactly(ThreadPriorities.BURST_NICE_VALUE);
+            assertThat(niceValues).containsExactly(ThreadPriorities.RAISED_NICE_VALUE);
             niceValues.clear();
 
             burstEnd.complete(null);

@@ -69,6 +69,19 @@ class FairQueueTest {
     }
 
     @Test
+    void aLateChildPrecedesItsSiblingsForTheCreditOfTheirParent() {
+        FairQueue<Runner> root = createRoot();
+        root.setMaxCredit(500_000_000);
+        Runner early = new Runner(root.getChild("early"));
+        runSlices(root);
+        Runner late = new Runner(root.getChild("late"));
+
+        runSlices(root);
+
+        assertThat(late.sliceCount).isCloseTo(early.sliceCount - SLICE_COUNT + 500, within(2));
+    }
+
+    @Test
     void onlyABacklogThatNeverDrainsIsSaturation() {
         long stepNanos = 10_000_000;
         BacklogMeter meter = new BacklogMeter(0);

@@ -2,10 +2,12 @@ package dev.zaffre.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.common.Workload;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.testing.OperatorHarness;
+import dev.zaffre.testing.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -67,6 +69,21 @@ class TaskSchedulerTest {
         assertThat(account.isInteractive()).isTrue();
         account.add(1);
         assertThat(account.getWorkClass()).isEqualTo(WorkClass.BATCH);
+    }
+
+    @Test
+    void timeWithoutTheCoreDoesNotMakeAQueryBatchWork() {
+        Duration limit = Duration.ofMillis(200);
+        CpuAccount account = new CpuAccount(
+                new Workload("user", "default", 1, Long.MAX_VALUE, 0, true, limit.toNanos(), 0), WorkClass.INTERACTIVE);
+        Task task = startTask(account, _ -> {
+            Uninterruptibles.sleepUninterruptibly(limit);
+            return createWaiter(() -> null);
+        });
+
+        assertThat(task.getCompletion()).succeedsWithin(TIMEOUT);
+        Polling.waitUntil("the slice has ended", scheduler::hasIdleThread);
+        assertThat(account.isInteractive()).isTrue();
     }
 
     @Test

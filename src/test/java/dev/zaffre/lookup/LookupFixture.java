@@ -160,7 +160,7 @@ final class LookupFixture implements AutoCloseable {
                 fragment.queryMemory(),
                 account,
                 fragment.ioExecutor(),
-fragment.spillExecutor(),
+                fragment.spillExecutor(),
                 fragment.spillAccount());
     }
 

@@ -52,8 +52,8 @@ public final class OperatorHarness implements AutoCloseable {
                 memory,
                 cpuAccount,
                 ioExecutor,
-ioExecutor,
-new SpillSpace(spillDirectory, "execution.spill_limit", Long.MAX_VALUE).createAccount(memory));
+                ioExecutor,
+                new SpillSpace(spillDirectory, "execution.spill_limit", Long.MAX_VALUE).createAccount(memory));
     }
 
     /** Takes the joins' share of the Java heap until the result is closed. */

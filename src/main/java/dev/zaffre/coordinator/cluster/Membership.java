@@ -57,7 +57,7 @@ public final class Membership {
     private final Predicate<String> hasDiskFailed;
     private final EventClock clock;
     private final SharedOutages outages;
-private final Duration interval;
+    private final Duration interval;
     private final Duration suspicionTimeout;
     private final Duration maxHeartbeatPeriod;
     private final Duration contactTimeout;
@@ -87,7 +87,7 @@ private final Duration interval;
         this.isDrained = isDrained;
         interval = configuration.get(DispatchSettings.HEARTBEAT_INTERVAL);
         outages = new SharedOutages(interval, clock.getNanos());
-suspicionTimeout = configuration.get(DispatchSettings.SUSPICION_TIMEOUT);
+        suspicionTimeout = configuration.get(DispatchSettings.SUSPICION_TIMEOUT);
         maxHeartbeatPeriod = DispatchSettings.computeMaxHeartbeatPeriod(configuration);
         contactTimeout = DispatchSettings.computeContactTimeout(configuration);
         leaseTimeout = configuration.get(TransportSettings.LEASE_TIMEOUT);

@@ -20,7 +20,8 @@ final class SharedOutages {
 
     /** Records a worker whose own timeout has expired. {@code silentNanos} excludes the heartbeats that it may omit. */
     void recordSuspicion(long nowNanos, long silentNanos) {
-        dueNanos.accumulateAndGet(nowNanos - silentNanos + intervalNanos, (last, next) -> next - last > 0 ? next : last);
+        dueNanos.accumulateAndGet(
+                nowNanos - silentNanos + intervalNanos, (last, next) -> next - last > 0 ? next : last);
     }
 
     /** Returns whether a worker has sent nothing since an outage began, to within an interval, and its own heartbeat is an interval late. */

@@ -244,7 +244,7 @@ public final class WorkerSession {
     }
 
     /** Suspects the worker after {@code timeout}, or later if it has recently been late without being suspected, or earlier as a part of {@code outages}. */
-void checkSilence(Duration silence, Duration timeout, SharedOutages outages) {
+    void checkSilence(Duration silence, Duration timeout, SharedOutages outages) {
         brokenLinks.keySet().removeIf(WorkerSession::isLost);
         if (silence.isZero()) {
             // An overloaded worker has many delays just below the timeout. A paused one has one far above it.
@@ -252,12 +252,12 @@ void checkSilence(Duration silence, Duration timeout, SharedOutages outages) {
         }
         silentNanos = silence.toNanos() - skippedNanos;
         long nowNanos = clock.getNanos();
-if (silentNanos > Math.max(timeout.toNanos(), DELAY_FACTOR * recentDelayNanos)) {
-outages.recordSuspicion(nowNanos, silentNanos);
-suspect = true;
-} else {
-suspect = outages.includesWorker(nowNanos - silence.toNanos(), silentNanos);
-}
+        if (silentNanos > Math.max(timeout.toNanos(), DELAY_FACTOR * recentDelayNanos)) {
+            outages.recordSuspicion(nowNanos, silentNanos);
+            suspect = true;
+        } else {
+            suspect = outages.includesWorker(nowNanos - silence.toNanos(), silentNanos);
+        }
     }
 
     private WorkerSummary.State getState() {

@@ -75,17 +75,19 @@ public final class SpillChannel implements AutoCloseable {
         account.reserveBytes(byteCount);
         size += byteCount;
         // An abandoned write may outlive its frames. Only the kernel accesses them, and its range is never read.
-        return context.runIo(context.getFragment().spillExecutor(), addStallTimeout(isOptional ? Duration.ZERO : REQUIRED_WRITE_TIMEOUT, () -> {
-            account.checkDiskSpace(byteCount);
-            long position = startPosition;
-            for (Buffer frame : frames) {
-                ByteBuffer bytes = frame.asByteBuffer();
-                while (bytes.hasRemaining()) {
-                    position += openChannel().write(bytes, position);
-                }
-            }
-            return true;
-        }));
+        return context.runIo(
+                context.getFragment().spillExecutor(),
+                addStallTimeout(isOptional ? Duration.ZERO : REQUIRED_WRITE_TIMEOUT, () -> {
+                    account.checkDiskSpace(byteCount);
+                    long position = startPosition;
+                    for (Buffer frame : frames) {
+                        ByteBuffer bytes = frame.asByteBuffer();
+                        while (bytes.hasRemaining()) {
+                            position += openChannel().write(bytes, position);
+                        }
+                    }
+                    return true;
+                }));
     }
 
     /** Releases the reservation of a write of {@code byteCount} that has failed. Its range stays a hole in the file. */

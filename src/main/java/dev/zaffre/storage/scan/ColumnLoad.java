@@ -105,24 +105,24 @@ abstract sealed class ColumnLoad permits StoredLoad, DerivedLoad, SummaryLoad {
     /** Returns a reader of {@code extent}, whose result is for {@link #acceptChunk}. */
     final ByteSource.Reader<Chunk> createReader(ChunkExtent extent, boolean whole) {
         load.getResources().metrics.cacheMisses().increment();
-double fraction = whole ? 1 : load.getMask().getBlockFraction();
-return createReader(extent, fraction, computeReadCost(extent, fraction));
-}
+        double fraction = whole ? 1 : load.getMask().getBlockFraction();
+        return createReader(extent, fraction, computeReadCost(extent, fraction));
+    }
 
-/** Returns what replaces the last {@code reader} of {@code extent} if it has to wait for the disk. That costs as much for a part as for the whole. */
-final ByteSource.Reader<Chunk> convertToDiskReader(ChunkExtent extent, ByteSource.Reader<Chunk> reader) {
-double fraction = load.getMask().getBlockFraction();
-return isPartial ? createReader(extent, fraction, 1 - computeReadCost(extent, fraction)) : reader;
-}
+    /** Returns what replaces the last {@code reader} of {@code extent} if it has to wait for the disk. That costs as much for a part as for the whole. */
+    final ByteSource.Reader<Chunk> convertToDiskReader(ChunkExtent extent, ByteSource.Reader<Chunk> reader) {
+        double fraction = load.getMask().getBlockFraction();
+        return isPartial ? createReader(extent, fraction, 1 - computeReadCost(extent, fraction)) : reader;
+    }
 
-/** Returns the cost of reading {@code fraction} of the blocks, where that of the whole chunk is 1. */
-private static double computeReadCost(ChunkExtent extent, double fraction) {
-return Math.min(1, fraction + (double) ChunkExtent.MAX_GAP_SIZE / extent.size());
-}
+    /** Returns the cost of reading {@code fraction} of the blocks, where that of the whole chunk is 1. */
+    private static double computeReadCost(ChunkExtent extent, double fraction) {
+        return Math.min(1, fraction + (double) ChunkExtent.MAX_GAP_SIZE / extent.size());
+    }
 
-private ByteSource.Reader<Chunk> createReader(ChunkExtent extent, double fraction, double readCost) {
-ScanResources resources = load.getResources();
-double cost = readCost / (resources.cache.isFull() ? READ_COUNT_TO_REPLACE : READ_COUNT_TO_ADMIT);
+    private ByteSource.Reader<Chunk> createReader(ChunkExtent extent, double fraction, double readCost) {
+        ScanResources resources = load.getResources();
+        double cost = readCost / (resources.cache.isFull() ? READ_COUNT_TO_REPLACE : READ_COUNT_TO_ADMIT);
         MemoryContext memory = reserveMemory(resources.readDemand.addCost(getKey(), cost), extent.size());
         isPartial = cacheValue == null && fraction <= MAX_PARTIAL_FRACTION;
         RowMask mask = isPartial ? load.getMask() : null;

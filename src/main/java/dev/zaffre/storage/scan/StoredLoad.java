@@ -58,7 +58,7 @@ final class StoredLoad extends ColumnLoad {
             } catch (IOException _) {
                 // The blocking read also decides whether the copy is damaged.
                 ByteSource.Reader<Chunk> diskReader = convertToDiskReader(stored.extent(), reader);
-return load.runIo(() -> file.read(diskReader));
+                return load.runIo(() -> file.read(diskReader));
             }
         }
         if (file.getIndex().findStoredColumn(split.indexInFile(), column.column()) < 0

@@ -1,6 +1,5 @@
 package dev.zaffre.coordinator.cluster;
 
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.common.SimulatedClock;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -139,7 +139,10 @@ class WorkerSessionTest {
 
     private static void recordSilences(WorkerSession worker, long... silenceMillis) {
         for (long millis : silenceMillis) {
-            worker.checkSilence(Duration.ofMillis(millis), TIMEOUT, new SharedOutages(Duration.ofMillis(200), System.nanoTime() - TimeUnit.HOURS.toNanos(1)));
+            worker.checkSilence(
+                    Duration.ofMillis(millis),
+                    TIMEOUT,
+                    new SharedOutages(Duration.ofMillis(200), System.nanoTime() - TimeUnit.HOURS.toNanos(1)));
         }
     }
 }

@@ -36,7 +36,9 @@ class RackOutageTest {
             }
             simulation.clock.advanceTime(Duration.ofSeconds(4));
 
-            assertThat(queries).map(CompletableFuture::resultNow).allMatch(result -> result.error() == null && result.retryCount() == 0);
+            assertThat(queries)
+                    .map(CompletableFuture::resultNow)
+                    .allMatch(result -> result.error() == null && result.retryCount() == 0);
         }
     }
 }
