@@ -37,8 +37,8 @@ final class ImagePrefetcher {
 
     private static final Duration LIST_TIMEOUT = Duration.ofSeconds(1);
 
-    /** A starting worker may hold the only live copy of a file, so its loads continue in the background after this time. */
-    private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
+    /** After this time, a starting worker becomes ready while its loads continue. */
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
 
     record ActiveSections(List<SectionDescriptor> sections) {}
 

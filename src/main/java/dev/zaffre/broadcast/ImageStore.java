@@ -118,8 +118,8 @@ public final class ImageStore implements AutoCloseable {
     }
 
     /**
-     * Loads, before the worker joins {@code coordinators}, the images that it was using before a restart and those that their
-     * queries are using. The result completes normally within a bounded time. From then on, the store follows their recurring images.
+     * Loads the images that the worker was using before a restart, and those that the queries of {@code coordinators} are
+     * using. The result completes normally within a bounded time. From then on, the store follows their recurring images.
      */
     public CompletableFuture<?> loadActiveImages(List<NodeAddress> coordinators) {
         // A coordinator that does not respond must not delay the evictions.

@@ -230,6 +230,7 @@ abstract class NodeCommand implements Callable<Integer> {
 
         @Override
         void runWarmUp(Path warmUpDirectory, Duration duration) throws IOException, InterruptedException {
+            startedWorkers.forEach(worker -> worker.whenImagesLoaded().join());
             JitWarmUp.run(
                     warmUpDirectory,
                     Role.WORKER,

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -37,6 +38,9 @@ import java.util.function.Supplier;
 public final class Worker implements Node {
     private static final double COLUMN_CACHE_SHARE = 0.48;
     private static final double IMAGE_CACHE_SHARE = 0.35;
+    /** Small images load within this. For others the worker joins first, because it may hold the only live copy of a file. */
+    private static final long MAX_JOIN_DELAY_MILLIS = 1_500;
+
     private static final long SERVING_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Transport transport;
@@ -45,13 +49,14 @@ public final class Worker implements Node {
     private final WorkerShutdown shutdown;
     private final BackgroundSummaries summaries;
     private final HttpServer httpServer;
+    private final CompletableFuture<?> imageLoad;
     private volatile long burstEndNanos = System.nanoTime() - SERVING_NANOS;
 
     public Worker(NodeOptions options) {
         this(options, CompletableFuture.completedFuture(null));
     }
 
-    /** Until {@code jitWarmUp} completes, the worker stores files and votes, but is not ready and is avoided by queries. */
+    /** Until {@code jitWarmUp} completes and its images are loaded, the worker stores files and votes, but is not ready and is avoided by queries. */
     public Worker(NodeOptions options, CompletableFuture<?> jitWarmUp) {
         Configuration configuration = options.configuration();
         Metrics metrics = new Metrics();
@@ -86,6 +91,8 @@ public final class Worker implements Node {
         transport.start();
         CrashLog.reportLastCrash(options.directory(), transport, options.coordinators());
 
+        imageLoad = services.images().loadActiveImages(options.coordinators());
+        CompletableFuture<?> warmUp = CompletableFuture.allOf(jitWarmUp, imageLoad);
         Duration heartbeatInterval = configuration.get(DispatchSettings.HEARTBEAT_INTERVAL);
         shutdown = new WorkerShutdown(transport.getScheduler(), heartbeatInterval, attempts::isEmpty);
         Supplier<Heartbeat> heartbeats = () -> new Heartbeat(
@@ -94,15 +101,15 @@ public final class Worker implements Node {
                 host.getMemoryArbiter().getTaskCount(),
                 queryPool.getUsedBytes(),
                 scanTimer.getLatencyNanos(),
-                !jitWarmUp.isDone());
+                !warmUp.isDone());
         Supplier<Join> join =
-                () -> new Join(transport.getAddress(), threadCount, queryPool.getLimit(), !jitWarmUp.isDone());
+                () -> new Join(transport.getAddress(), threadCount, queryPool.getLimit(), !warmUp.isDone());
         WorkerStorage storage = services.storage();
         List<CoordinatorLink> links = options.coordinators().stream()
                 .map(address ->
                         new CoordinatorLink(address, transport, storage, attempts, heartbeats, join, configuration))
                 .toList();
-        BooleanSupplier isReady = () -> jitWarmUp.isDone()
+        BooleanSupplier isReady = () -> warmUp.isDone()
                 && !shutdown.isStopping()
                 && storage.whenCaughtUp().isDone()
                 && !storage.hasDiskFailed()
@@ -114,7 +121,10 @@ public final class Worker implements Node {
                 configuration.get(StorageSettings.REPORT_INTERVAL),
                 metrics);
         httpServer = new HttpServer(options, metrics, isReady);
-        services.images().loadActiveImages(options.coordinators()).join();
+        imageLoad
+                .thenApply(_ -> true)
+                .completeOnTimeout(false, MAX_JOIN_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+                .join();
         links.forEach(CoordinatorLink::start);
     }
 
@@ -147,6 +157,11 @@ public final class Worker implements Node {
         services.lookups().close();
         services.images().close();
         services.storage().close();
+    }
+
+    /** Returns a future that completes normally, within a bounded time. */
+    public CompletableFuture<?> whenImagesLoaded() {
+        return imageLoad;
     }
 
     /** Returns whether a task of an interactive query has ended within the last second. */
