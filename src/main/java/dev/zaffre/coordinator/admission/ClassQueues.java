@@ -47,6 +47,9 @@ public final class ClassQueues {
 
     private static final int MAX_BATCH_MULTIPLIER = 16;
 
+    /** An attempt on many workers mostly waits for the slowest, so a few would leave the others idle. */
+    private static final int MIN_BATCH_MULTIPLIER = 3;
+
     private final EventClock clock;
     private final boolean isInteractive;
     private final int minRunningCount;
@@ -177,9 +180,10 @@ public final class ClassQueues {
     }
 
     private int computeLimit(int workerCount, double fraction) {
-        int multiplier = Math.min(
-                isInteractive ? MAX_INTERACTIVE_MULTIPLIER : MAX_BATCH_MULTIPLIER,
-                1 + LARGE_WORKER_COUNT / Math.max(1, workerCount));
+        int sizeMultiplier = LARGE_WORKER_COUNT / Math.max(1, workerCount);
+        int multiplier = isInteractive
+                ? Math.min(MAX_INTERACTIVE_MULTIPLIER, 1 + sizeMultiplier)
+                : Math.min(MAX_BATCH_MULTIPLIER, MIN_BATCH_MULTIPLIER + sizeMultiplier);
         return minRunningCount + (int) (fraction * minRunningCount * (multiplier - 1));
     }
 }

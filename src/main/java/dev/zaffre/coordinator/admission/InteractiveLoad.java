@@ -23,9 +23,12 @@ final class InteractiveLoad {
     private static final int MAX_TICK_EXCESS_COUNT = 25;
 
     /** Batch work yields when more queries than this wait, for this fraction of the delay that an overload permits. */
-    private static final int MAX_UNDELAYED_COUNT = 10;
+    private static final int MAX_UNDELAYED_COUNT = 4;
 
     private static final double BATCH_DELAY_FRACTION = 0.25;
+
+    /** It also yields when more queries than this wait for an image. */
+    private static final int MAX_BLOCKED_COUNT = 10;
 
     /** Without any delay of interactive queries, the batch load rises from its minimum to its maximum in this time. */
     private static final double BATCH_RAMP_SECONDS = 10;
@@ -91,7 +94,7 @@ final class InteractiveLoad {
             usualSeconds = decay * usualSeconds + activeSeconds;
         }
         double usualRate = usualCount / usualSeconds;
-        boolean isBlocked = blockedCount.getAsInt() > MAX_UNDELAYED_COUNT;
+        boolean isBlocked = blockedCount.getAsInt() > MAX_BLOCKED_COUNT;
         double tickExcess = Math.min(submittedCount - SURGE_FACTOR * usualRate * seconds, MAX_TICK_EXCESS_COUNT);
         excessCount = isBlocked ? 0 : Math.clamp(excessCount + tickExcess, 0, 2 * MIN_SIGNIFICANT_COUNT);
         isSurging = excessCount >= MIN_SIGNIFICANT_COUNT && Math.min(completionRate, tickRate) >= usualRate;

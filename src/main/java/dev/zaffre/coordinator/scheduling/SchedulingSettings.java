@@ -40,14 +40,14 @@ public final class SchedulingSettings {
 
     public static final Setting<Integer> RUNNING_LARGE_QUERIES = Setting.ofInteger(
             "coordinator.running_large_queries",
-            "Batch queries that a coordinator runs at a time, multiplied by 1 + 256 / workers, and at most by 16. More of them use idle worker CPU, and delay interactive queries.",
+            "Batch queries, and separately writes, that a coordinator runs at a time. While interactive queries are not delayed, it is multiplied by 3 + 256 / workers, and at most by 16. More of them use idle worker CPU, and delay interactive queries.",
             1,
             100_000,
             _ -> 4);
 
     public static final Setting<Duration> MAX_QUEUE_WAIT = Setting.ofDuration(
             "coordinator.max_queue_wait",
-            "The longest expected wait with which a batch query is admitted; a quarter of it for an interactive one. Users and applications with fewer queries than the owner of the backlog are exempt.",
+            "The longest expected wait with which a batch query is admitted; a quarter of it for an interactive one. Users and applications with less than half of the mean demand are refused only for their own backlog.",
             "1m");
 
     public static final Setting<HedgingMode> HEDGING = Setting.ofEnum(

@@ -151,6 +151,15 @@ class OverloadTest {
     }
 
     @Test
+    void aLargeClusterRunsMoreBatchQueriesUnlessAFewInteractiveOnesAreDelayed() {
+        runLoad(30, 5, 400);
+        assertThat(countBatchPermits(/* workerCount= */ 300)).isEqualTo(12);
+
+        runLoad(3, 5, 0);
+        assertThat(countBatchPermits(/* workerCount= */ 300)).isEqualTo(4);
+    }
+
+    @Test
     void aSaturatedPlannerKeepsAShortBacklog() {
         PlanningBacklog backlog = new PlanningBacklog(Configuration.DEFAULTS, clock);
         Queue<CompletableFuture<Boolean>> statements = new ArrayDeque<>();
@@ -187,9 +196,12 @@ class OverloadTest {
     }
 
     private long countBatchPermits() {
+        return countBatchPermits(WORKER_COUNT);
+    }
+
+    private long countBatchPermits(int workerCount) {
         ClassQueues batchQueues = queues.createBatch(4, Duration.ofMinutes(1));
-        return Stream.generate(
-                        () -> batchQueues.requestPermit(createOwner("ann", 0), 1, WORKER_COUNT, clock.getNanos()))
+        return Stream.generate(() -> batchQueues.requestPermit(createOwner("ann", 0), 1, workerCount, clock.getNanos()))
                 .limit(100)
                 .filter(permit -> permit.whenGranted().isDone())
                 .count();
