@@ -66,7 +66,7 @@ public final class CachePreloader {
 
     private boolean startCopies(NodeAddress address, List<Projection> projections) {
         for (Projection projection : projections) {
-            RowCache cache = registry.acquireCache(projection, System.nanoTime(), /* mayTrack= */ true);
+            RowCache cache = registry.acquireExactCache(projection);
             cache.getCopier().startPreload(address);
             cache.release();
         }

@@ -64,6 +64,17 @@ final class CacheRegistry implements AutoCloseable {
                 && !(caches.containsKey(id) && caches.get(id).getFreshness().isFreshAt(nanos))) {
             id = chooseCache(required, false, _ -> true);
         }
+        return retainCache(id, feed);
+    }
+
+    /** Returns the tracked cache of exactly {@code projection}, with a reference for the caller. */
+    synchronized RowCache acquireExactCache(Projection projection) {
+        return retainCache(
+                new CacheId(projection, true), openFeed(new FeedId(projection.tableName(), projection.keyType())));
+    }
+
+    @GuardedBy("this")
+    private RowCache retainCache(CacheId id, ChangeFeed feed) {
         RowCache cache = caches.remove(id);
         if (cache == null) {
             removeUnusedCaches();
@@ -91,13 +102,11 @@ final class CacheRegistry implements AutoCloseable {
         }
     }
 
-    /** Returns the projections of the caches that are large and in use. Of two, the one that serves the other's joins is first. */
+    /** Returns the projections of the caches that are large and in use. */
     synchronized List<Projection> listCopiedProjections() {
         return caches.values().stream()
                 .filter(cache -> cache.getCopier().hasStarted() && cache.isShareable() && cache.acceptsPushedRows())
                 .map(RowCache::getProjection)
-                .sorted(Comparator.comparingInt(
-                        projection -> -projection.columns().size()))
                 .toList();
     }
 

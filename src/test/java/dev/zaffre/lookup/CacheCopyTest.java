@@ -253,6 +253,18 @@ class CacheCopyTest {
         try (LookupWorkers workers = new LookupWorkers(store, 3, Map.of("lookup.owner_count", "0"));
                 Transport transport = new Transport(TestNodes.createOptions("new", Map.of()), new Metrics())) {
             checkJoin(workers.getWorker(0), 0, keyCount);
+            // Its columns are no subset of the others, so the peer has two caches.
+            List<Column> otherColumns = List.of(new Column("city", Type.VARCHAR));
+            workers.getWorker(0)
+                    .service
+                    .getRegistry()
+                    .acquireExactCache(new Projection("profiles", Type.BIGINT, otherColumns))
+                    .release();
+            workers.getWorker(0)
+                    .runJoin(
+                            LookupFixture.createJoin(JoinType.LEFT, Type.BIGINT, otherColumns),
+                            createKeys(0, keyCount),
+                            4096);
             workers.disconnectWorker(2);
             LookupFixture worker = new LookupFixture(store, Map.of(), transport);
             transport.start();
@@ -263,7 +275,7 @@ class CacheCopyTest {
                     .send(CachePreloader.PRELOAD_CACHES, new CachePreloader.Peers(peers));
 
             Polling.waitUntil(
-                    "the rows are copied", () -> worker.readCounter("zaffre_lookup_copied_keys_total") >= keyCount);
+                    "the rows are copied", () -> worker.readCounter("zaffre_lookup_copied_keys_total") >= 2 * keyCount);
             changeRows();
             checkJoin(worker, 0, keyCount);
             assertThat(worker.readCounter("zaffre_lookup_cache_misses_total")).isLessThanOrEqualTo(500);
