@@ -109,3 +109,39 @@ The host withheld 269 CPU seconds during the second run, whose restart had a p99
 **A new cluster still takes seconds,** which is the time to build and send `product_name`. Nothing names that column before the first query does.
 
 `-XX:CompilerThreadPriority=10` gave those workers a first p99 of 6.0 and 1.7 s. The saved statements had hardly run in both cases, so that says little about the priority.
+
+## A restart of a one-core worker
+
+[On 300 machines](time-on-300-machines.md), a rack restarted every 12 s, and 376 of 800 dashboards failed. The samples of two workers:
+
+| seconds from the exit | work |
+| --- | --- |
+| 0 to 8 | The JVM and the node start |
+| 8 to 20 | 545 MB of images are restored, mostly in the kernel. **The worker has not joined,** so up to three racks were out at once |
+| 20 to about 70 | The synthetic warm-up shares the core with the queries whose files have no warm holder. Their scans take 2 to 20 s |
+| From 60 | The slow start, which counted from the join, has already ended |
+
+So a worker now joins first, its synthetic queries pause while real ones run, and the slow start of 30 s counts from the end of the warm-up. It also
+[copies a peer's lookup caches](refilling-lookup-caches.md) meanwhile. **None of this was timed under load.**
+
+The warm-up's own cost was measured alone on one core of a busy host. It loads 17,000 classes, 6,300 of them lambdas, and its first query comes after 21 CPU-seconds, half of which are the compilers'.
+C2 gets 28% of the core, and after 30 s of queries it has compiled 3,200 methods against 16,500 of C1. Real queries then loaded only 350 more classes, but C2 took another 9 s.
+CPU-seconds of the process, one run each; the two runs of the baseline show the noise:
+
+| synthetic queries done | 1 | 110 | 330 |
+| --- | --- | --- | --- |
+| Baseline | 21.5, 29.1 | 41.8, 44.1 | 57.4, 57.5 |
+| AOT cache with method profiles | 16.9 | 35.8 | 54.8 |
+| AOT cache without them | 18.8 | 36.7 | 50.6 |
+| AOT cache with linked classes, and the Vector API on the boot class path | 17.8 | 82.1 | 110.4 |
+| No bytecode verification | 16.0 | 33.0 | 46.2 |
+| The JVM's thresholds for C1 | 21.7 | 45.9 | 63.1 |
+| Always profile (`Tier3DelayOn=100000`) | 24.8 | 45.2 | 63.2 |
+| The serial collector | 26.5 | 42.4 | 59.0 |
+| C1 alone | 16.9 | 84.3 | |
+
+No option changed. The AOT cache saves about 6 s, and its profiles nothing, for a training run of 80 s on one core for each build and JDK. Linked classes need a JVM without incubator modules, and outside its module the Vector API ran several
+times slower. The option that skips verification is deprecated, and removes a safety check.
+
+A private coordinator no longer exercises its planner, and a worker's warm-up fetches no text pages. Neither gain was measured by itself. **A worker on one core is still ready only after about 45 CPU-seconds,**
+so a rolling restart must wait for `/health` before the next rack. A warm-up without a private coordinator might halve that, but would need stored plans and tables.

@@ -1,6 +1,7 @@
 # Copying lookup caches between workers
 
-[Lookups on 300 workers](lookups-on-300-machines.md) has since replaced the tree, the barriers and the owner count of this entry.
+[Lookups on 300 workers](lookups-on-300-machines.md) has since replaced the tree, the barriers and the owner count of this entry, and [refilling](refilling-lookup-caches.md) the
+format and the collector.
 
 ## Problem
 
