@@ -166,7 +166,7 @@ def run_bench(options, report_name, seed, *bench_options):
     arguments = ["--url", list_urls(options, "coordinator")[0], "--data", options.directory / "data"]
     arguments += ["--node-url", ",".join(list_urls(options, "coordinator") + list_urls(options, "worker"))]
     arguments += ["--seed", seed, "--json", report_path]
-    arguments += ["--warm-up", "0s", "--timeout", "30s", *bench_options]
+    arguments += ["--warm-up", options.warm_up, "--timeout", "30s", *bench_options]
     run_zaffre("bench", "steady", *arguments, cpus=options.client_cpus, check=False)
     return json.loads(report_path.read_text())
 
@@ -240,6 +240,7 @@ def main():
         "--caches", nargs="+", choices=["cold", "warm"], default=["cold"], help="a join of all sales precedes a warm run"
     )
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--warm-up", default="0s", help="the unmeasured start of each run")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--generate-options", default="")
     parser.add_argument("--bench-options", default="--duration 70s --analyst-ramp-up 30s --check-interval 1000")
