@@ -28,9 +28,16 @@ final class CacheBudget {
 
     private final List<Member> members = new CopyOnWriteArrayList<>();
     private final Semaphore freePages;
+    private final long maxByteCount;
 
     CacheBudget(long maxByteCount) {
+        this.maxByteCount = maxByteCount;
         freePages = new Semaphore(Math.clamp(maxByteCount / PackedRowTable.PAGE_BYTE_COUNT, 1, Integer.MAX_VALUE));
+    }
+
+    /** Returns the most rows that any cache can hold. */
+    long getMaxRowCount() {
+        return maxByteCount / Long.BYTES;
     }
 
     /** Gives {@code member} its first page, and returns false if there is none. */

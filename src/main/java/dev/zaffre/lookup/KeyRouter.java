@@ -1,5 +1,7 @@
 package dev.zaffre.lookup;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.TimeUnit;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.NodeAddress;
@@ -12,8 +14,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Sends each missing key of one cache to its owner, or to the store if this worker is the owner, the owner is unavailable or
- * the cache is not tracked. An owner with a new cache first asks the workers that would own its keys otherwise. Thread-safe.
+ * Sends each missing key of one cache to its owner, or to the store if this worker is the owner, the owner is unavailable or not worth
+ * a message, or the cache is not tracked. An owner with a new cache first asks the workers that would own its keys otherwise.
+ * Partial requests leave when a task starts to wait, or after a delay, so no task depends on another's progress. Thread-safe.
  */
 final class KeyRouter {
     /** A refill ends once the peers have had less than a tenth of this many keys. */
@@ -21,13 +24,15 @@ final class KeyRouter {
 
     private static final int MIN_REFILL_HIT_DIVISOR = 10;
 
-    /** The owners rarely have what a copy lacks. An interactive batch reads this many keys without waiting for the slowest of them. */
+    /** The owners rarely have what a copy lacks. A small join reads this many keys without waiting for the slowest of them. */
     private static final int MAX_DIRECT_KEY_COUNT = 256;
 
-    /** So does any batch that misses at most this fraction of its rows, which would cost a message to an owner for each key. */
+    /** So does any batch that misses at most this fraction of its rows, in a small and in a large cluster. */
     private static final int MAX_DIRECT_ROW_DIVISOR = 64;
 
-    /** Even without a copy, fewer keys of an interactive batch do not justify a message to each owner, and a barrier there. */
+    private static final int LARGE_CLUSTER_ROW_DIVISOR = 8;
+
+    /** Even without a copy, fewer keys of a small join do not justify a message to each owner, and a barrier there. */
     private static final int MIN_KEYS_PER_OWNER = 4;
 
     private final StoreClient client;
@@ -35,6 +40,8 @@ final class KeyRouter {
     private final RowCache cache;
     private final RequestPacker packer;
     private final Map<OwnerQueue.Target, OwnerQueue> queuesByTarget = new ConcurrentHashMap<>();
+    private final OwnerHitRate ownerHitRate;
+    private final AtomicBoolean isTimerScheduled = new AtomicBoolean();
     private volatile boolean isRefilling = true;
 
     /** Completes when the feed has started, and the groups that waited for it have been routed in their order. */
@@ -46,9 +53,10 @@ final class KeyRouter {
     @GuardedBy("this")
     private int refillHitCount;
 
-    KeyRouter(StoreClient client, OwnerLinks owners, RowCache cache) {
-        this.client = client;
-        this.owners = owners;
+    KeyRouter(CacheResources resources, RowCache cache) {
+        client = resources.client();
+        owners = resources.owners();
+        ownerHitRate = new OwnerHitRate(resources.budget().getMaxRowCount());
         this.cache = cache;
         packer = new RequestPacker(client, cache);
         ChangeFeed feed = cache.getFeed();
@@ -62,12 +70,14 @@ final class KeyRouter {
             boolean isDirect = backlog.isDone() && keyCount <= getMaxDirectKeyCount(group.getPriority(), rowCount);
             cache.getCopier().recordMisses(keyCount);
             if (isDirect) {
-                readDirectly(group, RequestPacker.listIndexes(keyCount));
+                packer.addKeys(group, RequestPacker.listIndexes(keyCount));
+                scheduleTimer();
                 return;
             }
         }
         if (backlog.isDone()) {
             routeKeys(group);
+            scheduleTimer();
             return;
         }
         synchronized (this) {
@@ -75,9 +85,23 @@ final class KeyRouter {
         }
     }
 
-    /** See {@link RequestPacker#flushRequests}. */
+    /** Sends all partial requests. */
     void flushRequests() {
-        packer.flushRequests();
+        flushRequests(KeyPriority.BULK);
+    }
+
+    /** Sends the partial requests that a task of {@code priority} can wait for; see {@link KeyClaims#joinGroup}. */
+    void flushRequests(KeyPriority priority) {
+        queuesByTarget.forEach((target, queue) -> {
+            if (target.priority().compareTo(priority) <= 0) {
+                queue.flushRequests();
+            }
+        });
+        packer.flushRequests(priority);
+    }
+
+    OwnerHitRate getOwnerHitRate() {
+        return ownerHitRate;
     }
 
     /** Requests keys from the store, after {@code target} has failed to deliver them. */
@@ -88,18 +112,15 @@ final class KeyRouter {
         for (StoreRequest.Part part : parts) {
             if (part.group().tryRetain()) {
                 try {
-                    if (target.isRefill()) {
-                        packer.addKeys(part.group(), part.keyIndexes());
-                    } else {
-                        owners.countFallbackKeys(part.keyIndexes().length);
-                        readDirectly(part.group(), part.keyIndexes());
-                    }
+                    owners.countFallbackKeys(target.isRefill() ? 0 : part.keyIndexes().length);
+                    packer.addKeys(part.group(), part.keyIndexes());
                 } finally {
                     part.group().release();
                 }
             }
         }
-        packer.flushRequests();
+        packer.flushRequests(target.priority());
+        scheduleTimer();
     }
 
     synchronized void recordRefill(int keyCount, int hitCount) {
@@ -112,29 +133,44 @@ final class KeyRouter {
         }
     }
 
-    private int getMaxDirectKeyCount(KeyPriority priority, int rowCount) {
-        if (cache.getCopier().hasStarted()) {
-            return priority.isInteractive() ? MAX_DIRECT_KEY_COUNT : rowCount / MAX_DIRECT_ROW_DIVISOR;
+    private void scheduleTimer() {
+        if (isTimerScheduled.compareAndSet(false, true)) {
+            var _ = client.retryPolicy().scheduler().schedule(this::handleTimer, KeyPriority.INTERACTIVE.getMaxDelayNanos(), TimeUnit.NANOSECONDS);
         }
-        PeerTopology topology = owners.getTopology();
-        return priority.isInteractive() && !topology.isSmall()
-                ? MIN_KEYS_PER_OWNER * topology.listOwners().size()
-                : 0;
     }
 
-    /** The other workers get these rows from the collector, which reads them once more. */
-    private void readDirectly(KeyGroup group, int[] keyIndexes) {
-        packer.addKeys(group, keyIndexes);
-        if (group.isPacked() && cache.getCopier().isFilling()) {
-            Vector keys = group.getKeys();
-            Arrays.stream(keyIndexes).forEach(index -> cache.getCopier().requestKey(keys.getLong(index)));
+    private void handleTimer() {
+        isTimerScheduled.set(false);
+        boolean hasUnsentKeys = packer.flushOverdueRequests();
+        for (OwnerQueue queue : queuesByTarget.values()) {
+            hasUnsentKeys |= queue.flushOverdueRequests();
         }
+        if (hasUnsentKeys) {
+            scheduleTimer();
+        }
+    }
+
+    private int getMaxDirectKeyCount(KeyPriority priority, int rowCount) {
+        PeerTopology topology = owners.getTopology();
+        // The last few rows of a query are no bulk work, even if its scan was.
+        boolean isSmallJoin = priority.isInteractive() || rowCount <= MAX_DIRECT_KEY_COUNT;
+        if (!cache.getCopier().hasStarted()) {
+            return isSmallJoin && !topology.isSmall() ? MIN_KEYS_PER_OWNER * topology.listOwners().size() : 0;
+        }
+        if (topology.isSmall()) {
+            return isSmallJoin ? MAX_DIRECT_KEY_COUNT : rowCount / MAX_DIRECT_ROW_DIVISOR;
+        }
+        // Among many owners, one is always slow, and each gets few keys.
+        return isSmallJoin ? rowCount : Math.max(MAX_DIRECT_KEY_COUNT, rowCount / LARGE_CLUSTER_ROW_DIVISOR);
     }
 
     private void routeDelayedGroup(KeyGroup group) {
         if (group.tryRetain()) {
             try {
                 routeKeys(group);
+                // Its task has been waiting since before.
+                flushRequests();
+                scheduleTimer();
             } catch (RuntimeException e) {
                 group.fail(e);
             } finally {
@@ -152,7 +188,9 @@ final class KeyRouter {
                 || !feed.isAvailable()
                 || group.getRoute() == ProbeOptions.Route.STORE
                 || addresses.size() < (topology.getOwnIndex() == 0 ? 2 : 1)
-                || cache.estimateRowBytes() > OwnerProtocol.MAX_ROW_BYTES) {
+                || cache.estimateRowBytes() > OwnerProtocol.MAX_ROW_BYTES
+                // In a large cluster, the hits at an owner depend on the other workers' use of it.
+                || (topology.isSmall() && ownerHitRate.tryBypass(keyCount))) {
             packer.addKeys(group, RequestPacker.listIndexes(keyCount));
             return;
         }

@@ -58,6 +58,9 @@ final class LookupJoinOperator implements Operator {
     /** The most rows of a range, once its heap is reserved. Until then it is 0. */
     private int maxRangeRowCount;
 
+    /** The probes since {@link #flushRequests}. */
+    private int unflushedProbeCount;
+
     private long queuedInputBytes;
     private long queuedRowCount;
     private boolean isInputFinished;
@@ -175,8 +178,10 @@ final class LookupJoinOperator implements Operator {
         if (blocker == null) {
             return READY;
         }
-        // With a full window, the batch that is awaited was requested long ago, and later keys can fill their request.
-        if (needsInput() || isInputFinished || queue.size() == 1) {
+        // Keys can still fill their request while a large join awaits its input, or once those of the awaited batch have left.
+        if (needsInput()
+                ? getPriority() != KeyPriority.BULK
+                : isInputFinished || queue.size() == 1 || unflushedProbeCount >= queue.size()) {
             flushRequests();
         }
         lookupWaits.recordWait(blocker);
@@ -321,6 +326,7 @@ final class LookupJoinOperator implements Operator {
         }
         held.selectRange(Math.clamp(RANGE_BYTE_COUNT / cache.estimateRowBytes(), 1, maxRangeRowCount));
         Batch input = held.getProbedInput();
+        unflushedProbeCount++;
         try {
             ProbeOptions options = new ProbeOptions(lease.getFreshNanos(), getPriority(), route);
             prober.probeKeys(cache, input.getColumn(keyColumnIndex), input.rowCount(), options, held.getProbeResult());
@@ -365,7 +371,8 @@ final class LookupJoinOperator implements Operator {
     }
 
     private void flushRequests() {
-        getCache().getRouter().flushRequests();
+        unflushedProbeCount = 0;
+        getCache().getRouter().flushRequests(getPriority());
     }
 
     private RowCache getCache() {

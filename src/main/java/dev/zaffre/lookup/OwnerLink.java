@@ -23,7 +23,10 @@ import java.util.function.Supplier;
  * if it fails, so do all calls, and the owner is avoided until it answers one. Thread-safe.
  */
 final class OwnerLink {
-    private static final long CHECK_INTERVAL_MILLIS = 100;
+    /** The interval doubles with each ping, because those of all workers would further delay an owner that is merely slow. */
+    private static final long MIN_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private static final long MAX_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long MIN_PING_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long MAX_PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
     private static final int LATENCY_FACTOR = 4;
@@ -33,6 +36,9 @@ final class OwnerLink {
 
     /** Covers the queue of a store that throttles. */
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+
+    /** An interactive call waits this many times {@link #lateNanos}, even for an owner that answers pings. */
+    private static final int INTERACTIVE_TIMEOUT_FACTOR = 3;
 
     private record Call(CompletableFuture<?> response, boolean isInteractive, long sendNanos) {}
 
@@ -54,6 +60,8 @@ final class OwnerLink {
     private volatile long lateNanos = MIN_PING_TIMEOUT_NANOS;
 
     private volatile long lastPingNanos = System.nanoTime();
+    private volatile long lastRowsNanos = System.nanoTime();
+    private volatile long checkIntervalNanos = MIN_CHECK_INTERVAL_NANOS;
 
     OwnerLink(Supplier<Connection> connection, ScheduledExecutorService scheduler, BooleanSupplier isOverloaded) {
         this.isOverloaded = isOverloaded;
@@ -80,14 +88,24 @@ final class OwnerLink {
         }
         lateNanos = Math.max(LATENCY_FACTOR * barrierLatencyNanos, MIN_PING_TIMEOUT_NANOS);
         Priority priority = request.priority() == KeyPriority.BULK ? Priority.BULK : Priority.INTERACTIVE;
+        Duration timeout = request.priority().isInteractive()
+                ? Duration.ofNanos(INTERACTIVE_TIMEOUT_FACTOR * lateNanos)
+                : CALL_TIMEOUT;
         CompletableFuture<OwnerProtocol.Rows> response =
-                connection.get().call(OwnerProtocol.GET_ROWS, request, priority, CALL_TIMEOUT);
+                connection.get().call(OwnerProtocol.GET_ROWS, request, priority, timeout);
         Call call = new Call(response, request.priority().isInteractive(), System.nanoTime());
         calls.add(call);
         scheduleCheck();
         return response.whenComplete((_, failure) -> {
             calls.remove(call);
-            if (failure != null && ZaffreException.from(failure) instanceof TransportException) {
+            if (failure == null) {
+                lastRowsNanos = System.nanoTime();
+                // A prompt response ends the backoff.
+                if (lastRowsNanos - call.sendNanos() < MIN_CHECK_INTERVAL_NANOS) {
+                    checkIntervalNanos = MIN_CHECK_INTERVAL_NANOS;
+                }
+            }
+            if (failure != null && ZaffreException.from(failure) instanceof TransportException e && !(e.isTimeout() && call.isInteractive())) {
                 isAvailable = false;
             }
         });
@@ -95,13 +113,15 @@ final class OwnerLink {
 
     private void scheduleCheck() {
         if (isChecking.compareAndSet(false, true)) {
-            var _ = scheduler.schedule(this::checkOwner, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            var _ = scheduler.schedule(this::checkOwner, checkIntervalNanos, TimeUnit.NANOSECONDS);
         }
     }
 
     private void checkOwner() {
-        long lastCheckNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(CHECK_INTERVAL_MILLIS);
-        if (isAvailable && calls.stream().allMatch(call -> call.sendNanos() - lastCheckNanos > 0)) {
+        long lastCheckNanos = System.nanoTime() - checkIntervalNanos;
+        if (isAvailable
+                && (lastRowsNanos - lastCheckNanos > 0
+                        || calls.stream().allMatch(call -> call.sendNanos() - lastCheckNanos > 0))) {
             finishCheck();
             return;
         }
@@ -109,6 +129,7 @@ final class OwnerLink {
         AtomicLong messageCount = new AtomicLong(current.getReceivedMessageCount());
         long timeoutNanos = Math.min(lateNanos, MAX_PING_TIMEOUT_NANOS);
         isPinging = true;
+        checkIntervalNanos = Math.min(MAX_CHECK_INTERVAL_NANOS, 2 * checkIntervalNanos);
         CompletableFuture<?> ping = current.call(
                 OwnerProtocol.PING,
                 new OwnerProtocol.Ping(2 * lateNanos),

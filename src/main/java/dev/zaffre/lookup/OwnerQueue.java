@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The keys of one cache for one owner. They leave at once while few requests are in flight, and share one otherwise.
+ * The keys of one cache for one owner. They leave once they fill a request, or a task waits for them and few requests are in flight.
  * A key that has waited is first sought in the cache again, so that a copy empties the queue at its own speed. Thread-safe.
  */
 final class OwnerQueue {
@@ -35,7 +35,6 @@ final class OwnerQueue {
     /** Its share is at least this, so that a join of as many keys takes one round trip. */
     private static final int MIN_WORKER_KEY_COUNT = 1 << 16;
 
-    private static final long MAX_HOLD_MILLIS = 10;
     private static final int MAX_SMALL_KEY_COUNT = 128;
 
     /** A cache that is older by less than this has little that the refilling one lacks. */
@@ -65,7 +64,11 @@ final class OwnerQueue {
     private int inFlightKeyCount;
 
     @GuardedBy("this")
-    private boolean isTimerScheduled;
+    private long firstKeyNanos;
+
+    /** Whether a task may be waiting for the queued keys. */
+    @GuardedBy("this")
+    private boolean isFlushed;
 
     OwnerQueue(StoreClient client, RowCache cache, Target target, OwnerLink link, PeerTopology topology) {
         this.client = client;
@@ -84,9 +87,30 @@ final class OwnerQueue {
                 int end = Math.min(keyIndexes.length, start + OwnerProtocol.MAX_KEY_COUNT);
                 queuedParts.add(new Part(group, Arrays.copyOfRange(keyIndexes, start, end)));
             }
+            firstKeyNanos = queuedKeyCount == 0 ? System.nanoTime() : firstKeyNanos;
             queuedKeyCount += keyIndexes.length;
         }
         sendRequests(/* mayHold= */ true);
+    }
+
+    /** Sends a partial request, for which a task is about to wait. */
+    void flushRequests() {
+        synchronized (this) {
+            isFlushed = !queuedParts.isEmpty();
+        }
+        sendRequests(/* mayHold= */ true);
+    }
+
+    /** Sends keys that are overdue, and returns whether later ones remain. Only few BULK keys still wait for a request in flight. */
+    boolean flushOverdueRequests() {
+        synchronized (this) {
+            if (queuedParts.isEmpty() || System.nanoTime() - firstKeyNanos < target.priority().getMaxDelayNanos()) {
+                return !queuedParts.isEmpty();
+            }
+            isFlushed = true;
+        }
+        sendRequests(/* mayHold= */ target.priority() == KeyPriority.BULK);
+        return false;
     }
 
     private void fallBack(List<Part> parts) {
@@ -132,17 +156,13 @@ final class OwnerQueue {
     }
 
     private synchronized boolean tryStartRequest(boolean mayHold) {
-        if (queuedParts.isEmpty()
+        isFlushed &= !queuedParts.isEmpty();
+        if (queuedKeyCount < (isFlushed ? 1 : minRequestKeyCount)
                 || maxInFlightKeyCount - inFlightKeyCount < Math.min(queuedKeyCount, minRequestKeyCount)) {
             return false;
         }
-        if (mayHold && queuedKeyCount <= MAX_SMALL_KEY_COUNT && inFlightCount >= client.maxSmallRequestCount()) {
-            if (!isTimerScheduled) {
-                isTimerScheduled = true;
-                var _ = client.retryPolicy()
-                        .scheduler()
-                        .schedule(this::handleTimer, MAX_HOLD_MILLIS, TimeUnit.MILLISECONDS);
-            }
+        int maxSmallCount = target.priority() == KeyPriority.BULK ? 1 : client.maxSmallRequestCount();
+        if (mayHold && queuedKeyCount <= MAX_SMALL_KEY_COUNT && inFlightCount >= maxSmallCount) {
             return false;
         }
         inFlightCount++;
@@ -160,13 +180,6 @@ final class OwnerQueue {
         queuedKeyCount -= part.keyIndexes().length;
         inFlightKeyCount += part.keyIndexes().length;
         return queuedParts.remove();
-    }
-
-    private void handleTimer() {
-        synchronized (this) {
-            isTimerScheduled = false;
-        }
-        sendRequests(/* mayHold= */ false);
     }
 
     private synchronized void finishRequest(int keyCount) {
@@ -198,11 +211,7 @@ final class OwnerQueue {
                                     requireNonNull(cache.getServerSetId()),
                                     target.fingerprint(),
                                     target.isRefill() ? ageNanos + MIN_AGE_DIFFERENCE_NANOS : 0,
-                                    sentParts.stream()
-                                            .mapToLong(part ->
-                                                    sendNanos - part.group().getCreationNanos())
-                                            .min()
-                                            .orElseThrow()),
+                                    computeMaxRowAge(sentParts, sendNanos)),
                             requireNonNull(cache.getFeed()).getLatencyNanos())
                     .thenAccept(rows -> storeRows(rows, sentParts, sendNanos))
                     .exceptionally(failure -> {
@@ -216,6 +225,13 @@ final class OwnerQueue {
         }
     }
 
+    /** A row may be as old as the last claim of a key, unless its next change could then precede this worker's stream. */
+    private long computeMaxRowAge(List<Part> parts, long nowNanos) {
+        return parts.stream()
+                .mapToLong(part -> nowNanos - part.group().getCreationNanos())
+                .reduce(nowNanos - requireNonNull(cache.getFeed()).getStartNanos(), Math::min);
+    }
+
     private void storeRows(OwnerProtocol.Rows response, List<Part> parts, long sendNanos) {
         try (MemoryContext memory = client.bufferMemory().createChild()) {
             Batch rows =
@@ -223,6 +239,8 @@ final class OwnerQueue {
             cache.getFreshness().limitExpiry(sendNanos + response.cacheTtlNanos());
             if (target.isRefill()) {
                 cache.getRouter().recordRefill(rows.rowCount(), response.hitCount());
+            } else {
+                cache.getRouter().getOwnerHitRate().recordKeys(rows.rowCount(), response.hitCount());
             }
             LookupResult result = new LookupResult(rows, computeExpiries(response, rows.rowCount(), sendNanos));
             int firstRow = 0;

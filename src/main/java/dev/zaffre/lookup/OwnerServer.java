@@ -147,7 +147,7 @@ final class OwnerServer implements AutoCloseable {
                                 && result.isSpeculative()
                                 && !probers.get().confirmRows(keys.getColumn(0), keys.rowCount(), result))) {
                     probers.get().probeKeys(cache, keys.getColumn(0), keys.rowCount(), options, result);
-                    cache.getRouter().flushRequests();
+                    cache.getRouter().flushRequests(options.priority());
                     isProbed = true;
                     continue;
                 }

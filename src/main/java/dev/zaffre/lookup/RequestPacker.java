@@ -13,26 +13,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Packs the missing keys of one cache, from any tasks, into requests of the store's maximum size. A full request leaves
- * at once; a partial one when a task starts to wait, or after a short delay, so no task depends on another's progress.
+ * at once; a partial one when a task waits for it, or it is overdue.
  * Only a few small requests are in flight, so the slower a store answers, the more queries share each of them.
  */
 final class RequestPacker {
-    private static final long MAX_DELAY_MILLIS = 2;
     private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int SMALL_REQUEST_DIVISOR = 8;
 
     /** The unsent keys of one priority for one shard. The packer's lock guards the fields. */
     private static final class OpenRequest {
+        final KeyPriority priority;
         final int shardIndex;
         List<Part> parts = new ArrayList<>();
         int keyCount;
         long firstKeyNanos;
         int smallInFlightCount;
 
+        /** Whether a task may be waiting for the keys. */
+        boolean isFlushed;
+
         @Nullable
         StoreRequest lastRequest;
 
-        OpenRequest(int shardIndex) {
+        OpenRequest(KeyPriority priority, int shardIndex) {
+            this.priority = priority;
             this.shardIndex = shardIndex;
         }
     }
@@ -44,16 +48,13 @@ final class RequestPacker {
     /** The requests of each shard, for each priority in turn. Keys must not pass the queue with those of another priority. */
     private final List<OpenRequest> openRequests;
 
-    @GuardedBy("this")
-    private boolean isTimerScheduled;
-
     RequestPacker(StoreClient client, RowCache cache) {
         this.client = client;
         this.cache = cache;
         maxKeyCount = client.source().getMaxKeyCount();
         int shardCount = client.source().getShardCount();
         openRequests = IntStream.range(0, KeyPriority.values().length * shardCount)
-                .mapToObj(index -> new OpenRequest(index % shardCount))
+                .mapToObj(index -> new OpenRequest(KeyPriority.values()[index / shardCount], index % shardCount))
                 .toList();
     }
 
@@ -70,20 +71,34 @@ final class RequestPacker {
             }
         }
         fullRequests.forEach(StoreRequest::submit);
-        scheduleTimer();
     }
 
-    /** Sends the partial requests, except small ones that have to wait, and those that would only queue and can still fill. */
-    void flushRequests() {
-        openRequests.forEach(this::flushRequest);
+    /**
+     * Sends the partial requests that a task of {@code priority} can wait for, except small ones that have to wait, and those that would
+     * only queue and can still fill.
+     */
+    void flushRequests(KeyPriority priority) {
+        openRequests.forEach(open -> flushRequest(open, /* isAwaited= */ open.priority.compareTo(priority) <= 0));
     }
 
-    private void flushRequest(OpenRequest open) {
+    /** Sends the requests that are overdue, and returns whether keys remain. */
+    boolean flushOverdueRequests() {
+        openRequests.forEach(open -> flushRequest(open, /* isAwaited= */ false));
+        synchronized (this) {
+            return openRequests.stream().anyMatch(open -> open.keyCount > 0);
+        }
+    }
+
+    private void flushRequest(OpenRequest open, boolean isAwaited) {
         StoreRequest request;
         boolean isSmall;
         synchronized (this) {
             isSmall = open.keyCount < maxKeyCount / SMALL_REQUEST_DIVISOR;
-            if (open.keyCount == 0
+            open.isFlushed = open.keyCount > 0
+                    && (open.isFlushed
+                            || isAwaited
+                            || System.nanoTime() - open.firstKeyNanos >= open.priority.getMaxDelayNanos());
+            if (!open.isFlushed
                     || (open.lastRequest != null && !open.lastRequest.isStarted())
                     || (isSmall
                             && open.smallInFlightCount >= client.maxSmallRequestCount()
@@ -105,26 +120,8 @@ final class RequestPacker {
             wasAtLimit = open.smallInFlightCount-- == client.maxSmallRequestCount();
         }
         if (wasAtLimit) {
-            flushRequest(open);
+            flushRequest(open, /* isAwaited= */ false);
         }
-    }
-
-    private void scheduleTimer() {
-        synchronized (this) {
-            if (isTimerScheduled || openRequests.stream().allMatch(open -> open.keyCount == 0)) {
-                return;
-            }
-            isTimerScheduled = true;
-        }
-        var _ = client.retryPolicy().scheduler().schedule(this::handleTimer, MAX_DELAY_MILLIS, TimeUnit.MILLISECONDS);
-    }
-
-    private void handleTimer() {
-        synchronized (this) {
-            isTimerScheduled = false;
-        }
-        flushRequests();
-        scheduleTimer();
     }
 
     @GuardedBy("this")
@@ -149,6 +146,7 @@ final class RequestPacker {
         open.lastRequest = request;
         open.parts = new ArrayList<>();
         open.keyCount = 0;
+        open.isFlushed = false;
         return request;
     }
 

@@ -95,7 +95,7 @@ final class RowCache {
             throw e;
         }
         freshness = new Freshness(feed != null);
-        router = new KeyRouter(client, resources.owners(), this);
+        router = new KeyRouter(resources, this);
         copier = new CacheCopier(resources, this);
     }
 

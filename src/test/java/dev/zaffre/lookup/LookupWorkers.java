@@ -1,5 +1,6 @@
 package dev.zaffre.lookup;
 
+import java.util.ArrayList;
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Metrics;
@@ -63,6 +64,13 @@ final class LookupWorkers implements AutoCloseable {
         }
     }
 
+    /** Makes the workers reach another node in place of one of them. */
+    void replaceAddress(int workerIndex, NodeAddress address) {
+        List<NodeAddress> addresses = new ArrayList<>(listAddresses());
+        addresses.set(workerIndex, address);
+        announceMembers(addresses);
+    }
+
     void setRacks(List<String> workerRacks) {
         racks = workerRacks;
         announceMembers();
@@ -100,9 +108,15 @@ final class LookupWorkers implements AutoCloseable {
         return new Member(transport, fixture);
     }
 
+    private List<NodeAddress> listAddresses() {
+        return members.stream().map(member -> member.transport().getAddress()).toList();
+    }
+
     private void announceMembers() {
-        List<NodeAddress> addresses =
-                members.stream().map(member -> member.transport().getAddress()).toList();
+        announceMembers(listAddresses());
+    }
+
+    private void announceMembers(List<NodeAddress> addresses) {
         for (int index = 0; index < members.size(); index++) {
             LookupService service = getWorker(index).service;
             service.setTopology(service.createTopology(workerIds, addresses, racks, index));

@@ -1,5 +1,11 @@
 package dev.zaffre.lookup;
 
+import dev.zaffre.transport.Transport;
+import dev.zaffre.transport.TestNodes;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Metrics;
+import dev.zaffre.lookup.source.Projection;
 import static dev.zaffre.lookup.LookupFixture.createExpectedRows;
 import static dev.zaffre.lookup.LookupFixture.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -192,20 +198,66 @@ class OwnerTest {
         }
     }
 
-    @Test
-    void aFewKeysOfADashboardBypassTheOwnersOfALargeCluster() {
+    @ParameterizedTest
+    @CsvSource({
+        // Without a copy, only a few keys do. With one, so do a dashboard's keys and the sparse misses of a large join.
+        "false, true, 20, 20, true",
+        "false, false, 20, 20, true",
+        "false, true, 3000, 3000, false",
+        "true, true, 3000, 3000, true",
+        "true, false, 100, 100, true",
+        "true, false, 400, 4000, true",
+        "true, false, 3000, 3000, false"
+    })
+    void keysThatAreNotWorthAMessageToEachOwnerOfALargeClusterBypassThem(
+            boolean hasCopy, boolean isInteractive, int keyCount, int rowCount, boolean isDirect) {
         try (LookupWorkers workers = new LookupWorkers(store, 9, Map.of())) {
-            workers.getWorker(8)
-                    .service
+            LookupFixture worker = workers.getWorker(8);
+            RowCache cache = worker.service
                     .getRegistry()
-                    .openFeed(new FeedId("profiles", Type.BIGINT))
-                    .whenStarted()
-                    .join();
-            List<Long> keys = createKeys(0, 20);
+                    .acquireCache(
+                            new Projection("profiles", Type.BIGINT, LookupFixture.NAME_COLUMN),
+                            System.nanoTime(),
+                            /* mayTrack= */ true);
+            cache.getFeed().whenStarted().join();
+            if (hasCopy) {
+                cache.getCopier().startPolling();
+            }
+            cache.release();
+            List<Long> keys = LongStream.range(0, rowCount).map(row -> row % keyCount).boxed().toList();
 
-            assertThat(workers.getWorker(8).runJoin(keys)).isEqualTo(createExpectedRows("v1", keys));
-            assertThat(IntStream.range(0, 9))
-                    .allMatch(index -> workers.getWorker(index).readCounter("zaffre_lookup_served_keys_total") == 0);
+            try (LookupFixture.Query query = worker.startQuery(4096, LookupFixture.createWorkload(1, isInteractive))) {
+                query.addKeys(keys);
+
+                assertThat(query.readRows()).isEqualTo(createExpectedRows("v1", keys));
+            }
+            assertThat(IntStream.range(0, 9)
+                            .allMatch(index -> workers.getWorker(index).readCounter("zaffre_lookup_served_keys_total") == 0))
+                    .isEqualTo(isDirect);
+        }
+    }
+
+    @Test
+    void aKeyThatWasClaimedBeforeTheStreamBeganGetsNoRowFromBeforeThat() {
+        CompletableFuture<Boolean> gate = store.holdBarriers();
+        CompletableFuture<Long> maxRowAgeNanos = new CompletableFuture<>();
+        try (LookupWorkers workers = new LookupWorkers(store, 2, Map.of("lookup.owner_count", "1"));
+                Transport owner = new Transport(TestNodes.createOptions("owner", Map.of()), new Metrics())) {
+            owner.registerSyncHandler(OwnerProtocol.GET_ROWS, (_, request) -> {
+                maxRowAgeNanos.complete(request.ageNanos());
+                throw new ZaffreException(ErrorCode.BUSY, "Injected");
+            });
+            owner.start();
+            workers.replaceAddress(0, owner.getAddress());
+            try (LookupFixture.Query query = workers.getWorker(1).startQuery(4096)) {
+                query.addKeys(KEYS);
+                awaitPolls();
+                long gateNanos = System.nanoTime();
+                gate.complete(true);
+
+                assertThat(maxRowAgeNanos.orTimeout(20, TimeUnit.SECONDS).join()).isLessThanOrEqualTo(System.nanoTime() - gateNanos);
+                assertThat(query.readRows()).isEqualTo(createExpectedRows("v1", KEYS));
+            }
         }
     }
 

@@ -46,6 +46,9 @@ public final class ChangeFeed {
     /** The active node is polled on one tick in this many. */
     private static final int PEER_POLL_TICK_COUNT = 4;
 
+    /** It is asked for a barrier of this age, which its own polls provide. A newer one would split the changes into more sets. */
+    private static final long PEER_POLL_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
     /** The other nodes are polled on one tick in this many, which bounds the changes that a switch invalidates again. */
     private static final int POSITION_POLL_TICK_COUNT = 8;
 
@@ -61,6 +64,13 @@ public final class ChangeFeed {
     private static final long GAP_HEDGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final int MAX_ATTEMPT_COUNT = 6;
+
+    /** The requests of one round. */
+    private static final class Attempts {
+        final List<Upstream> askedUpstreams = new ArrayList<>();
+        int inFlightCount;
+        int failureCount;
+    }
 
     private final FeedId id;
     private final FeedServices services;
@@ -85,6 +95,7 @@ public final class ChangeFeed {
 
     private long tickCount;
     private boolean hasBarrier;
+    private volatile long startNanos = System.nanoTime();
     private volatile boolean isAvailable = true;
     private volatile String serverSetId = "";
 
@@ -120,6 +131,11 @@ public final class ChangeFeed {
     /** Rows must not be read for a cache before this completes, since their changes could precede the stream. */
     public CompletableFuture<?> whenStarted() {
         return start;
+    }
+
+    /** Once {@link #whenStarted} has completed, the stream has every change after this time. A row must be current at it or later. */
+    public long getStartNanos() {
+        return startNanos;
     }
 
     /**
@@ -225,10 +241,14 @@ public final class ChangeFeed {
                 pollPosition(upstream);
             }
         }
-        boolean isDue = preferred.isStore() || tickCount % PEER_POLL_TICK_COUNT == 0;
-        if (!isSettled || (isDue && System.nanoTime() - rounds.getConfirmedNanos() > POLL_INTERVAL.toNanos() / 2)) {
+        long nowNanos = System.nanoTime();
+        if (!isSettled) {
             // Any newer barrier of a parent ends an outage, which saves the round trip of a slow store.
-            var _ = rounds.joinRound(isAvailable ? System.nanoTime() : rounds.getConfirmedNanos() + 1, null);
+            var _ = rounds.joinRound(isAvailable ? nowNanos : rounds.getConfirmedNanos() + 1, null);
+        } else if (preferred.isStore()) {
+            var _ = rounds.joinRound(nowNanos - POLL_INTERVAL.toNanos() / 2, null);
+        } else if (tickCount % PEER_POLL_TICK_COUNT == 0) {
+            var _ = rounds.joinRound(nowNanos - PEER_POLL_AGE_NANOS, null);
         }
     }
 
@@ -277,33 +297,34 @@ public final class ChangeFeed {
 
     private void sendRound(Round round) {
         runUnlessDone(round.result(), services.timeout().toNanos() / 2, () -> failRound(round.result()));
-        sendHedgedAttempt(chooseUpstream(listUpstreams()), round, new ArrayList<>());
+        Attempts attempts = new Attempts();
+        sendAttempt(chooseUpstream(listUpstreams()), round, attempts);
+        scheduleHedge(round, attempts);
     }
 
-    /** While the round is late, it goes to each further parent in turn. {@code askedUpstreams} have it already. */
-    private void sendHedgedAttempt(Upstream upstream, Round round, List<Upstream> askedUpstreams) {
-        askedUpstreams.add(upstream);
-        if (askedUpstreams.size() < upstreamsByAddress.size()) {
+    /** While the round is late, it goes to each further parent in turn. */
+    private void scheduleHedge(Round round, Attempts attempts) {
+        if (!listOtherUpstreams(attempts).isEmpty()) {
             runUnlessDone(round.result(), getHedgeNanos(), () -> {
-                boolean avoidsGap = !start.isDone()
-                        || listOtherUpstreams(askedUpstreams).stream().anyMatch(Upstream::isContinuous);
-                runUnlessDone(round.result(), avoidsGap ? 0 : GAP_HEDGE_NANOS, () -> hedgeRound(round, askedUpstreams));
+                boolean avoidsGap =
+                        !start.isDone() || listOtherUpstreams(attempts).stream().anyMatch(Upstream::isContinuous);
+                runUnlessDone(round.result(), avoidsGap ? 0 : GAP_HEDGE_NANOS, () -> hedgeRound(round, attempts));
             });
         }
-        sendAttempt(upstream, round, 1);
     }
 
-    private void hedgeRound(Round round, List<Upstream> askedUpstreams) {
-        askedUpstreams.getLast().recordSuspicion();
-        List<Upstream> others = listOtherUpstreams(askedUpstreams);
+    private void hedgeRound(Round round, Attempts attempts) {
+        List<Upstream> others = listOtherUpstreams(attempts);
         if (!others.isEmpty()) {
-            sendHedgedAttempt(chooseUpstream(others), round, askedUpstreams);
+            attempts.askedUpstreams.getLast().recordSuspicion();
+            sendAttempt(chooseUpstream(others), round, attempts);
+            scheduleHedge(round, attempts);
         }
     }
 
-    private List<Upstream> listOtherUpstreams(List<Upstream> excludedUpstreams) {
+    private List<Upstream> listOtherUpstreams(Attempts attempts) {
         return listUpstreams().stream()
-                .filter(upstream -> !excludedUpstreams.contains(upstream))
+                .filter(upstream -> !attempts.askedUpstreams.contains(upstream))
                 .toList();
     }
 
@@ -312,12 +333,15 @@ public final class ChangeFeed {
         var _ = result.thenRun(() -> timer.cancel(false));
     }
 
-    private void sendAttempt(Upstream upstream, Round round, int attemptCount) {
+    private void sendAttempt(Upstream upstream, Round round, Attempts attempts) {
         long sendNanos = System.nanoTime();
+        attempts.askedUpstreams.add(upstream);
+        attempts.inFlightCount++;
         services.counters().barriers().increment();
         var _ = upstream.fetchChanges(listColumns(sendNanos), round.barrierNanos(), round.submission())
                 .whenCompleteAsync(
                         (_, failure) -> {
+                            attempts.inFlightCount--;
                             if (failure == null) {
                                 upstream.recordResponse();
                                 // The response of a parent that was paused would delay the next hedges.
@@ -325,31 +349,34 @@ public final class ChangeFeed {
                                     rounds.recordLatency(
                                             Math.max(System.nanoTime() - sendNanos, upstream.getParentLatencyNanos()));
                                 }
-                                acceptBarrier(upstream, round);
+                                acceptBarrier(upstream, round, attempts);
                             } else {
                                 upstream.recordSuspicion();
-                                retryRound(ZaffreException.from(failure), round, attemptCount);
+                                retryRound(ZaffreException.from(failure), round, attempts);
                             }
                         },
                         services.executor());
     }
 
-    private void retryRound(ZaffreException failure, Round round, int attemptCount) {
+    private void retryRound(ZaffreException failure, Round round, Attempts attempts) {
         CompletableFuture<Boolean> result = round.result();
-        Upstream next = chooseUpstream(listUpstreams());
         if (result.isDone()) {
             return;
         }
-        if (attemptCount < MAX_ATTEMPT_COUNT && !next.isSuspected()) {
-            sendAttempt(next, round, attemptCount + 1);
-        } else if (attemptCount < MAX_ATTEMPT_COUNT
-                && isAvailable
-                && failure.getCode().isRetryable()) {
+        Upstream next = chooseUpstream(listUpstreams());
+        List<Upstream> others = listOtherUpstreams(attempts);
+        boolean mayRetry = ++attempts.failureCount < MAX_ATTEMPT_COUNT;
+        if (mayRetry && !next.isSuspected()) {
+            sendAttempt(next, round, attempts);
+        } else if (isAvailable && !others.isEmpty()) {
+            // A parent may be suspected only because the store is slow.
+            sendAttempt(chooseUpstream(others), round, attempts);
+        } else if (mayRetry && isAvailable && failure.getCode().isRetryable()) {
             runUnlessDone(
                     result,
-                    TimeUnit.MILLISECONDS.toNanos(1L << attemptCount),
-                    () -> sendAttempt(next, round, attemptCount + 1));
-        } else {
+                    TimeUnit.MILLISECONDS.toNanos(1L << attempts.failureCount),
+                    () -> sendAttempt(next, round, attempts));
+        } else if (attempts.inFlightCount == 0) {
             LOGGER.debug("A barrier of lookup table {} failed: {}", id.tableName(), failure.getMessage());
             failRound(result);
         }
@@ -384,13 +411,13 @@ public final class ChangeFeed {
         }
     }
 
-    private void acceptBarrier(Upstream upstream, Round round) {
+    private void acceptBarrier(Upstream upstream, Round round, Attempts attempts) {
         if (round.submission() != null) {
             // The response may not reach the time of the round, which a change of the parent needs.
             if (upstream.equals(active)) {
                 round.result().complete(true);
             } else if (!round.result().isDone()) {
-                sendAttempt(upstream, round.withoutSubmission(), 1);
+                sendAttempt(upstream, round.withoutSubmission(), attempts);
             }
             return;
         }
@@ -408,7 +435,7 @@ public final class ChangeFeed {
                     && (alternative.equals(active) || alternative.isContinuous());
             // The backlog of a former parent is no longer complete.
             if (avoidsGap || !upstreams.contains(upstream)) {
-                sendAttempt(alternative, round, 1);
+                sendAttempt(alternative, round, attempts);
                 return;
             }
             // No row has been read before the start. Later, rows of the backlog could be older than the cached ones.
@@ -422,6 +449,7 @@ public final class ChangeFeed {
         }
         upstreamsByAddress.values().forEach(parent -> parent.trimBacklog(barrierNanos));
         listener.confirmBarrier(barrierNanos);
+        startNanos = hasBarrier ? startNanos : System.nanoTime();
         hasBarrier = true;
         isAvailable = true;
         start.complete(true);
