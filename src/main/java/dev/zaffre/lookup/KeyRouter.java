@@ -1,17 +1,15 @@
 package dev.zaffre.lookup;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.TimeUnit;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.lookup.change.ChangeFeed;
 import dev.zaffre.lookup.table.PartitionedKeys;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Sends each missing key of one cache to its owner, or to the store if this worker is the owner, the owner is unavailable or not worth
@@ -135,7 +133,9 @@ final class KeyRouter {
 
     private void scheduleTimer() {
         if (isTimerScheduled.compareAndSet(false, true)) {
-            var _ = client.retryPolicy().scheduler().schedule(this::handleTimer, KeyPriority.INTERACTIVE.getMaxDelayNanos(), TimeUnit.NANOSECONDS);
+            var _ = client.retryPolicy()
+                    .scheduler()
+                    .schedule(this::handleTimer, KeyPriority.INTERACTIVE.getMaxDelayNanos(), TimeUnit.NANOSECONDS);
         }
     }
 
@@ -155,7 +155,9 @@ final class KeyRouter {
         // The last few rows of a query are no bulk work, even if its scan was.
         boolean isSmallJoin = priority.isInteractive() || rowCount <= MAX_DIRECT_KEY_COUNT;
         if (!cache.getCopier().hasStarted()) {
-            return isSmallJoin && !topology.isSmall() ? MIN_KEYS_PER_OWNER * topology.listOwners().size() : 0;
+            return isSmallJoin && !topology.isSmall()
+                    ? MIN_KEYS_PER_OWNER * topology.listOwners().size()
+                    : 0;
         }
         if (topology.isSmall()) {
             return isSmallJoin ? MAX_DIRECT_KEY_COUNT : rowCount / MAX_DIRECT_ROW_DIVISOR;

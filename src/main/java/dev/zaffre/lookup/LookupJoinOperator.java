@@ -178,7 +178,8 @@ final class LookupJoinOperator implements Operator {
         if (blocker == null) {
             return READY;
         }
-        // Keys can still fill their request while a large join awaits its input, or once those of the awaited batch have left.
+        // Keys can still fill their request while a large join awaits its input, or once those of the awaited batch
+        // have left.
         if (needsInput()
                 ? getPriority() != KeyPriority.BULK
                 : isInputFinished || queue.size() == 1 || unflushedProbeCount >= queue.size()) {

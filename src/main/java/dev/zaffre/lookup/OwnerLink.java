@@ -105,7 +105,9 @@ final class OwnerLink {
                     checkIntervalNanos = MIN_CHECK_INTERVAL_NANOS;
                 }
             }
-            if (failure != null && ZaffreException.from(failure) instanceof TransportException e && !(e.isTimeout() && call.isInteractive())) {
+            if (failure != null
+                    && ZaffreException.from(failure) instanceof TransportException e
+                    && !(e.isTimeout() && call.isInteractive())) {
                 isAvailable = false;
             }
         });

@@ -104,7 +104,8 @@ final class OwnerQueue {
     /** Sends keys that are overdue, and returns whether later ones remain. Only few BULK keys still wait for a request in flight. */
     boolean flushOverdueRequests() {
         synchronized (this) {
-            if (queuedParts.isEmpty() || System.nanoTime() - firstKeyNanos < target.priority().getMaxDelayNanos()) {
+            if (queuedParts.isEmpty()
+                    || System.nanoTime() - firstKeyNanos < target.priority().getMaxDelayNanos()) {
                 return !queuedParts.isEmpty();
             }
             isFlushed = true;

@@ -53,8 +53,8 @@ final class RequestPacker {
         this.cache = cache;
         maxKeyCount = client.source().getMaxKeyCount();
         int shardCount = client.source().getShardCount();
-        openRequests = IntStream.range(0, KeyPriority.values().length * shardCount)
-                .mapToObj(index -> new OpenRequest(KeyPriority.values()[index / shardCount], index % shardCount))
+        openRequests = Arrays.stream(KeyPriority.values())
+                .flatMap(priority -> IntStream.range(0, shardCount).mapToObj(index -> new OpenRequest(priority, index)))
                 .toList();
     }
 

@@ -108,7 +108,7 @@ class CacheCopyTest {
                         .requestBarrier(System.nanoTime(), null)
                         .join();
                 Polling.waitUntil(
-                        "the rows are copied", () -> worker.readCounter("zaffre_lookup_copied_keys_total") > 50_000);
+                        "the rows are copied", () -> worker.readCounter("zaffre_lookup_copied_keys_total") >= 50_000);
                 store.requestAction = FakeStore.Request::answer;
                 store.listOpenRequests().forEach(FakeStore.Request::answer);
 

@@ -1,6 +1,5 @@
 package dev.zaffre.lookup;
 
-import java.util.ArrayList;
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Metrics;
@@ -9,6 +8,7 @@ import dev.zaffre.lookup.change.FeedId;
 import dev.zaffre.lookup.change.Submission;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

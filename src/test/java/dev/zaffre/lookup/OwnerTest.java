@@ -1,23 +1,23 @@
 package dev.zaffre.lookup;
 
-import dev.zaffre.transport.Transport;
-import dev.zaffre.transport.TestNodes;
-import dev.zaffre.common.ZaffreException;
-import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.Metrics;
-import dev.zaffre.lookup.source.Projection;
 import static dev.zaffre.lookup.LookupFixture.createExpectedRows;
 import static dev.zaffre.lookup.LookupFixture.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.change.ChangeFeed;
 import dev.zaffre.lookup.change.FeedId;
 import dev.zaffre.lookup.change.Submission;
+import dev.zaffre.lookup.source.Projection;
 import dev.zaffre.lookup.table.PartitionedKeys;
 import dev.zaffre.testing.Polling;
+import dev.zaffre.transport.TestNodes;
+import dev.zaffre.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -224,7 +224,10 @@ class OwnerTest {
                 cache.getCopier().startPolling();
             }
             cache.release();
-            List<Long> keys = LongStream.range(0, rowCount).map(row -> row % keyCount).boxed().toList();
+            List<Long> keys = LongStream.range(0, rowCount)
+                    .map(row -> row % keyCount)
+                    .boxed()
+                    .toList();
 
             try (LookupFixture.Query query = worker.startQuery(4096, LookupFixture.createWorkload(1, isInteractive))) {
                 query.addKeys(keys);
@@ -232,7 +235,8 @@ class OwnerTest {
                 assertThat(query.readRows()).isEqualTo(createExpectedRows("v1", keys));
             }
             assertThat(IntStream.range(0, 9)
-                            .allMatch(index -> workers.getWorker(index).readCounter("zaffre_lookup_served_keys_total") == 0))
+                            .allMatch(index ->
+                                    workers.getWorker(index).readCounter("zaffre_lookup_served_keys_total") == 0))
                     .isEqualTo(isDirect);
         }
     }
@@ -255,7 +259,8 @@ class OwnerTest {
                 long gateNanos = System.nanoTime();
                 gate.complete(true);
 
-                assertThat(maxRowAgeNanos.orTimeout(20, TimeUnit.SECONDS).join()).isLessThanOrEqualTo(System.nanoTime() - gateNanos);
+                assertThat(maxRowAgeNanos.orTimeout(20, TimeUnit.SECONDS).join())
+                        .isLessThanOrEqualTo(System.nanoTime() - gateNanos);
                 assertThat(query.readRows()).isEqualTo(createExpectedRows("v1", KEYS));
             }
         }

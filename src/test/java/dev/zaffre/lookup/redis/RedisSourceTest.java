@@ -159,11 +159,16 @@ class RedisSourceTest extends RedisSourceFixture {
         RedisServer server = startServer();
         startService("\"endpoints\": [\"" + server.getUri() + "\"]", Map.of("lookup.max_staleness", "cities:1h"));
         for (long value = 1; value <= 3; value++) {
-            server.runCommands("HSET p:1 age " + value + "\nHSET rome zip " + value);
+            server.runCommands("HSET p:1 age " + value);
 
             assertThat(joinProfiles(List.of(1L), "age")).containsExactly(List.of(value));
+        }
+        server.runCommands("HSET rome zip 1");
+        for (int run = 0; run < 2; run++) {
             assertThat(runJoin(configuration.tables().getLast(), Type.VARCHAR, List.of("rome"), "zip"))
                     .containsExactly(List.of(1L));
+            // The second query needs neither a read nor a barrier. A change of the row could arrive with any poll.
+            server.pauseProcess();
         }
     }
 
