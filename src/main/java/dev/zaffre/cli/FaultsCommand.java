@@ -12,6 +12,7 @@ import dev.zaffre.bench.history.Fault.Kind;
 import dev.zaffre.bench.history.Fault.Target;
 import dev.zaffre.bench.history.HistoryWriter;
 import dev.zaffre.bench.history.Protocol;
+import dev.zaffre.bench.load.FlightConnections;
 import dev.zaffre.bench.load.FlightTargets;
 import dev.zaffre.bench.load.MixOptions;
 import dev.zaffre.bench.load.RecordingClient;
@@ -218,6 +219,7 @@ final class FaultsCommand extends BenchCommand.SteadyMixCommand {
             throw Arguments.createError("--protocols flight requires one --flight-url for each --url, but there are "
                     + urls.size() + " for " + httpUrls.size());
         }
+        FlightConnections.loadClientClasses();
         return new FlightTargets(
                 Streams.zip(httpUrls.stream(), urls.stream(), FlightTargets.Coordinator::new)
                         .toList(),

@@ -10,19 +10,42 @@ import java.util.concurrent.TimeUnit;
 import org.apache.arrow.flight.CallOption;
 import org.apache.arrow.flight.FlightCallHeaders;
 import org.apache.arrow.flight.FlightGrpcUtils;
+import org.apache.arrow.flight.FlightRuntimeException;
+import org.apache.arrow.flight.FlightServer;
 import org.apache.arrow.flight.HeaderCallOption;
 import org.apache.arrow.flight.Location;
+import org.apache.arrow.flight.NoOpFlightProducer;
 import org.apache.arrow.flight.grpc.NettyClientBuilder;
 import org.apache.arrow.flight.sql.FlightSqlClient;
 import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
 import org.jspecify.annotations.Nullable;
 
 /** Configures Arrow's own Flight SQL client for a coordinator. */
-final class FlightConnections {
+public final class FlightConnections {
     /** The silence before a ping, and the timeout of its response. Only a ping detects a coordinator that has lost power. */
     private static final int KEEPALIVE_SECONDS = 10;
 
     private FlightConnections() {}
+
+    /**
+     * Makes one call to a server in this process, which leaves the cluster cold. Hundreds of threads that load the client's classes at
+     * once take over a minute on busy cores, and an audit would blame the cluster for that wait.
+     */
+    public static void loadClientClasses() throws IOException {
+        try (BufferAllocator allocator = new RootAllocator();
+                FlightServer server = FlightServer.builder(
+                                allocator, Location.forGrpcInsecure("127.0.0.1", 0), new NoOpFlightProducer())
+                        .build()
+                        .start();
+                FlightSqlClient client = openClient(server.getLocation().getUri(), ClientSecurity.NONE, allocator)) {
+            var _ = client.execute("", createHeaders(ClientSecurity.NONE, null));
+        } catch (FlightRuntimeException _) {
+            // That server implements no call.
+        } catch (Exception e) {
+            throw new IOException("Cannot start the Flight SQL client", e);
+        }
+    }
 
     static FlightSqlClient openClient(URI url, ClientSecurity security, BufferAllocator allocator) throws IOException {
         NettyClientBuilder builder = new NettyClientBuilder(allocator, new Location(url));
