@@ -1,5 +1,7 @@
 # Overload and cold starts
 
+[Admission by running work](admission.md) has replaced the rules for refusing queries that this entry describes.
+
 ## Problem
 
 At three times the base rate, admitted dashboards took 19 s: admission refused an interactive query only when its wait reached 15 s. A backlog completes no more queries, and makes all of them late.

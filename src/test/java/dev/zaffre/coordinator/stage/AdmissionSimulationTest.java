@@ -6,8 +6,10 @@ import dev.zaffre.coordinator.stage.AdmissionSimulation.Application;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All times are simulated. {@code -Dsimulation.seed_count} repeats each scenario with further seeds. */
 class AdmissionSimulationTest {
@@ -96,14 +98,18 @@ class AdmissionSimulationTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void aClusterThatStaysSlowBoundsTheResponseTime(int seed) {
-        AdmissionSimulation simulation = new AdmissionSimulation(seed, 2, 6);
-        simulation.speed = 0.04;
-        simulation.runLoad(90, 40, DASHBOARDS);
+        AdmissionSimulation simulation = runSlowCluster(seed);
 
         assertThat(simulation.responses).hasSizeGreaterThan(90 * 19);
         // The first 10 s are admitted, and the most expensive application arrives five times as fast as its share
         // serves it.
         assertThat(simulation.computeResponseSeconds(1)).isLessThan(10 * 5);
+    }
+
+    @Test
+    @ExpectedToFail("The first seconds of a slow cluster look like a stall, which must refuse nothing")
+    void aClusterThatStaysSlowAnswersWithinThirtySeconds() {
+        assertThat(runSlowCluster(0).computeResponseSeconds(1)).isLessThan(30);
     }
 
     @ParameterizedTest
@@ -120,6 +126,13 @@ class AdmissionSimulationTest {
                 .filteredOn(response -> response.applicationId() == waiting.id())
                 .hasSizeGreaterThan(60 * 38);
         assertThat(simulation.rejectionCount).isLessThan(60 * 100);
+    }
+
+    private static AdmissionSimulation runSlowCluster(int seed) {
+        AdmissionSimulation simulation = new AdmissionSimulation(seed, 2, 6);
+        simulation.speed = 0.04;
+        simulation.runLoad(90, 40, DASHBOARDS);
+        return simulation;
     }
 
     /** Returns four applications of different costs, of which a cluster completes {@code capacity} a second. */

@@ -1,0 +1,23 @@
+# Admission did not see running work
+
+**Found by** the soak, and by independent testing of the core under faults (model-run).
+
+**Symptom.** A burst of 100 s of interactive work was admitted whole, and its last query took 93 s. In a cold start of nine nodes on four cores, with a coordinator paused for 13 s, requests waited for over 60 s.
+
+**Cause.** Only waiting requests counted, a retry queued behind newer queries, and expired permits cut the limit.
+
+**Fix.** See [the design](../admission.md). Of the burst, 45 to 64 queries are admitted, and the longest took 15 to 22 s in four runs.
+
+**The cold start is not fixed.** It missed its limit of 45 s in all six runs, on a machine with a load average of 55 to 140 on 32 cores. `922f5f97` missed it too, with 761 waits; the new builds had 65 to 1,083, so these runs show no gain.
+
+| part of a wait | state |
+| --- | --- |
+| Up to 51 s before a planning thread, which had 3% of a core | Bounded at 10 s |
+| Up to 120 s for Flight SQL, of which the coordinator saw 10 s. Hundreds of the load generator's threads waited for its class loader | The generator now makes one call to a server of its own first. The cluster stays cold |
+| Queries of the first 10 s took up to 63 s without a retry, while newer ones completed | Open. They are admitted because a stall must refuse nothing. That workers prefer the queries that have used less CPU probably delays them further |
+| After its pause, the coordinator took 10 s to find its six closed connections and regain the workers, and its queries made 12 to 17 attempts | Open. The retries now keep their age |
+
+**Cost.** A stall refuses queries once they have waited for 10 s, and a burst as soon as its usual rate predicts over 15 s. On four shared cores, a new cluster with 15% of the load of `steady` refused 243 queries in 65 s, against 225 before. In the
+last 20 s those were 2 dashboards and no analysts, against none and 20 (one run each). A cold `host` cluster on 16 cores was not measured.
+
+**Test.** `AdmissionSimulationTest` and `BacklogTest`. `AdmissionSimulationTest.aClusterThatStaysSlowAnswersWithinThirtySeconds` shows what is open.
