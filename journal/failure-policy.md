@@ -86,6 +86,28 @@ Six workers restarted one by one with `node.shutdown_timeout=10s`, beside three 
 The first worker waits for the sorts that have no row yet. With each of the three exports delivering rows, to a slow and to a fast client, a worker exited 1.3 to 1.5 s after SIGTERM (six runs). Stopped 3 s after their submission on cold JVMs,
 it gave up the scan after 1 s and stayed 3.2 s for the two sorts. That delay stays: it costs no client anything, and leaving earlier would discard the work of every long aggregation at each restart.
 
+## A silent coordinator
+
+A cut-off worker [held a spooled query's memory](bugs/cut-off-worker-held-memory.md) until its lease expired.
+
+| option | verdict |
+| --- | --- |
+| A lease of 4 s | A pause of 4 s would fail partly read results, and make every worker join again |
+| Spill every attempt | It keeps the work, but buffers and images stay, and a full disk breaks the promise |
+| Stop every task until the coordinator answers | A stopped task cannot free the buffers that its operators are using |
+| **After 3 s, preempt what can start again and spill the rest** | Chosen. Queries and writes already repeat a preempted attempt at no cost to their budget |
+
+Only the last was built.
+
+## A silent rack
+
+Each worker's timeout starts at its own last heartbeat, and is up to three times longer after late ones. In the simulation of 1,000 workers, the first of a paused rack was suspected after 1 s and the last after up to 3.8 s.
+Queries that began in between started on the rack and then again. A worker is now also suspected if it has sent nothing since a suspected one fell silent, and its own heartbeat is late. That needs no rack names and no message.
+With eight seeds, 7 of 30 dashboards started again, against 14 to 18. The slowest took 1.04 s either way.
+
+Four of 20 local workers were paused for 25 s, beside four dashboards a second, with all processes on four cores of a busy host. In three runs the worst p99 of 10 s was 4.4, 1.1 and 1.0 s. The first had cold JVMs and a median of 0.6 s.
+No query failed, and the longest release took 4.3 s. The answers were not checked, and no earlier build ran beside it.
+
 ## Faults under load
 
 Three of nine workers, one rack, killed at 0, 1 and 12 s beside 24 aggregations: none failed, and all took 19.0 s, against 16.7 s without a fault (one run).
