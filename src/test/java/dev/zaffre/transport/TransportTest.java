@@ -14,8 +14,12 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +30,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -90,6 +96,30 @@ class TransportTest {
                 .withThrowableThat()
                 .withMessageContaining("direct buffer memory");
         assertThat(connection.isOpen()).isFalse();
+    }
+
+    @Test
+    void theKernelProbesASilentConnectionWithinHalfAMinute() {
+        client.connect(server.getAddress()).call(ECHO, new Text(""), TIMEOUT).join();
+        // The remote port, the established state, the queues, the keep-alive timer and its time in hundredths of a
+        // second.
+        Pattern socket = Pattern.compile(
+                ":%04X 01 \\S+ 02:(\\S+)".formatted(server.getAddress().port()));
+
+        Polling.waitUntil(
+                "the keep-alive timer has less than 30 s left",
+                () -> Stream.of("tcp", "tcp6")
+                        .flatMap(name -> socket.matcher(readSocketTable(name)).results())
+                        .anyMatch(match -> Long.parseLong(match.group(1), 16) < 3_000));
+    }
+
+    private static String readSocketTable(String name) {
+        Path file = Path.of("/proc/net", name);
+        try {
+            return Files.exists(file) ? Files.readString(file) : "";
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Test

@@ -24,7 +24,7 @@ final class HedgePolicy {
      */
     private static final int MAX_NARROW_WORKER_COUNT = 32;
     /** The scans of an attempt on this many workers are late at twice the time of its quorum. */
-    private static final double DOUBLE_QUORUM_WORKER_COUNT = 128;
+    private static final double DOUBLE_QUORUM_WORKER_COUNT = 80;
 
     private static final double MIN_QUORUM_FACTOR = 0.25;
     /** An attempt counts once in the budget for each this many workers, about those of a backup for one straggler in a tree. */
