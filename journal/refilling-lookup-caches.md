@@ -14,7 +14,7 @@ On [300 one-core workers](time-on-300-machines.md), the first `steady` after a l
 All 19 of the slowest workers were owners, so the hosts were not the cause. At that rate of keys, only small requests and pings can have saturated them.
 Why the store served 730M keys is not known. Caches that lost their barriers on the saturated owners would explain it.
 
-**The limit.** A key and its three codes take 55 bits, so 23M keys are 160 MB. An inner worker of the tree receives them once and sends them three times. At the
+**The limit.** A key and its three codes take 55 bits, so 23M keys are 160 MB. With three children, an inner worker of the tree receives them once and sends them three times. At the
 [8 ns a byte](broadcast-distribution.md) that the network costs such a core, that is 5 s. One cache miss to insert a key and one for each child add about 1.5 s.
 
 ## Changes
@@ -51,7 +51,7 @@ A worker of cluster version 10 gets and sends rows as before. It passes no rows 
 
 ## Measurements
 
-All are from four cores of a host whose load average was 25 to 220, so compare CPU times and counts. **None is from separate machines.**
+All are from four cores of a host whose load average was 25 to 220, so compare CPU times and counts.
 
 One scan of 19.9M keys with three string columns, in one warm JVM; three alternating runs. Both formats have the new insertion:
 
@@ -80,9 +80,27 @@ C2 took twice the CPU of the copy in that run. A restarted worker copied 9.6M ke
 
 The second build has other changes too, such as pushed barriers.
 
+## On 80 machines
+
+One cold start of `115774d6`, on one-core workers without images. D3 had a p50 of 261 ms and a p99 of 2.2 s, and the store served 73M keys. **The target of 30 s is missed:** A3 waited for lookups until second 114.
+
+| worker | CPU of the copy and change threads | its core until second 100 |
+| --- | --- | --- |
+| A leaf | 4 to 5 s | Partly idle |
+| An inner worker | 13 to 19 s | Never idle on the busiest. C2 took 18 to 20 s, and tasks 22 to 25 s |
+
+So a key cost about 170 ns for each side, nearly three times the warm figure above, and the copy had a fifth of the cores that bound it. Two changes followed, **and neither was measured:**
+
+- The copy no longer pauses for interactive tasks. On a worker with a backlog of them, that left it an eighth of the time, which matches the 3 to 4 MB/s that the busiest ones sent.
+- A worker has two children instead of three, which by calculation takes a quarter from its work.
+
+D2 and D4 waited for `product_name` until second 55. Its build ended at second 26, and it then took 25 s to pass the tree on saturated cores. The bytes that workers sent and wrote suggest that no other section
+travelled meanwhile, so no priority among sections was built.
+
 ## What remains
 
 - A worker keeps 1M keys for its parent. With ten workers, A2 read 1.04M on each, and about a tenth of all keys had to be missed once more.
+- A dashboard that needs a hundred rows of a new image waits for all of it.
 - A parent that is slow but answers within 10 s slows its subtree.
 - The warm-up has one worker, so it does not compile the copy.
 - The rows of a cancelled query are cached only as far as it has consumed them.

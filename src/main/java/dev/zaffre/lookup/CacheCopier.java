@@ -263,11 +263,4 @@ final class CacheCopier {
     private KeyQueue getUpwardKeys() {
         return cache.getPackedCache().getUpwardKeys();
     }
-
-    // Removed with their last use.
-    boolean isFilling() {
-        return false;
-    }
-
-    void requestKey(long key) {}
 }

@@ -28,6 +28,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -53,8 +54,12 @@ public final class LookupService implements AutoCloseable {
 
     private volatile List<NodeAddress> coordinators = List.of();
     private volatile BooleanSupplier interactiveLoad = () -> false;
-    private final ScheduledThreadPoolExecutor copyExecutor = new BackgroundExecutor(
-            1, Thread.ofPlatform().name("zaffre-lookup-copy").daemon().factory(), this::hasInteractiveLoad);
+
+    /** It does not pause for interactive queries, because a whole subtree would wait. It discards tasks once it is shut down. */
+    private final ScheduledThreadPoolExecutor copyExecutor = new ScheduledThreadPoolExecutor(
+            1,
+            Thread.ofPlatform().name("zaffre-lookup-copy").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
 
     private final MemoryPool cachePool;
     /** Dictionaries have a fixed size, so they do not compete with the rows for {@link #cachePool}. */
@@ -179,7 +184,7 @@ public final class LookupService implements AutoCloseable {
         owners.setTopology(topology);
     }
 
-    /** While {@code isBusy} is true, copies and the keys of other workers' batch queries leave the cores to interactive queries. */
+    /** While {@code isBusy} is true, the keys of other workers' batch queries leave the cores to interactive queries. */
     public void setInteractiveLoad(BooleanSupplier isBusy) {
         interactiveLoad = isBusy;
     }

@@ -35,8 +35,8 @@ public final class PeerTopology {
     private static final int WORKERS_PER_OWNER = 4;
     private static final int NO_OWNER = -1;
 
-    /** A parent sends its whole cache to each child, so its link limits this. */
-    private static final int COPY_FAN_OUT = 3;
+    /** A parent sends its whole cache to each child, and each costs it as much as receiving the cache. */
+    private static final int COPY_FAN_OUT = 2;
 
     private final List<Optional<NodeAddress>> parents = new ArrayList<>();
     private final List<NodeAddress> owners;

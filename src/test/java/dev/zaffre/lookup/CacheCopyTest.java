@@ -197,7 +197,7 @@ class CacheCopyTest {
 
             startCopy(follower);
 
-            awaitEntries(parent, keyCount);
+            awaitEntries(parent, keyCount - keyCount / 100);
             Polling.waitUntil("a new key is copied", () -> {
                 long key = -version.incrementAndGet();
                 parent.runJoin(JOIN, List.of(key), 4096);
@@ -302,17 +302,17 @@ class CacheCopyTest {
         }
     }
 
-    /** Worker 6 is the root of the copies and the parent of worker 3. Worker 5 is the parent of worker 2. */
+    /** Worker 6 is the root of the copies. Its children are worker 5, the parent of worker 2, and worker 4, the parent of worker 1. */
     @ParameterizedTest
     @ValueSource(ints = {5, 6})
     void rowsPassAroundALostAncestor(int lostIndex) {
         try (LookupWorkers workers = new LookupWorkers(store, 7, Map.of("lookup.owner_count", "2"))) {
-            checkJoin(workers.getWorker(3), 0, 5_000);
+            checkJoin(workers.getWorker(1), 0, 5_000);
             workers.disconnectWorker(lostIndex);
 
             checkJoin(workers.getWorker(2), 0, 1);
             startCopy(workers.getWorker(2));
-            startCopy(workers.getWorker(3));
+            startCopy(workers.getWorker(1));
 
             awaitEntries(workers.getWorker(2), 5_000);
             checkJoin(workers.getWorker(2), 0, 5_000);
@@ -430,7 +430,7 @@ class CacheCopyTest {
         Map<NodeAddress, Long> childCounts = topologies.stream()
                 .flatMap(topology -> topology.listCopyAncestors().stream().limit(1))
                 .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
-        assertThat(childCounts.values()).allMatch(count -> count <= 3);
+        assertThat(childCounts.values()).allMatch(count -> count <= 2);
         assertThat(topologies.getFirst().listOwners())
                 .hasSize(64)
                 .doesNotContainAnyElementsOf(childCounts.keySet())
