@@ -36,11 +36,32 @@ other fixes of its time too, but A2 is the only query whose time alone has clear
 | Cores of the three workers | 6.9, 5.8, 4.4 | 7.0, 11.8, 11.9 |
 
 So the cost is larger than A2's 1.4 times. In two runs of three, the cluster had apparently not worked off the backlog of its cold start
-after 45 s, and still refused analysts. That A2 causes this is an inference; it was not run with the other fixes alone. Tables with
-`layout.sql` were not measured. An independent test also saw selective lookups under near-unique groups take 4 to 10 times as long.
+after 45 s, and still refused analysts. That A2 causes this is an inference; it was not run with the other fixes alone. An independent test also saw selective lookups under near-unique groups take 4 to 10 times as long.
 
-## An idea that keeps the cheap plan
+## Regaining the filter
 
-If the lookup only filters, a total is partial only if the query saw a version of that key that fails the filter. Omitting the group is
-then right for that version. So the cheap plan would be exact if the last step dropped each key that has had a failing version since
-the query began. That needs the replaced rows of recent changes, which no node keeps. Not built.
+The lookup's filter no longer shrank the aggregation: A2 grouped and exchanged 2.8M customers instead of 230,000.
+
+| option | verdict |
+| --- | --- |
+| Look up first, and at the end drop each key that has had a failing version | Exact, but the last step needs the replaced rows of changed keys, which it lacks for a key that it had not cached. Not built |
+| Look up first, and send the rejected keys to the reducers | Exact. The keys are sparse, so they cost nearly as much as their groups, and a Bloom filter would drop right groups. Not built |
+| **Collect the passing keys in a first scan, and aggregate only their rows** | Chosen (`LookupReduction`). All tasks probe one image, so a group is complete or absent, and a key outside it was seen to fail |
+
+The second scan's probe took 18 ns a row, although 93% of the rows missed. A join now builds a Bloom filter of a medium image once it has missed
+as often as the image has rows (`LazyKeyFilter`). The probe then took 7 to 17 ns, in runs under other loads of the machine. The planner omits the first scan on large
+clusters, where every worker would fetch all passing keys, and for views with many rows for each key. Its cost model first omitted it for `layout.sql` on `host` too,
+because it put large aggregations at less than half of their measured cost.
+
+A2 ran alternately on three clusters of three workers, which shared four cores of a heavily loaded machine. They had the last 30 days of `host`, warm caches and 1,000 changes a second.
+
+| ms, three rounds | `e4b84e15` | `922f5f97` | with the first scan |
+| --- | --- | --- | --- |
+| Plain tables: the workers' CPU | 527, 487, 501 | 1,044, 1,106, 1,044 | 739, 697, 698 |
+| Plain tables: first page | 214, 207, 210 | 407, 443, 401 | 347, 321, 336 |
+| With the five views: the workers' CPU | 286, 382, 319 | 866, 759, 954, in an earlier series | 577, 577, 417 |
+| With the five views: D3's CPU, in that earlier series | 17, 20, 18 | 19, 16 (one round was invalid) | 18, 17, 15 |
+
+So about two thirds of the CPU is regained, and less of the latency, because the image adds two serial steps. What remains is the second scan, the image and its probes.
+With the views, D1, D2 and A1 did not differ beyond the noise. `steady` was not repeated. The plans of A3 and D4, and of the other joins with `product` on plain tables, were not representative,
+because 30 days have fewer sales than products.

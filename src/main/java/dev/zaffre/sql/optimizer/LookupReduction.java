@@ -27,6 +27,9 @@ import java.util.Map;
  * lookup after the aggregation still chooses its one row; journal/one-lookup-row-per-group.md.
  */
 record LookupReduction(ColumnRegistry columns, Estimator estimator, Repeatability repeatability) {
+    /** The model omits growing and reading the tables, which is half of an aggregation with many groups. */
+    private static final double LARGE_TABLE_COST_FACTOR = 2;
+
     Relation rewrite(Relation relation) {
         Relation rewritten = Relations.mapInputs(relation, this::rewrite);
         return rewritten instanceof Join join && join.kind() == JoinKind.INNER ? reduceGroups(join) : rewritten;
@@ -72,7 +75,7 @@ record LookupReduction(ColumnRegistry columns, Estimator estimator, Repeatabilit
         double fraction = estimator.estimateFanOut(JoinKind.INNER, table, List.of(key.createCondition(key.right())));
         KeyedRows groups = estimator.describeRows(aggregate.input(), aggregate.keys());
         KeyedRows keys = estimator.describeRows(aggregate.input(), List.of(groupKey));
-        double groupCost = CostModel.estimateAggregationCost(groups)
+        double groupCost = LARGE_TABLE_COST_FACTOR * CostModel.estimateAggregationCost(groups)
                 + CostModel.estimateLookupCost(
                         new KeyedRows(groups.keyCount(), keys.keyCount(), keys.workerCount(), true));
         return CostModel.estimateReductionCost(keys, fraction) + fraction * groupCost < groupCost;
