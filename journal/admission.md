@@ -51,6 +51,13 @@ The minimum count costs latency where a cluster completes few queries. Admitted 
 
 **So the target of 1 s is missed at 150 a second.** An overload of a coordinator that has had no lower load before is found only at the long limit.
 
+On a real cluster, 400 dashboards a second followed 30 a second: three workers and the client on four cores of a shared machine, measured for 20 s after 15 s, one run each, answers not checked. The builds also differ in other changes.
+
+| build | completed a second | admitted p50 / p99, ms | p99 at 30 a second, ms |
+| --- | --- | --- | --- |
+| `922f5f97` | 149 | 481 / 2,703 | 318 |
+| With this design | 193 | 329 / 1,244 | 174 |
+
 ## Batch permits
 
 An attempt on 300 workers mostly waits for the slowest, so the limit there is now 12 instead of 4. It falls back to 4 while more than four interactive queries are delayed. Writes have their own permits, because the plans of a load
