@@ -6,5 +6,5 @@
   was closed as silent, and each retry requested the value again.
 - **Fix:** `ReplySizeFilter` discards a value above the limit as it arrives, and passes on only its length.
 - **Cost:** the lines of each reply are scanned once more. It was not measured.
-- **Not covered:** the value still crosses the network ahead of other replies, so a transfer of more than 4 s still counts as silence.
+- **Later:** [its transfer no longer counts as silence](slow-redis-reply-counted-as-silence.md).
 - **Test:** `ReplySizeFilterTest`.
