@@ -89,10 +89,14 @@ One cold start of `115774d6`, on one-core workers without images. D3 had a p50 o
 | A leaf | 4 to 5 s | Partly idle |
 | An inner worker | 13 to 19 s | Never idle on the busiest. C2 took 18 to 20 s, and tasks 22 to 25 s |
 
-So a key cost about 170 ns for each side, nearly three times the warm figure above, and the copy had a fifth of the cores that bound it. Two changes followed, **and neither was measured:**
+So a key cost about 170 ns for each side, nearly three times the warm figure above, and the copy had a fifth of the cores that bound it. Two changes followed, **and neither was measured on separate machines:**
 
 - The copy no longer pauses for interactive tasks. On a worker with a backlog of them, that left it an eighth of the time, which matches the 3 to 4 MB/s that the busiest ones sent.
 - A worker has two children instead of three, which by calculation takes a quarter from its work.
+
+On one host they show no gain, and perhaps a cost. Two clusters of 24 workers, with and without them, shared four cores at the same time, twice. The first join took 87 and 31 s with them, and 85 and 34 s without.
+With them, the first run refused 14 dashboards and one timed out, and a run of 48 workers at a load average of 180 refused 27; without them none did. Those workers have no cores of their own and no thread
+priorities, which on a one-core machine put interactive tasks before the copy.
 
 D2 and D4 waited for `product_name` until second 55. Its build ended at second 26, and it then took 25 s to pass the tree on saturated cores. The bytes that workers sent and wrote suggest that no other section
 travelled meanwhile, so no priority among sections was built.

@@ -8,7 +8,7 @@
 Small requests and pings saturated the owners.
 
 **Fix.** Workers exchange packed entries in both directions of the tree, nothing waits for a copy, and a restarted worker scans a peer before it takes work. [The design](../refilling-lookup-caches.md) has the figures.
-On 80 machines, large joins still waited until second 114. The last two changes followed that run, and were not measured.
+On 80 machines, large joins still waited until second 114. The last two changes followed that run, and were not measured there.
 
 **Cost.** A filling cache keeps up to 8 MB of keys for its parent. Between workers of cluster versions 10 and 11, rows travel only down the tree.
 
