@@ -37,6 +37,7 @@ A query has one start time, by which every queue orders it within its applicatio
 | Learn the usual response time from zero, and only while at most four queries run | Queries of 1 s fell from 50 to 10 a second after an overload, because refusals lower the rate that justifies them | An unbiased mean, and a margin of twice that |
 | Cap the overload's estimate by the oldest query's wait | Queries that end together leave only young ones: p99 2.7 s instead of 1.1 s | Removed |
 | No minimum count in an overload | The best p99 in simulation, 1.0 s. A real cold cluster on four cores then refused 1,633 queries, 45 of them dashboards after 45 s, against 666 and none before: queries were slow for another reason, so the overload never ended | It needs 16 queries of one application, or 16 to 80 in all |
+| Start an overload at any growth by eight queries during a surge | Independent testing (model-run) had 6 to 231 refusals in 8 s for fixed pools of 24 to 60 clients, whose median was at most 0.17 s | It starts only at the minimum count in all, after new maximums for 0.3 s. The tables below precede this change |
 | Trust the rate fully after a few completions | A simulated stall of half the dashboards for 7 s refused some | The factor rises from 1.5 to 3 over 768 completions |
 | Leave the planner's backlog at 30 s | Cold planning threads with 3% of a core made submissions wait up to 51 s | 10 s, and the backlog is refused at that age |
 

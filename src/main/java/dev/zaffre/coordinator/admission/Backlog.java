@@ -74,8 +74,8 @@ public final class Backlog {
 
     /**
      * Returns whether a new query of {@code owner} must be refused: for the backlog of its application, or for the whole one unless
-     * its demand is small. That takes {@code minCount} queries. The shorter limit of an overload takes those of one
-     * application, or {@code minOverloadCount} in all, so that it ends although queries stay slow for another reason.
+     * its demand is small. That takes {@code minCount} queries. An overload begins only at {@code minOverloadCount} in all. Its
+     * shorter limit takes either count, so that it ends although queries stay slow for another reason.
      */
     synchronized boolean refusesQuery(QueryOwner owner, int minCount, int minOverloadCount) {
         double nowSeconds = advanceTime();
@@ -88,7 +88,8 @@ public final class Backlog {
                 exceedsLimit(application, minCount, owner.application() == 0 ? mixedCount : minCount, nowSeconds);
         boolean isFull = isApplicationFull
                 || exceedsLimit(total, minCount, mixedCount, nowSeconds)
-                || ((total.getCount() >= minOverloadCount || application.getCount() >= minCount)
+                || ((total.getCount() >= minOverloadCount
+                                || (isOverloaded(nowSeconds) && application.getCount() >= minCount))
                         && exceedsOverloadLimit(application, nowSeconds));
         if (!isFull || !hasTypicalDemand(owner)) {
             return isApplicationFull;
@@ -126,6 +127,7 @@ public final class Backlog {
                 ? total.isDelayed(MEAN_DELAY_FRACTION, nowSeconds) || application.isDelayed(1, nowSeconds)
                 : load != null
                         && load.isSurging()
+                        && total.hasRisingPeak(nowSeconds)
                         && (total.isGrowing(nowSeconds) || application.isGrowing(nowSeconds));
     }
 

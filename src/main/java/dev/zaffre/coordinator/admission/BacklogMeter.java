@@ -24,6 +24,9 @@ final class BacklogMeter {
 
     private static final int MIN_GROWTH_COUNT = 8;
 
+    /** A backlog that keeps reaching new maximums for this long is neither a burst nor a fixed pool of clients. */
+    private static final double MIN_GROWTH_SECONDS = 0.3;
+
     /** The numbers of completions over which the means are taken. */
     private static final double RECENT_WINDOW = 16;
 
@@ -51,6 +54,12 @@ final class BacklogMeter {
     private int previousCount;
 
     private int growthCount;
+
+    /** The maximum count, when it was reached, and since when maximums have followed each other closely. */
+    private int peakCount;
+
+    private double peakSeconds = Double.NEGATIVE_INFINITY;
+    private double growthStartSeconds;
 
     /** The time of the last completion, or of the first arrival after it if no query was left. */
     private double intervalStartSeconds;
@@ -91,6 +100,12 @@ final class BacklogMeter {
         }
         arrivalsByQuery.put(
                 query, new Arrival(nowSeconds, isLoadLow || getCount() <= MAX_UNDELAYED_COUNT, completionCount));
+        if (getCount() > peakCount) {
+            growthStartSeconds = nowSeconds - peakSeconds > MIN_GROWTH_SECONDS ? nowSeconds : growthStartSeconds;
+            peakSeconds = nowSeconds;
+        }
+        // The maximum of an earlier backlog must not hide the growth of the next one.
+        peakCount = Math.clamp(peakCount, getCount(), 2 * getCount());
     }
 
     void removeQuery(Object query, boolean isCompleted, double nowSeconds) {
@@ -156,6 +171,11 @@ final class BacklogMeter {
         return growthCount >= MIN_GROWTH_COUNT
                 && isDelayed(1, nowSeconds)
                 && nowSeconds - getOldestArrival().seconds() > BASELINE_MARGIN * baselineSeconds;
+    }
+
+    /** Returns whether the count keeps reaching new maximums. */
+    boolean hasRisingPeak(double nowSeconds) {
+        return nowSeconds - peakSeconds <= MIN_GROWTH_SECONDS && peakSeconds - growthStartSeconds >= MIN_GROWTH_SECONDS;
     }
 
     private Arrival getOldestArrival() {

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All times are simulated. {@code -Dsimulation.seed_count} repeats each scenario with further seeds. */
@@ -126,6 +127,24 @@ class AdmissionSimulationTest {
                 .filteredOn(response -> response.applicationId() == waiting.id())
                 .hasSizeGreaterThan(60 * 38);
         assertThat(simulation.rejectionCount).isLessThan(60 * 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 300})
+    void aFixedPoolOfClientsIsNoOverload(int workerCount) {
+        AdmissionSimulation simulation = new AdmissionSimulation(1, 1, workerCount);
+        List<Application> dashboards = createDashboards(150, 5);
+        int submittedCount = 0;
+        for (int clientCount : List.of(2, 24, 60, 200)) {
+            for (int step = 0; step < 1_000; step++) {
+                while (submittedCount - simulation.responses.size() < clientCount) {
+                    simulation.submitQuery(dashboards.get(submittedCount++ % dashboards.size()));
+                }
+                simulation.runLoad(0.008, 0, dashboards);
+            }
+        }
+
+        assertThat(simulation.refusedApplicationIds).isEmpty();
     }
 
     private static AdmissionSimulation runSlowCluster(int seed) {
