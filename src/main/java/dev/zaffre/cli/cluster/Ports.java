@@ -5,13 +5,16 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Queue;
 import java.util.Scanner;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -20,6 +23,9 @@ final class Ports {
     private static final int LAST_PORT = 65_535;
     private static final int FIRST_RANDOM_PORT = 10_000;
     private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+
+    /** Open until this process ends, by when its nodes listen. */
+    private static final Queue<DatagramSocket> CLAIMS = new ConcurrentLinkedQueue<>();
 
     private Ports() {}
 
@@ -45,7 +51,7 @@ final class Ports {
                 ? shufflePorts(readPortRange(EPHEMERAL_RANGE_FILE))
                 : IntStream.rangeClosed(firstPort, LAST_PORT);
         List<Integer> ports = candidates
-                .filter(port -> !reservedPorts.contains(port) && isFree(port))
+                .filter(port -> !reservedPorts.contains(port) && isFree(port) && (firstPort != 0 || tryClaim(port)))
                 .limit(count)
                 .boxed()
                 .toList();
@@ -87,6 +93,15 @@ final class Ports {
                     ErrorCode.INVALID_CONFIGURATION,
                     "Port " + port
                             + " is not available. Stop the program that uses it, or start the cluster with another --port (0 picks free ports).");
+        }
+    }
+
+    /** Binds the UDP port of that number, so that a concurrent command does not choose it before its node has started. */
+    private static boolean tryClaim(int port) {
+        try {
+            return CLAIMS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+        } catch (IOException _) {
+            return false;
         }
     }
 

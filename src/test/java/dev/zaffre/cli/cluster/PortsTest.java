@@ -10,6 +10,11 @@ import org.junit.jupiter.api.Test;
 
 class PortsTest {
     @Test
+    void freePortsAreNotChosenTwiceBeforeTheirNodesListen() {
+        assertThat(Ports.choosePorts(0, 500)).doesNotContainAnyElementsOf(Ports.choosePorts(0, 500));
+    }
+
+    @Test
     void choosesDistinctPorts() {
         assertThat(Ports.choosePorts(0, 20)).hasSize(20).doesNotHaveDuplicates();
     }
