@@ -10,13 +10,16 @@ final class OutageWait {
     /** As long as a query waits for a lost worker. */
     static final Duration TIMEOUT = Duration.ofSeconds(16);
 
+    /** Above the 10 s in which no admitted write may fail, and below the 15 s in which changes resume. */
+    private static final Duration LOSS_TIMEOUT = Duration.ofSeconds(12);
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     private OutageWait() {}
 
     /** Blocks until {@code isAvailable}, which may throw. The timeout counts from the loss, so the steps of a write share it. */
     static void awaitWorkers(ReplicaLocations locations, BooleanSupplier isAvailable) {
-        waitWhile(() -> !isAvailable.getAsBoolean() && locations.hasRecentLoss(TIMEOUT));
+        waitWhile(() -> !isAvailable.getAsBoolean() && locations.hasRecentLoss(LOSS_TIMEOUT));
     }
 
     /** Blocks while {@code condition} holds, for at most {@link #TIMEOUT}. */
