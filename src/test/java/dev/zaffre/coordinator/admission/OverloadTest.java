@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -93,6 +94,16 @@ class OverloadTest {
         runLoad(10, 600, 200);
 
         assertThat(responseMillis).hasSizeGreaterThan(1900).allMatch(millis -> millis < 1000);
+    }
+
+    @Test
+    @ExpectedToFail("Before any of its queries completes, a burst is judged by the earlier rate")
+    void anInstantaneousBurstThatTakesFiveSecondsIsNotRefused() {
+        runLoad(20, 80, 400);
+        Stream.generate(() -> createOwner("ann", 1)).limit(2000).forEach(this::submitQuery);
+        runLoad(20, 80, 400);
+
+        assertThat(refusedCount).isZero();
     }
 
     @Test
