@@ -56,6 +56,8 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Invalidating lookup rows by key, and owners of keys](lookup-invalidation.md)
 - [Starting a query's barrier at its submission](lookup-barrier-from-submission.md)
 - [Copying lookup caches between workers](lookup-cache-copies.md)
+- [Refilling lookup caches after a start](refilling-lookup-caches.md)
+- [Pushed lookup barriers](pushed-lookup-barriers.md)
 - [Lookups on 300 one-core workers](lookups-on-300-machines.md)
 - [`steady` with live profiles on one host](live-lookups-on-one-host.md)
 - [Lookups from 1,000 workers, and a second store](lookup-scale.md)
@@ -116,6 +118,10 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Short queries on one-core workers](one-core-workers.md)
 - [Cold start](cold-start.md)
 - [Overload and cold starts](interactive-overload.md)
+- [Admission by running work](admission.md)
+- [Slow workers and uneven readers](slow-workers.md)
+- [Aggregating sorted runs](aggregating-sorted-runs.md)
+- [Joins after range shuffles](joins-after-range-shuffles.md)
 
 ## Catalog and cluster
 
@@ -165,6 +171,8 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [30 machines at a tenth of the real density](thirty-machines.md)
 - [300 machines at the real density](dense-test.md)
 - [Where the time goes on separate machines](time-breakdown.md)
+- [Where the time went on 300 machines](time-on-300-machines.md)
+- [Before and after, on 80 machines](eighty-machines.md)
 - [Soaks](soak.md)
 
 ## Tests and audits
@@ -177,6 +185,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [What the code assumes about its libraries](library-assumptions.md)
 - [Code review](code-review.md)
 - [Checks that had become weaker](relaxed-checks.md)
+- [Answers that no server can get right](undecidable-answers.md)
 - [The promise audit](promise-audit.md)
 - [Audit figures of the first release](first-release-audit.md)
 - [Fault audit of views, layouts and lookup caches](fault-audit-of-views-and-lookups.md)

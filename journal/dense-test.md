@@ -12,7 +12,36 @@ machine among 300 show only at this size. The test has 1/16 of the cores and of 
 Its range bounds were few, so it missed the first failure below. 1,000 local workers in ten processes joined and loaded their tables in 58 s, but the first queries exceeded the machine's 32,768
 process ids, so that rehearsal measured no query.
 
-[Scaling](../docs/scaling.md#300-workers-at-the-real-density) has the method and the figures. The machines were held for 110 minutes, or 647 core-hours. Every figure is one run.
+## Figures
+
+The machines were those of [the later run](time-on-300-machines.md), with two replicas, A1 at three times its rate and A2 at its own. They were held for 110 minutes, or 647 core-hours. Every figure is one run of `6657222f`.
+
+| load | dashboard p50 / p99, ms | analysts' first page p50 / p99, s | workers' JVMs, cores |
+| --- | --- | --- | --- |
+| Target | p99 of 250 | p99 of 3 | |
+| `steady`, 100 s that began while the lookup caches still filled | 136 / 1,434 | 0.6 / 7.2 | 68 |
+| `steady`, 230 s with the faults below | 115 / 1,091 | 0.5 / 18 | 49 |
+| `steady`, 80 s during a load | 104 / 610 | 8.1 / 52 | 65 |
+| `steady`, the first 150 s of analysts after a restart | 314 / 6,947 | 22 / over 60 | 75 |
+| Dashboards alone, 5 a second, in the first minute after that restart | 104 / 493 | | 15 |
+| Dashboards alone, 20 a second; 50 a second | 88 / 527; 100 / 461 | | 49 at 50 |
+| Dashboards alone, 200 a second, which is the target | 145 a second completed, and the rest were refused or timed out | | 103 |
+| Dashboards alone with `use_materialized_views = off`, 1 a second | 2,261 / 7,006 | | 51 |
+
+Only the run with 200 a second had a refusal or a failure. D3, which visits every worker, sets the p99; that of D1 was 66 to 230 ms with the views and without overload. Measured from outside
+the machines, the median worker was 39% busy during the run with faults, and 6 to 7% when idle.
+
+| fault during `steady` | worst dashboard p99 of 10 s, ms |
+| --- | --- |
+| None | 270 to 540 |
+| One link of 20 Mbit/s and 100 ms, for 20 s | 969 |
+| A worker is killed, and restarted after 15 s | 471 |
+| A rack of 30 workers is cut off for 25 s | 6,809, which misses the target of three times the usual |
+| SIGTERM to one coordinator, and its restart | 702 |
+
+The longest release after `SPOOLED` took 0.6 s in the first of these runs, 2.1 s after the restart and 6.2 s with faults; the target is 1 s. Four times the rates were not
+measured. An oracle that evaluates the generator's functions checked 53 answers, and all were right: 14 of the run with faults, which
+include each of the nine queries, 4 with views off, and 35 of dashboards alone. The other runs' samples were not checked.
 
 ## Why 7 days and not 30
 
@@ -61,4 +90,4 @@ the coordinator sent 190 MB in the first four minutes of the same append, instea
 3. A whole A3 takes 168 s of slices, against 21 s of CPU on one worker. Slices include preemption, and its 37M wide rows take two hops. The coordinators' `spool.background_rate` was also not scaled to 1/16, so all unread ranges were produced.
 4. During a load, A1 and A2 take 9 to 28 s instead of 0.6 s. The cause was not found.
 5. A cut-off rack delays D3 by up to 6.8 s.
-6. A day's four views scan `sales` four times, which is over a third of a load's time.
+6. A day's four views take over a third of a load's time. Their four scans of `sales` were blamed, but [are 4% of its CPU time](aggregating-sorted-runs.md).

@@ -43,6 +43,8 @@ The run of minutes 6.5 to 9 was first taken for the steady state, and the coordi
 **The limits below are generous at p99.** The idle echo's p99, 200 ms through all workers, was measured right after the views' creation, and includes the tunnel's delay for a peer that was silent. Beside 20 dashboards a second it was 110 ms.
 With that, the limit of D3's p99 is 128 ms, and the warm run is at 2.6 times it. The typical requests are at 2.7 to 5.6 times their limits.
 
+The oracle checked 6 of the warm run's 77 sampled answers in 25 minutes, and they were right. The other runs' answers were not checked.
+
 ## The warm `steady`
 
 135 s, with the summaries of 297 of 300 workers.
