@@ -12,6 +12,15 @@ public final class DiskReserve {
     private static final long MAX_RESERVED_BYTES = 256 << 20;
     private static final int DISK_SIZE_DIVISOR = 16;
 
+    /** A write was refused because it would use the reserve. */
+    public static final class DiskFullException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        DiskFullException(String message) {
+            super(message);
+        }
+    }
+
     private DiskReserve() {}
 
     static long computeReservedBytes(Path path) {
@@ -23,7 +32,7 @@ public final class DiskReserve {
         long reservedBytes = computeReservedBytes(path);
         long freeBytes = path.toFile().getUsableSpace();
         if (freeBytes - byteCount < reservedBytes) {
-            throw new IOException(
+            throw new DiskFullException(
                     "No space left on device for %s of table files: %s is free, and %s is reserved for the catalog"
                             .formatted(
                                     Units.formatSize(byteCount),

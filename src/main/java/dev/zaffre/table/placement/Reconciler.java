@@ -9,8 +9,10 @@ import dev.zaffre.consensus.CatalogNode;
 import dev.zaffre.consensus.CatalogService;
 import dev.zaffre.storage.file.ChangeTracker;
 import dev.zaffre.storage.file.DiskMonitor;
+import dev.zaffre.storage.file.DiskReserve.DiskFullException;
 import dev.zaffre.storage.file.FileStore;
 import dev.zaffre.storage.file.FileTransfer;
+import dev.zaffre.storage.file.IoErrors;
 import dev.zaffre.storage.file.Scrubber;
 import dev.zaffre.storage.file.StorageDirectory;
 import dev.zaffre.table.placement.StorageMessages.FileCopy;
@@ -155,7 +157,7 @@ public final class Reconciler {
         roundRequests.release();
     }
 
-    /** Blocks until the files are stored durably, and the coordinators that respond know it. */
+    /** Blocks until the files are stored durably, and the coordinators that respond know it. Throws DISK_FULL if they do not fit. */
     public void copyFiles(List<FileCopy> copies) throws IOException {
         // The fewer the files, the less it costs the coordinator to choose another worker.
         long deadlineNanos = System.nanoTime()
@@ -180,6 +182,9 @@ public final class Reconciler {
         results.forEach(CompletableFuture::join);
         reportFiles();
         IOException failure = firstFailure.get();
+        if (failure instanceof DiskFullException) {
+            throw new ZaffreException(ErrorCode.DISK_FULL, IoErrors.describeError(failure), failure);
+        }
         if (failure != null) {
             throw failure;
         }
@@ -353,7 +358,7 @@ public final class Reconciler {
         return failure;
     }
 
-    /** Returns the failure, if no source worked. */
+    /** Returns the failure, if the disk is full or no source worked. */
     private Optional<IOException> tryCopyFile(FileCopy copy, long bytesPerSecond) {
         if (files.restoreFromDisk(copy.fileId())) {
             return Optional.empty();
@@ -364,6 +369,8 @@ public final class Reconciler {
                 files.download(copy.fileId(), transport.connect(source), bytesPerSecond);
                 sourceFailures.recordSuccess(source);
                 return Optional.empty();
+            } catch (DiskFullException e) {
+                return Optional.of(e);
             } catch (IOException e) {
                 if (FileTransfer.isSourceFailure(e)) {
                     sourceFailures.recordFailure(source);

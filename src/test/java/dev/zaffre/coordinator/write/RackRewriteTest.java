@@ -50,6 +50,7 @@ final class RackRewriteTest {
     private final Map<String, Worker> secondRack = new HashMap<>();
     private WriteCluster cluster;
     private SmallDisk disk;
+    private String diskTimeout = "10s";
 
     @AfterEach
     void stopCluster() throws IOException {
@@ -96,6 +97,17 @@ final class RackRewriteTest {
         assertThat(listFileIds("t", "worker-3")).isEqualTo(fileIds);
         List.of("worker-1", "worker-2").forEach(cluster.nodes::stopNode);
         assertThat(cluster.fetchRows("SELECT count(*) FROM t WHERE batch = 0")).containsExactly("[5000]");
+    }
+
+    @Test
+    void aDiskThatHasFilledSinceItsLastProbeIsReportedAsFull() throws IOException {
+        startCluster();
+        diskTimeout = "1h";
+        startOnSmallDisk("worker-3");
+        cluster.fetchRows(CREATION);
+        disk.fillSpace(1 << 20);
+
+        QueryRows.assertFailure(ErrorCode.DISK_FULL, () -> cluster.fetchRows("DELETE FROM t WHERE id = 7"));
     }
 
     @Test
@@ -228,6 +240,8 @@ final class RackRewriteTest {
                         "2GB",
                         "storage.report_interval",
                         "200ms",
+                        "storage.disk_timeout",
+                        diskTimeout,
                         "storage.repair_rate",
                         repairRate))));
         secondRack.put(workerId, worker);
