@@ -246,13 +246,18 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
                                         typedColumns, column -> column.values().get(row)))));
     }
 
-    /** Returns whether {@code values} are the column indexes of pandas, or three or more consecutive integers. */
+    /** Returns whether {@code values} are the column indexes of pandas, or three or more integers that rise in equal steps. */
     private static boolean isSequence(List<String> values) {
-        Integer start = Ints.tryParse(values.getFirst());
-        return start != null
-                && values.size() >= (start == 0 ? 2 : 3)
-                && IntStream.range(0, values.size())
-                        .allMatch(index -> Objects.equals(Ints.tryParse(values.get(index)), start + index));
+        List<Integer> numbers =
+                values.stream().map(Ints::tryParse).filter(Objects::nonNull).toList();
+        if (numbers.size() < Math.max(2, values.size())) {
+            return false;
+        }
+        long step = (long) numbers.get(1) - numbers.getFirst();
+        return step > 0
+                && (numbers.size() > 2 || numbers.equals(List.of(0, 1)))
+                && IntStream.range(0, numbers.size())
+                        .allMatch(index -> numbers.get(index) == numbers.getFirst() + step * index);
     }
 
     private static <T> boolean isTrueOfMost(List<T> values, Predicate<T> condition) {

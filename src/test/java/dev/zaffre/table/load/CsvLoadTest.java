@@ -141,6 +141,7 @@ class CsvLoadTest {
                 Arguments.of("Country,2024\nFR,67\nDE,1983\n", "line 1: it may be a header or a row"),
                 Arguments.of("Land,2024\nFR,67\nDE,83\n", "line 1: it may be a header or a row"),
                 Arguments.of("Shop,1,2,3\nRome,5,9,7\n", "line 1: it may be a header or a row"),
+                Arguments.of("Metric,10,50,90\nWait,3,8,41\n", "line 1: it may be a header or a row"),
                 Arguments.of("0,1\n0.5,0.25\n", "line 1: it may be a header or a row"),
                 Arguments.of("Acme,Customer\nBolt,Lead\n", "line 1: it may be a header or a row"),
                 Arguments.of("Store,Customer\nBolt,Supplier\n", "line 1: it may be a header or a row"),
@@ -263,6 +264,20 @@ class CsvLoadTest {
 
         if (refusal == null) {
             assertThat(cluster.fetchRows("SELECT count(*) FROM " + table)).containsExactly("[3]");
+        } else {
+            assertThat(refusal).hasMessageContaining("it may be a header or a row");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("A header of a word and irregular numbers has the form of a row")
+    void aHeaderThatResemblesARowIsNotLoaded() throws IOException {
+        Path file = writeFile("a.csv", "Metric,50,90,99\nWait,12,45,93\nLoad,31,77,140\n");
+
+        Throwable refusal = catchThrowable(() -> cluster.addTable(table, file));
+
+        if (refusal == null) {
+            assertThat(cluster.fetchRows("SELECT count(*) FROM " + table)).containsExactly("[2]");
         } else {
             assertThat(refusal).hasMessageContaining("it may be a header or a row");
         }
