@@ -59,7 +59,7 @@ final class FlightErrors {
             case QUERY_NOT_FOUND, QUERY_EXPIRED -> CallStatus.NOT_FOUND;
             case CANCELLED -> CallStatus.CANCELLED;
             case QUERY_TIMEOUT -> CallStatus.TIMED_OUT;
-            case MEMORY_LIMIT_EXCEEDED, PAGE_TOO_LARGE -> CallStatus.RESOURCE_EXHAUSTED;
+            case MEMORY_LIMIT_EXCEEDED, PAGE_TOO_LARGE, STORAGE_LIMIT_EXCEEDED -> CallStatus.RESOURCE_EXHAUSTED;
             default -> {
                 if (code.isRetryable()) {
                     yield CallStatus.UNAVAILABLE;
