@@ -109,6 +109,17 @@ class CatalogRecoveryTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value =
+                    "A fenced voter cannot tell a dead coordinator from one that has started an epoch behind a partition",
+            withExceptions = AssertionError.class)
+    void anInterruptedRecoveryEndsWithoutAnOperator() {
+        interruptRecovery();
+
+        assertAppends(second);
+    }
+
+    @Test
     void fencedVotersWaitForASilentRecoveryBecauseItMayContinue() {
         workers.forEach(Machine::pause);
         workers.getFirst().restart(workers.getFirst().disk);
@@ -318,6 +329,22 @@ class CatalogRecoveryTest {
         cluster.runFor(TIMEOUT);
 
         assertThat(first.readVersion()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "These are the disks of a cluster in which one voter has an old disk",
+            withExceptions = AssertionError.class)
+    void mostDisksOfAChangedCopyDoNotReplaceAnUnchangedCatalog() {
+        String expected = AppendHistory.readValue(first.readVersion().orElseThrow());
+        SimulatedCluster copy = startCopy();
+
+        cluster.listMachines().subList(0, 4).forEach(machine -> machine.disk = copy.getMachine(machine.id).disk);
+        cluster.restartMachines();
+        cluster.runFor(TIMEOUT);
+
+        assertThat(first.readVersion().map(AppendHistory::readValue).orElse(expected))
+                .isEqualTo(expected);
     }
 
     @Test

@@ -138,6 +138,22 @@ final class RackRewriteTest {
         assertThat(cluster.fetchRows("SELECT count(*) FROM t")).containsExactly("[4999]");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "The absent rack cannot keep the input files in place of the rewritten ones",
+            withExceptions = AssertionError.class)
+    void aRowChangeLeavesTheOtherRowsInTheAbsentRack() throws IOException {
+        startCluster();
+        startInSecondRack("worker-3");
+        cluster.fetchRows(CREATION);
+        Set<Long> storedIds = listFileIds("t", "worker-3");
+        secondRack.remove("worker-3").close();
+
+        cluster.fetchRows("DELETE FROM t WHERE id = 7");
+
+        assertThat(storedIds).containsAll(listFileIds("t", "worker-0", "worker-1", "worker-2"));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {ALTERATION, RENAMING})
     void aRewriteWaitsForARestartOfTheSecondRackWithoutDelayingInserts(String sql) throws IOException {
