@@ -235,7 +235,7 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
     /** Replaces {@link #start} for a statement that is no query of a client. Blocks, and returns the row count. */
     long runWithoutResult() {
         try {
-            return writeRows();
+            return transaction.runStatement(this::writeRows);
         } finally {
             releaseResources();
         }
@@ -244,7 +244,7 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
     private void runStatement(String queryId, ResultWriter writer) {
         boolean isCommitted = false;
         try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
-            long rowCount = writeRows();
+            long rowCount = transaction.runStatement(this::writeRows);
             isCommitted = job.mayHaveCommitted();
             BatchBuilder row = new BatchBuilder(List.of(Type.BIGINT), memory);
             row.appendJavaRow(List.of(rowCount));

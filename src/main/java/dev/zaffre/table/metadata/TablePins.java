@@ -54,7 +54,10 @@ public final class TablePins {
     @GuardedBy("this")
     private final List<TableVersion> inactiveVersions = new ArrayList<>();
 
-    /** The open snapshots, oldest first. */
+    @GuardedBy("this")
+    private final Set<TableSnapshot> openSnapshots = new HashSet<>();
+
+    /** The open snapshots that pin their tables, oldest first. */
     @GuardedBy("this")
     private final SequencedMap<TableSnapshot, Long> startNanosBySnapshot = new LinkedHashMap<>();
 
@@ -113,10 +116,8 @@ public final class TablePins {
                                 listBlobIds(tables, added, changedKeys), listBlobIds(previous, removed, changedKeys)));
         synchronized (this) {
             current = tables;
-            startNanosBySnapshot
-                    .keySet()
-                    .forEach(snapshot ->
-                            snapshot.retainReleasedWorkers(tables.getState().drainedWorkerIds()));
+            openSnapshots.forEach(
+                    snapshot -> snapshot.retainReleasedWorkers(tables.getState().drainedWorkerIds()));
             inactiveVersions.addAll(removed);
             releaseUnusedVersions(previous);
         }
@@ -130,7 +131,7 @@ public final class TablePins {
 
     /** Counts the open snapshots for which the drained worker must wait, and notifies them. */
     public synchronized int countPinsThatMayUse(String workerId) {
-        List<TableSnapshot> snapshots = startNanosBySnapshot.keySet().stream()
+        List<TableSnapshot> snapshots = openSnapshots.stream()
                 .filter(snapshot -> snapshot.mayUseWorker(workerId))
                 .toList();
         snapshots.forEach(TableSnapshot::notifyOfDrain);
@@ -145,6 +146,7 @@ public final class TablePins {
 
     /** Pins {@code proposed}, or else the current set, for a new {@code snapshot}, which counts as open until {@link #removeSnapshot}. */
     synchronized TableSet addSnapshot(TableSnapshot snapshot, @Nullable TableSet proposed) {
+        openSnapshots.add(snapshot);
         startNanosBySnapshot.put(snapshot, System.nanoTime());
         if (proposed == null) {
             return pin(current);
@@ -154,8 +156,13 @@ public final class TablePins {
     }
 
     synchronized void removeSnapshot(TableSnapshot snapshot) {
+        openSnapshots.remove(snapshot);
+    }
+
+    synchronized void unpinSnapshot(TableSnapshot snapshot, List<TableSet> pinnedSets) {
         startNanosBySnapshot.remove(snapshot);
         blobIdsBySnapshot.remove(snapshot);
+        pinnedSets.forEach(this::unpin);
     }
 
     /** Pins a set that has this version of a table, if one is pinned already. */
@@ -168,7 +175,7 @@ public final class TablePins {
         return null;
     }
 
-    synchronized void unpin(TableSet tables) {
+    private synchronized void unpin(TableSet tables) {
         if (pinCounts.computeIfPresent(tables, (_, count) -> count == 1 ? null : count - 1) == null
                 && !tables.equals(current)) {
             releaseUnusedVersions(tables);

@@ -16,6 +16,7 @@ import dev.zaffre.table.view.ViewCoverage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -220,6 +222,32 @@ public final class TableSet {
     TableVersion findVersion(String name, String version) {
         TableVersion table = tablesByName.get(name);
         return table == null ? null : table.findVersion(version);
+    }
+
+    /** Returns the files that {@code earlier} lacks, or assigns to other workers. It visits only the parts that differ. */
+    public Set<Long> listAddedFileIds(TableSet earlier) {
+        Set<String> names = state.listChangedNames(EntryKind.TABLE, earlier.state);
+        Set<PartIndex> parts = listParts(names);
+        Set<PartIndex> earlierParts = earlier.listParts(names);
+        Map<Long, List<String>> workerIdsByFileId = mapWorkerIds(Sets.difference(parts, earlierParts));
+        mapWorkerIds(Sets.difference(earlierParts, parts)).forEach(workerIdsByFileId::remove);
+        return workerIdsByFileId.keySet();
+    }
+
+    private Set<PartIndex> listParts(Set<String> tableNames) {
+        return listVersions(tableNames).stream()
+                .flatMap(table -> table.getIndex().getParts().stream())
+                .collect(Collectors.toSet());
+    }
+
+    private static Map<Long, List<String>> mapWorkerIds(Set<PartIndex> parts) {
+        Map<Long, List<String>> workerIdsByFileId = new HashMap<>();
+        for (PartIndex part : parts) {
+            for (int index = 0; index < part.getFileCount(); index++) {
+                workerIdsByFileId.put(part.getFileId(index), part.getWorkerIds(index));
+            }
+        }
+        return workerIdsByFileId;
     }
 
     /** Searches every table. */

@@ -26,7 +26,7 @@ public final class TableSnapshot implements AutoCloseable {
     private volatile Runnable drainListener = () -> {};
 
     @GuardedBy("this")
-    private boolean isClosed;
+    private boolean isUnpinned;
 
     /** Pins {@code proposed}, which is not published yet, or else the current tables. */
     public TableSnapshot(TablePins pins, @Nullable TableSet proposed) {
@@ -146,13 +146,18 @@ public final class TableSnapshot implements AutoCloseable {
                                 tables -> !tables.getState().drainedWorkerIds().contains(workerId));
     }
 
-    @Override
-    public synchronized void close() {
-        if (!isClosed) {
-            isClosed = true;
-            pins.removeSnapshot(this);
-            pinnedSets.forEach(pins::unpin);
+    /** Lets the workers delete the files of the tables. Drained workers still wait for the snapshot. */
+    public synchronized void unpinTables() {
+        if (!isUnpinned) {
+            isUnpinned = true;
+            pins.unpinSnapshot(this, pinnedSets);
         }
+    }
+
+    @Override
+    public void close() {
+        pins.removeSnapshot(this);
+        unpinTables();
     }
 
     private TableVersion getReadableVersion(PlanNode.Scan scan) {
@@ -168,7 +173,7 @@ public final class TableSnapshot implements AutoCloseable {
                 return table;
             }
         }
-        TableSet other = isClosed ? null : pins.pinSetWithVersion(scan.tableName(), scan.tableVersion());
+        TableSet other = isUnpinned ? null : pins.pinSetWithVersion(scan.tableName(), scan.tableVersion());
         if (other == null) {
             throw new ZaffreException(
                     ErrorCode.DATA_UNAVAILABLE,

@@ -305,8 +305,8 @@ public final class BlobStore {
         collector.beginRound();
     }
 
-    public void deleteGarbage(GarbageCollector.Horizon horizon, Set<String> unreferencedIds) throws IOException {
-        collector.deleteGarbage(horizon, unreferencedIds, Set.of(), blobId -> {
+    public void deleteGarbage(List<GarbageCollector.Horizon> horizons, Set<String> unreferencedIds) throws IOException {
+        collector.deleteGarbage(horizons, unreferencedIds, Set.of(), blobId -> {
             unwrittenBlobs.remove(blobId);
             withdrawBlob(blobId);
             Files.deleteIfExists(directory.resolve(StorageDirectory.getBlobName(blobId)));

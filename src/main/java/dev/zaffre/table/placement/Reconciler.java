@@ -1,6 +1,7 @@
 package dev.zaffre.table.placement;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
@@ -39,6 +40,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -389,19 +391,23 @@ public final class Reconciler {
                 .map(Instructions::garbage)
                 .filter(Objects::nonNull)
                 .toList();
-        if (views.size() < coordinatorCount
-                || views.stream()
-                                .map(view -> view.horizon().historyId())
-                                .distinct()
-                                .count()
-                        != 1) {
+        if (views.isEmpty() || views.size() < coordinatorCount) {
             return;
         }
-        Garbage garbage = views.stream().reduce(Garbage::intersect).orElseThrow();
-        collector.deleteGarbage(garbage.horizon(), garbage.unreferencedFileIds(), garbage.surplusFileIds(), fileId -> {
-            files.deleteFile(fileId);
-            requestRound();
-        });
-        blobs.deleteGarbage(garbage.horizon(), garbage.unreferencedBlobIds());
+        List<GarbageCollector.Horizon> horizons =
+                views.stream().map(Garbage::horizon).toList();
+        collector.deleteGarbage(
+                horizons,
+                intersectIds(views, Garbage::unreferencedFileIds),
+                intersectIds(views, Garbage::surplusFileIds),
+                fileId -> {
+                    files.deleteFile(fileId);
+                    requestRound();
+                });
+        blobs.deleteGarbage(horizons, intersectIds(views, Garbage::unreferencedBlobIds));
+    }
+
+    private static <T> Set<T> intersectIds(List<Garbage> views, Function<Garbage, Set<T>> getIds) {
+        return views.stream().map(getIds).reduce(Sets::intersection).orElseThrow();
     }
 }

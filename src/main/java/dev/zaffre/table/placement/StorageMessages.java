@@ -1,6 +1,5 @@
 package dev.zaffre.table.placement;
 
-import com.google.common.collect.Sets;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.table.migration.LegacyCatalog;
 import dev.zaffre.transport.Empty;
@@ -96,16 +95,7 @@ public final class StorageMessages {
             GarbageCollector.Horizon horizon,
             Set<Long> unreferencedFileIds,
             Set<Long> surplusFileIds,
-            Set<String> unreferencedBlobIds) {
-        /** Returns the files that neither coordinator needs. */
-        Garbage intersect(Garbage other) {
-            return new Garbage(
-                    horizon.intersect(other.horizon),
-                    Sets.intersection(unreferencedFileIds, other.unreferencedFileIds),
-                    Sets.intersection(surplusFileIds, other.surplusFileIds),
-                    Sets.intersection(unreferencedBlobIds, other.unreferencedBlobIds));
-        }
-    }
+            Set<String> unreferencedBlobIds) {}
 
     /** The response to {@link #DESCRIBE_NODE}. A node has a {@code legacyCatalog} until it is migrated. */
     public record NodeDescription(

@@ -6,13 +6,13 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.table.metadata.TablePins;
-import dev.zaffre.table.placement.GarbageCollector.Horizon;
 import dev.zaffre.table.placement.StorageMessages.FileCopy;
 import dev.zaffre.table.placement.StorageMessages.Instructions;
 import dev.zaffre.table.placement.StorageMessages.Report;
 import dev.zaffre.table.transaction.CatalogFile;
 import dev.zaffre.table.transaction.CatalogState;
 import dev.zaffre.table.transaction.CoordinatorCatalog;
+import dev.zaffre.table.transaction.Retention;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Response;
 import dev.zaffre.transport.Transport;
@@ -123,7 +123,7 @@ public final class WorkerReports implements AutoCloseable {
     private Instructions answerReport(ReplicaLocations.Worker worker) {
         String workerId = worker.id();
 
-        Horizon horizon = catalog.findHorizon();
+        Retention retention = catalog.findRetention();
         boolean hasTables = catalog.hasTables();
         CatalogState state = pins.getCurrent().getState();
         ReplicaPlan plan = getPlan(state.drainedWorkerIds());
@@ -134,7 +134,7 @@ public final class WorkerReports implements AutoCloseable {
                 catalog.getNode().listVoterIds().contains(workerId)
                         ? replicaLocations.getBlobs().listMissingIds(workerId)
                         : Set.of(),
-                horizon == null ? null : findGarbage(worker, horizon, plan));
+                retention == null ? null : findGarbage(worker, retention, plan));
     }
 
     private List<FileCopy> listMissingFiles(ReplicaLocations.Worker worker, ReplicaPlan plan) {
@@ -154,7 +154,7 @@ public final class WorkerReports implements AutoCloseable {
                 .toList();
     }
 
-    private StorageMessages.Garbage findGarbage(ReplicaLocations.Worker worker, Horizon horizon, ReplicaPlan plan) {
+    private StorageMessages.Garbage findGarbage(ReplicaLocations.Worker worker, Retention retention, ReplicaPlan plan) {
         ReplicaIndex.UnneededFiles unneeded = replicaLocations
                 .getReplicas()
                 .findUnneededFiles(worker.id(), worker.report().damagedFileIds());
@@ -172,9 +172,9 @@ public final class WorkerReports implements AutoCloseable {
             surplusIds = Set.of();
         }
         return new StorageMessages.Garbage(
-                horizon,
-                unneeded.unreferencedIds(),
-                surplusIds,
+                retention.horizon(),
+                retention.excludeStagedFiles(unneeded.unreferencedIds()),
+                retention.excludeStagedFiles(surplusIds),
                 replicaLocations.getBlobs().listUnreferencedIds(worker.id()));
     }
 

@@ -18,7 +18,6 @@ import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.migration.ClusterUpgrade;
 import dev.zaffre.table.placement.BlobStore;
-import dev.zaffre.table.placement.GarbageCollector.Horizon;
 import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Transport;
@@ -48,17 +47,7 @@ final class CatalogFollower implements CatalogClient.VersionListener {
     private static final Duration MISSING_BLOB_TIMEOUT = Duration.ofSeconds(8);
 
     /** A version whose tables are current. */
-    record LoadedVersion(long historyId, CatalogVersion version) {
-        Horizon getHorizon() {
-            return new Horizon(
-                    historyId,
-                    version.generation(),
-                    version.openChanges().stream()
-                            .mapToLong(CatalogVersion.OpenChange::generation)
-                            .min()
-                            .orElse(Long.MAX_VALUE));
-        }
-    }
+    record LoadedVersion(long historyId, CatalogVersion version) {}
 
     /** What a coordinator is about to commit. */
     record Proposal(Map<String, String> valuesByKey, Set<String> newBlobIds) {}

@@ -21,11 +21,16 @@ import dev.zaffre.table.placement.GarbageCollector.Horizon;
 import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.transaction.CatalogFollower.LoadedVersion;
 import dev.zaffre.transport.Empty;
+import dev.zaffre.transport.Peer;
+import dev.zaffre.transport.RequestType;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -53,6 +58,14 @@ public final class CoordinatorCatalog implements AutoCloseable {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
+    /** To a coordinator: its own changes, for the deletion of the caller's blobs. */
+    private static final RequestType<Empty, Horizon> READ_HORIZON =
+            new RequestType<>("storage.read_horizon", Empty.class, Horizon.class);
+
+    private static final Duration HORIZON_TIMEOUT = Duration.ofMillis(250);
+
+    private final Map<Long, StagedFiles> stagedFilesByChangeId = new ConcurrentHashMap<>();
+    private final Peer self;
     private final NodeCatalog parts;
     private final TablePins pins;
     private final CatalogNode node;
@@ -69,6 +82,7 @@ public final class CoordinatorCatalog implements AutoCloseable {
             NodeCatalog parts,
             TablePins pins,
             ReplicaLocations replicaLocations) {
+        self = handlers.transport().getSelf();
         this.parts = parts;
         this.pins = pins;
         CatalogService service = parts.service();
@@ -86,6 +100,11 @@ public final class CoordinatorCatalog implements AutoCloseable {
         handlers.register(
                 CatalogAdministration.DESCRIBE_LEASE,
                 (_, _) -> new CatalogAdministration.LeaseStatus(hasLease() ? "" : describeMissingLease()));
+        handlers.register(
+                READ_HORIZON,
+                (_, _) -> Optional.ofNullable(findRetention())
+                        .orElseThrow(() -> new ZaffreException(ErrorCode.BUSY, describeMissingLease()))
+                        .horizon());
         handlers.register(CatalogAdministration.SET_NON_VOTERS, (_, request) -> setNonVoters(request.coordinatorIds()));
         handlers.register(CatalogAdministration.RECOVER_CLUSTER, (_, _) -> recoverCluster(Set.of()));
         handlers.register(CatalogAdministration.ABANDON_VOTERS, (_, request) -> recoverCluster(request.voterIds()));
@@ -93,7 +112,7 @@ public final class CoordinatorCatalog implements AutoCloseable {
                 ClusterUpgrade.FINALIZE_CLUSTER,
                 (_, request) -> ClusterUpgrade.finalizeCluster(request, handlers.transport(), this::beginChange));
 
-        temporarySchemas = new TemporarySchemas(handlers.transport().getSelf(), client, pins);
+        temporarySchemas = new TemporarySchemas(self, client, pins);
         client.start();
         handlers.executor().execute(() -> temporarySchemas.runRounds(this));
         handlers.executor().execute(this::runMaintenance);
@@ -133,10 +152,28 @@ public final class CoordinatorCatalog implements AutoCloseable {
         return state.workerIds().contains(workerId) || state.drainedWorkerIds().contains(workerId);
     }
 
-    /** Returns null without a lease, or if the files of a table are unknown. Read it before the tables that it applies to. */
-    public @Nullable Horizon findHorizon() {
+    /** Returns null without a lease, or if the files of a table are unknown. */
+    public @Nullable Retention findRetention() {
         LoadedVersion version = hasLease() ? follower.findLoadedVersion() : null;
-        return version == null || !pins.getCurrent().getUnloadedNames().isEmpty() ? null : version.getHorizon();
+        return version == null || !pins.getCurrent().getUnloadedNames().isEmpty()
+                ? null
+                : Retention.create(version, self, Map.copyOf(stagedFilesByChangeId));
+    }
+
+    /** Returns a lower bound of the generation of every later {@link #findRetention}. */
+    long getGeneration() {
+        LoadedVersion loaded = follower.findLoadedVersion();
+        return loaded == null ? 0 : loaded.version().generation();
+    }
+
+    /** Until {@link #untrackFiles}, the open change {@code changeId} protects only {@code files}. */
+    void trackFiles(long changeId, StagedFiles files) {
+        stagedFilesByChangeId.put(changeId, files);
+    }
+
+    /** Until the log has decided it, the change again protects every file that it may have stored. */
+    void untrackFiles(long changeId) {
+        stagedFilesByChangeId.remove(changeId);
     }
 
     /** Returns the position of the current tables. Call it after {@link #awaitLease}. */
@@ -342,15 +379,40 @@ public final class CoordinatorCatalog implements AutoCloseable {
     private void maintainBlobs() throws IOException {
         BlobStore blobs = parts.blobs();
         blobs.beginCollection();
-        Horizon horizon = findHorizon();
-        if (horizon != null) {
-            blobs.deleteGarbage(horizon, pins.selectUnusedBlobIds(blobs.listBlobIds()));
+        List<Horizon> horizons = fetchHorizons();
+        if (!horizons.isEmpty()) {
+            blobs.deleteGarbage(horizons, pins.selectUnusedBlobIds(blobs.listBlobIds()));
         }
         try {
             follower.restoreBlobs();
         } catch (IOException e) {
             LOGGER.debug("A blob is still missing", e);
         }
+    }
+
+    /** Returns nothing without a horizon of this coordinator, whose tables then have every commit that the other horizons know of. */
+    private List<Horizon> fetchHorizons() {
+        LoadedVersion loaded = follower.findLoadedVersion();
+        boolean hasForeignChange = loaded != null
+                && !loaded.version().openChanges().stream()
+                        .allMatch(change -> change.ownerId().equals(self.nodeId()));
+        List<String> peerIds = client.listLeaseHolderIds().stream()
+                .filter(id -> hasForeignChange && !id.equals(self.nodeId()) && node.isResponsive(id))
+                .toList();
+        List<CompletableFuture<Optional<Horizon>>> calls = parts.service().listConnections(peerIds).stream()
+                .map(peer -> peer.call(READ_HORIZON, Empty.INSTANCE, HORIZON_TIMEOUT)
+                        .handle((horizon, _) -> Optional.ofNullable(horizon)))
+                .toList();
+        List<Horizon> others =
+                calls.stream().flatMap(call -> call.join().stream()).toList();
+        var _ = waitUntil(
+                HORIZON_TIMEOUT, () -> others.stream().allMatch(other -> other.generation() <= getGeneration()));
+        Retention own = findRetention();
+        return own == null
+                ? List.of()
+                : Stream.concat(Stream.of(own.horizon()), others.stream())
+                        .filter(horizon -> horizon.generation() <= own.horizon().generation())
+                        .toList();
     }
 
     private static boolean waitUntil(Duration timeout, BooleanSupplier condition) {

@@ -21,8 +21,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,6 +70,13 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     /** Keeps the stored files from being deleted. */
     @GuardedBy("this")
     private @Nullable CatalogChange change;
+
+    /** The ids of {@link #change} and of the holds. */
+    @GuardedBy("this")
+    private final List<Long> changeIds = new ArrayList<>();
+
+    @GuardedBy("this")
+    private StagedFiles stagedFiles = new StagedFiles();
 
     /** The result of {@link #operations}, if it is known. */
     @GuardedBy("this")
@@ -184,6 +194,15 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         }
     }
 
+    /** Runs a write statement, and returns its result. Between statements, the transaction keeps only its own files from deletion. */
+    public <T> T runStatement(Supplier<T> statement) {
+        try {
+            return getStagedFiles().runActivity(catalog.getGeneration(), statement);
+        } finally {
+            releaseOtherFiles();
+        }
+    }
+
     /** Blocks until the files that a statement then stores are safe from the garbage collector. */
     public void beginChange(Ticket ticket) {
         synchronized (this) {
@@ -192,10 +211,12 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
                 return;
             }
         }
-        CatalogChange opened = catalog.beginChange();
+        long changeId = ThreadLocalRandom.current().nextLong();
+        CatalogChange opened = catalog.beginChange(changeId);
         synchronized (this) {
             if (change == null && ticket.rollbackCount() == rollbackCount) {
                 change = opened;
+                changeIds.add(changeId);
                 opened.getSnapshot().setDrainListener(this::startEvacuation);
                 return;
             }
@@ -211,11 +232,14 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
                 return;
             }
         }
-        CatalogChange hold = catalog.beginChange(RewriteHolds.createChangeId(tableId));
+        long changeId = RewriteHolds.createChangeId(tableId);
+        CatalogChange hold = catalog.beginChange(changeId);
         hold.getSnapshot().setDrainListener(this::startEvacuation);
         synchronized (this) {
             if (ticket.rollbackCount() != rollbackCount || holdsByTableId.putIfAbsent(tableId, hold) != null) {
                 hold.close();
+            } else {
+                changeIds.add(changeId);
             }
         }
     }
@@ -223,7 +247,7 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     /** Throws, and stages nothing, if {@code operation} refuses the latest tables. */
     public synchronized void stageOperation(Ticket ticket, Operation operation, Set<String> tableNames) {
         requireValid(ticket);
-        draft = rebaseDraft(pins.getCurrent()).applyOperation(operation);
+        draft = applyOperation(rebaseDraft(pins.getCurrent()), operation, stagedFiles);
         operations.add(operation);
         lockNames.addAll(tableNames);
     }
@@ -246,13 +270,14 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
             staged = List.copyOf(operations);
             allNames = tableNames == null ? Set.of() : Set.copyOf(Sets.union(lockNames, tableNames));
             open = requireNonNull(change);
+            stagedFiles.markIncomplete();
         }
         prepareChange.accept(open);
         try {
             committer.commitUpdate(
                     open,
                     allNames,
-                    latest -> replayOperations(latest, staged)
+                    latest -> replayOperations(latest, staged, CatalogDraft::applyOperation)
                             .applyOperation(last)
                             .createUpdate());
         } catch (IOException e) {
@@ -283,6 +308,9 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     public synchronized void rollBack() {
         rollBackTo(0);
         draft = null;
+        changeIds.forEach(catalog::untrackFiles);
+        changeIds.clear();
+        stagedFiles = new StagedFiles();
         holdsByTableId.values().forEach(CatalogChange::endChange);
         holdsByTableId.clear();
         lockNames.clear();
@@ -297,6 +325,20 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         rollBack();
         discardTemporarySchema();
         finishDiscard(/* isCommitted= */ true);
+    }
+
+    private synchronized StagedFiles getStagedFiles() {
+        return stagedFiles;
+    }
+
+    private synchronized List<CatalogChange> listChanges() {
+        return Stream.concat(Stream.ofNullable(change), holdsByTableId.values().stream())
+                .toList();
+    }
+
+    private synchronized void releaseOtherFiles() {
+        changeIds.forEach(id -> catalog.trackFiles(id, stagedFiles));
+        listChanges().forEach(each -> each.getSnapshot().unpinTables());
     }
 
     private void startEvacuation() {
@@ -321,13 +363,14 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         try (TableSnapshot latest = new TableSnapshot(pins, null)) {
             List<Operation> staged;
             List<CatalogChange> changes;
+            StagedFiles files;
             synchronized (this) {
                 staged = List.copyOf(operations);
-                changes = Stream.concat(Stream.ofNullable(change), holdsByTableId.values().stream())
-                        .toList();
+                changes = listChanges();
+                files = stagedFiles;
             }
             try {
-                var _ = replayOperations(latest.getTables(), staged);
+                var _ = replayAndTrack(latest.getTables(), staged, files);
             } catch (ZaffreException e) {
                 // After a conflict, no commit needs the remaining files.
                 if (e.getCode() != ErrorCode.WRITE_CONFLICT) {
@@ -342,12 +385,31 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     @GuardedBy("this")
     private CatalogDraft rebaseDraft(TableSet latest) {
         CatalogDraft rebased = draft == null ? null : draft.tryRebase(latest);
-        draft = rebased == null ? replayOperations(latest, operations) : rebased;
+        draft = rebased == null ? replayAndTrack(latest, operations, stagedFiles) : rebased;
         return draft;
     }
 
+    /** An operation may store further files when it is replayed, and keep them for the next replay, even if it then fails. */
+    private CatalogDraft replayAndTrack(TableSet latest, List<Operation> staged, StagedFiles files) {
+        return files.runActivity(catalog.getGeneration(), () -> {
+            try {
+                return replayOperations(latest, staged, (base, operation) -> applyOperation(base, operation, files));
+            } catch (RuntimeException | Error e) {
+                files.markIncomplete();
+                throw e;
+            }
+        });
+    }
+
+    private static CatalogDraft applyOperation(CatalogDraft base, Operation operation, StagedFiles files) {
+        CatalogDraft result = base.applyOperation(operation);
+        files.addFiles(base.getTables(), result.getTables());
+        return result;
+    }
+
     /** Each of {@code staged} has succeeded once, so a refusal is the result of a concurrent change. */
-    private CatalogDraft replayOperations(TableSet latest, List<Operation> staged) {
+    private CatalogDraft replayOperations(
+            TableSet latest, List<Operation> staged, BiFunction<CatalogDraft, Operation, CatalogDraft> applyOperation) {
         List<Operation> merged = new ArrayList<>();
         for (Operation operation : staged) {
             Operation both = merged.isEmpty() ? null : merged.getLast().mergeWith(operation);
@@ -359,7 +421,7 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         CatalogDraft result = new CatalogDraft(latest, blobs);
         try {
             for (Operation operation : merged) {
-                result = result.applyOperation(operation);
+                result = applyOperation.apply(result, operation);
             }
         } catch (ZaffreException e) {
             throw Set.of(ErrorCode.INVALID_SQL, ErrorCode.INVALID_REQUEST, ErrorCode.UNSUPPORTED)

@@ -4,6 +4,7 @@ import static dev.zaffre.coordinator.write.SqlSessions.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.QueryRows;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterEach;
@@ -52,15 +54,28 @@ final class WriteContentionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Deletion waits for every open change", withExceptions = AssertionError.class)
     void openTransactionRetainsOnlyFilesThatItCanRead() throws Exception {
-        execute(session, "BEGIN; INSERT INTO events VALUES (0)");
+        cluster.fetchRows("CREATE TABLE earlier AS SELECT 1 AS id");
+        execute(
+                session,
+                "BEGIN; INSERT INTO events VALUES (1), (2); SAVEPOINT inserted; DELETE FROM events WHERE id = 1");
+        execute(session, "CREATE TABLE staged AS SELECT 3 AS id");
         cluster.fetchRows("CREATE TABLE later AS SELECT 1 AS id");
+        try (Connection other = SqlSessions.connect(cluster.nodes.getUrl())) {
+            execute(other, "BEGIN; CREATE TABLE aborted AS SELECT 1 AS id; ROLLBACK");
+        }
+        cluster.fetchRows("DROP TABLE earlier");
         cluster.fetchRows("DROP TABLE later");
-        // Each round of deletion follows a report, and there are five a second.
-        Thread.sleep(4_000);
 
-        assertThat(cluster.listCopies("later", WriteCluster.WORKER_IDS)).isEmpty();
+        for (String name : List.of("earlier", "later", "aborted")) {
+            Polling.waitUntil(
+                    "the files of " + name + " are deleted",
+                    () -> cluster.listCopies(name, WriteCluster.WORKER_IDS).isEmpty());
+        }
+        assertThat(SqlSessions.fetchRows(session, "SELECT id FROM events UNION ALL SELECT id FROM staged"))
+                .containsExactlyInAnyOrder("2", "3");
+        execute(session, "ROLLBACK TO inserted; COMMIT");
+        assertThat(SqlSessions.fetchRows(session, "SELECT id FROM events")).containsExactlyInAnyOrder("1", "2");
     }
 
     @Test

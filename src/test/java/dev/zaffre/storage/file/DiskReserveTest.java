@@ -44,7 +44,8 @@ class DiskReserveTest {
 
         GarbageCollector.evictHistories(directory);
         assertThat(directory.resolve("data.history")).doesNotExist();
-        collector.deleteGarbage(new Horizon(7, 1, Long.MAX_VALUE), Set.of(5L), Set.of(), deletedIds::add);
+        collector.deleteGarbage(
+                List.of(new Horizon(7, 1, Long.MAX_VALUE, null)), Set.of(5L), Set.of(), deletedIds::add);
 
         assertThat(deletedIds).containsExactly(5L);
         assertThat(directory.resolve("data.history")).exists();
