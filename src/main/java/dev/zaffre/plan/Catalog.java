@@ -61,6 +61,11 @@ public interface Catalog {
         return Integer.MAX_VALUE;
     }
 
+    /** Returns whether every node can run the plans of {@code clusterVersion}. */
+    default boolean supportsVersion(int clusterVersion) {
+        return true;
+    }
+
     /** Returns the distribution of the rows that {@code scan} reads from a stored table. */
     default ScanProperties describeScan(PlanNode.Scan scan) {
         return ScanProperties.ofUndistributed(getWorkerCount());

@@ -66,8 +66,16 @@ public sealed interface PlanNode {
         }
     }
 
-    /** Constant rows. Its fragment has one task. */
-    record Values(List<Type> types, List<List<Literal>> rows) implements PlanNode {
+    /**
+     * Constant rows. Its fragment has one task.
+     *
+     * @param frames further rows, from {@link LiteralRows#compressRows}; none before cluster version 11
+     */
+    record Values(List<Type> types, List<List<Literal>> rows, List<byte[]> frames) implements PlanNode {
+        public Values(List<Type> types, List<List<Literal>> rows) {
+            this(types, rows, List.of());
+        }
+
         @Override
         public List<Type> getOutputTypes() {
             return types;

@@ -74,7 +74,11 @@ public final class PlanPrinter {
                 yield "Scan " + scan.tableName() + format(scan.outputs(), names::apply)
                         + (scan.filter() == null ? "" : " filter=" + format(scan.filter(), names));
             }
-            case PlanNode.Values values -> "Values rows=" + values.rows().size();
+            case PlanNode.Values values ->
+                "Values rows=" + values.rows().size()
+                        + (values.frames().isEmpty()
+                                ? ""
+                                : " frames=" + values.frames().size());
             case PlanNode.RemoteSource source -> "RemoteSource fragments=" + source.fragmentIds();
             case PlanNode.Project project ->
                 "Project " + formatAll(project.projections()) + formatOption("filter", project.filter());

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * size. Nothing is subtracted for garbage. Each charge also checks for {@link Cancellation}.
  */
 public final class PlanningBudget {
+    /** The heap of a plan's objects and encoded copies for each byte of its encoding. */
+    public static final long PLAN_EXPANSION_RATIO = 8;
+
     /** The typical heap of a node of an expression or of a column, with its lists and map entries. */
     private static final long NODE_BYTES = 64;
 
@@ -40,6 +43,11 @@ public final class PlanningBudget {
     /** Charges a node that refers to {@code childCount} others. */
     public static void chargeNode(int childCount) {
         chargeBytes(NODE_BYTES + (long) Integer.BYTES * childCount);
+    }
+
+    /** Charges a part of the plan whose encoding has {@code byteCount} bytes. */
+    public static void chargeEncodedBytes(long byteCount) {
+        chargeBytes(PLAN_EXPANSION_RATIO * byteCount);
     }
 
     /** Call it before the allocation. It does nothing outside {@link #runPlanning}. After one failure, every call fails. */

@@ -1,5 +1,6 @@
 package dev.zaffre.sql;
 
+import static dev.zaffre.plan.PlanningBudget.PLAN_EXPANSION_RATIO;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static java.util.Objects.requireNonNull;
@@ -40,9 +41,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans SQL statements into fragments. Thread-safe. */
 public final class QueryPlanner {
-    /** The heap of a plan's objects and encoded copies for each byte of its encoding. */
-    private static final long PLAN_EXPANSION_RATIO = 8;
-
     /** A plan, and the result of binding if the statement has a query. */
     public record Planning(QueryPlan plan, @Nullable BoundQuery bound) {}
 

@@ -120,6 +120,11 @@ final class RecordingCatalog implements Catalog {
     }
 
     @Override
+    public boolean supportsVersion(int clusterVersion) {
+        return catalog.supportsVersion(clusterVersion);
+    }
+
+    @Override
     public int getWorkerCount() {
         workerCount = OptionalInt.of(workerCount.orElseGet(catalog::getWorkerCount));
         return workerCount.getAsInt();

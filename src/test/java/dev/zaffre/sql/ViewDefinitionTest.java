@@ -15,6 +15,7 @@ import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.ViewDefinition;
+import dev.zaffre.sql.binder.SystemCatalog;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.system.PostgresCatalog;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,10 +126,18 @@ class ViewDefinitionTest {
     void viewsAreInTheSystemCatalogs() {
         catalog.addView("monthly", 100, MONTHLY_QUERY);
         PostgresCatalog system = new PostgresCatalog(catalog, Session.createDefault());
-        Function<String, List<List<String>>> findRows = name -> system.findRelation("pg_catalog", name).rows().stream()
-                .map(row -> row.stream().map(Literal::text).toList())
-                .filter(row -> row.contains("monthly"))
-                .toList();
+        Function<String, List<List<String>>> findRows = name -> {
+            SystemCatalog.ConstantTable table = system.findRelation("pg_catalog", name);
+            return IntStream.range(0, table.rows().getGroupCount())
+                    .boxed()
+                    .flatMap(table.rows()::streamRows)
+                    .map(row -> IntStream.range(0, table.columns().size())
+                            .mapToObj(row)
+                            .map(Literal::text)
+                            .toList())
+                    .filter(row -> row.contains("monthly"))
+                    .toList();
+        };
         assertThat(findRows.apply("pg_class").getFirst()).contains("m");
         assertThat(findRows.apply("pg_matviews").getFirst()).contains(MONTHLY_QUERY);
         assertThat(findRows.apply("pg_tables")).isEmpty();

@@ -21,6 +21,7 @@ import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.access.Authorizer;
 import dev.zaffre.sql.binder.UnknownTableException;
 import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.migration.ClusterUpgrade;
 import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.transaction.CatalogState;
 import dev.zaffre.table.transaction.EntryKind;
@@ -212,6 +213,11 @@ final class ClusterCatalog implements Catalog {
     @Override
     public boolean isUniqueKey(TableSchema table, List<String> columnNames) {
         return images.isUniqueKey(table.name(), table.version(), columnNames);
+    }
+
+    @Override
+    public boolean supportsVersion(int clusterVersion) {
+        return ClusterUpgrade.readVersion(getState()) >= clusterVersion;
     }
 
     @Override

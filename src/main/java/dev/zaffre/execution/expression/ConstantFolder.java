@@ -1,24 +1,31 @@
 package dev.zaffre.execution.expression;
 
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.BatchBuilder;
 import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.columnar.VectorBuilder;
+import dev.zaffre.common.Cancellation;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.LiteralRows;
 import dev.zaffre.plan.PlanningBudget;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Evaluates expressions without a table's rows, for the planner. */
 public final class ConstantFolder {
     private static final long MEMORY_LIMIT = 64L << 20;
+    private static final int BATCH_ROW_COUNT = 1_024;
+
     /** The heap for each byte of a string: its copy, and two buffers of UTF-16 or hexadecimal digits. */
     private static final long STRING_EXPANSION_RATIO = 5;
     /** A new pool for each evaluation would schedule a timer each time. */
@@ -36,6 +43,26 @@ public final class ConstantFolder {
                 PlanningBudget.chargeBytes(STRING_EXPANSION_RATIO * result.getStringLength(0));
             }
             return Literal.of(expression.type(), JavaValues.get(result, 0));
+        } finally {
+            pool.trim();
+        }
+    }
+
+    /** Passes the value of {@code expression} for each of {@code rows} to {@code consumer}. It holds one batch at a time. */
+    public static void evaluateRows(
+            Expression expression, List<Type> types, Iterator<List<Literal>> rows, Consumer<Literal> consumer) {
+        MemoryPool pool = POOLS.get();
+        try (MemoryContext memory = pool.createContext()) {
+            Evaluator evaluator = Evaluator.create(expression, memory);
+            BatchBuilder builder = new BatchBuilder(types, memory);
+            while (rows.hasNext()) {
+                Cancellation.throwIfCancelled();
+                Batch batch = LiteralRows.readBatch(rows, builder, BATCH_ROW_COUNT);
+                Vector results = evaluator.evaluate(batch);
+                for (int row = 0; row < batch.rowCount(); row++) {
+                    consumer.accept(Literal.of(expression.type(), JavaValues.get(results, row)));
+                }
+            }
         } finally {
             pool.trim();
         }

@@ -4,6 +4,7 @@ import dev.zaffre.columnar.Layout;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
 import java.util.List;
 
@@ -16,6 +17,9 @@ public final class ExpressionCost {
     private static final int HEAP_BYTES_PER_EVALUATOR = 400;
 
     private static final int HEAP_BYTES_PER_LIST_MEMBER = 48;
+
+    /** An entry of about 20 characters has two strings and a node. */
+    private static final long HEAP_BYTES_PER_MAP_CHARACTER = 7;
 
     private ExpressionCost() {}
 
@@ -30,6 +34,10 @@ public final class ExpressionCost {
                         ? estimateHeapBytes(arguments.subList(0, 1))
                                 + (long) HEAP_BYTES_PER_LIST_MEMBER * arguments.size()
                         : estimateHeapBytes(arguments);
+                if (call.function() == ScalarFunction.MAP_VALUE && arguments.get(1) instanceof Literal entries) {
+                    byteCount += HEAP_BYTES_PER_MAP_CHARACTER
+                            * String.valueOf(entries.text()).length();
+                }
             }
         }
         return byteCount;

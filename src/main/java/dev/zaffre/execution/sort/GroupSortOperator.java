@@ -16,7 +16,11 @@ import dev.zaffre.execution.spill.FrameQueue;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.SortKey;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs {@link PlanNode.GroupSort}. The rows of the first group go straight to a sort. Those of the others wait as encoded frames, which
  * take a third of a sort's memory and move to disk unchanged. So only a group that exceeds the memory by itself needs a merge.
+ * Each waiting group has a buffer for each column, so several groups of a wide input wait and are sorted together.
  */
 public final class GroupSortOperator implements Operator {
     private static final int FRAME_ROW_COUNT = 2_048;
@@ -33,12 +38,22 @@ public final class GroupSortOperator implements Operator {
     /** Frames spill while this much memory is still free, so that the running sort need not. */
     private static final long SORT_RESERVE_BYTES = 4L * Batch.MAX_BYTE_COUNT;
 
+    /** The Java heap of one column of a {@link BatchBuilder}. */
+    private static final int COLUMN_HEAP_BYTES = 400;
+
+    private static final int MAX_BUFFER_HEAP_BYTES = 8 << 20;
+
+    /** The index of the {@link WaitingGroup} that has only the rows of {@link #firstKey}. */
+    private static final long FIRST_INDEX = -1;
+
     private final PlanNode.GroupSort node;
     private final List<Type> types;
     private final OperatorContext context;
     private final BatchEncoder encoder;
     private final BatchDecoder decoder;
-    private final NavigableMap<Long, WaitingGroup> groupsByKey = new TreeMap<>();
+    private final NavigableMap<Long, WaitingGroup> groupsByIndex = new TreeMap<>();
+    private final Map<Long, Long> indexesByKey = new HashMap<>();
+    private final int maxGroupCount;
     private Buffer frame = Buffer.EMPTY;
     private int[] buckets = {};
     private int[] bucketEnds = {};
@@ -59,6 +74,7 @@ public final class GroupSortOperator implements Operator {
         this.node = node;
         this.context = context;
         types = node.getOutputTypes();
+        maxGroupCount = Math.max(1, MAX_BUFFER_HEAP_BYTES / COLUMN_HEAP_BYTES / types.size());
         encoder = new BatchEncoder(context.getMemory());
         decoder = new BatchDecoder(
                 types, context.getMemory(), context.getFragment().memory());
@@ -111,7 +127,7 @@ public final class GroupSortOperator implements Operator {
 
     @Override
     public boolean isFinished() {
-        return isSortInputFinished && sort.isFinished() && groupsByKey.isEmpty();
+        return isSortInputFinished && sort.isFinished() && groupsByIndex.isEmpty();
     }
 
     @Override
@@ -142,11 +158,18 @@ public final class GroupSortOperator implements Operator {
             int count = bucketEnds[bucket] - start;
             if (count > 0) {
                 System.arraycopy(rows, start, buckets, 0, count);
-                groupsByKey
-                        .computeIfAbsent(bounds.minimum() + bucket, WaitingGroup::new)
-                        .appendRows(batch, buckets, count);
+                findGroup(bounds.minimum() + bucket).appendRows(batch, buckets, count);
             }
         }
+    }
+
+    private WaitingGroup findGroup(long key) {
+        long index = key == requireNonNull(firstKey)
+                ? FIRST_INDEX
+                : indexesByKey.computeIfAbsent(key, _ -> (long) indexesByKey.size() % maxGroupCount);
+        WaitingGroup group = groupsByIndex.computeIfAbsent(index, _ -> new WaitingGroup(key));
+        group.hasOtherKeys |= key != group.key;
+        return group;
     }
 
     private void feedSort() {
@@ -154,7 +177,7 @@ public final class GroupSortOperator implements Operator {
         if (transfer != null) {
             return;
         }
-        WaitingGroup firstGroup = firstKey == null ? null : groupsByKey.remove(firstKey);
+        WaitingGroup firstGroup = groupsByIndex.remove(FIRST_INDEX);
         if (firstGroup != null) {
             sortInput = firstGroup.finishFrames();
         }
@@ -174,11 +197,16 @@ public final class GroupSortOperator implements Operator {
     }
 
     private void startNextGroup() {
-        if (!groupsByKey.isEmpty()) {
+        if (!groupsByIndex.isEmpty()) {
             sortContext.getMemory().close();
             sortContext = context.createChild();
-            sort = new SortOperator(types, node.order(), Long.MAX_VALUE, sortContext);
-            sortInput = groupsByKey.pollFirstEntry().getValue().finishFrames();
+            WaitingGroup group = groupsByIndex.pollFirstEntry().getValue();
+            List<SortKey> order = new ArrayList<>(node.order());
+            if (group.hasOtherKeys) {
+                order.addAll(0, SortKey.listAscending(List.of(node.groupColumn())));
+            }
+            sort = new SortOperator(types, order, Long.MAX_VALUE, sortContext);
+            sortInput = group.finishFrames();
             isSortInputFinished = false;
         }
     }
@@ -188,20 +216,20 @@ public final class GroupSortOperator implements Operator {
         if (!context.getMemory().canGrow(SORT_RESERVE_BYTES)
                 && !spillFrames()
                 && countBufferBytes() > SORT_RESERVE_BYTES) {
-            groupsByKey.values().forEach(WaitingGroup::finishFrames);
+            groupsByIndex.values().forEach(WaitingGroup::finishFrames);
             var _ = spillFrames();
         }
     }
 
     private long countBufferBytes() {
-        return groupsByKey.values().stream()
+        return groupsByIndex.values().stream()
                 .mapToLong(group -> group.bufferMemory.getUsedBytes())
                 .sum();
     }
 
     /** Starts one write, of the group that will be sorted last, and returns whether it has. */
     private boolean spillFrames() {
-        for (WaitingGroup group : groupsByKey.descendingMap().values()) {
+        for (WaitingGroup group : groupsByIndex.descendingMap().values()) {
             if (group.frames.getResidentBytes() > 0 && group.frames.spillFrames(0)) {
                 CompletableFuture<?> write = group.frames.getBlocker();
                 transfer = write != null ? write : CompletableFuture.completedFuture(true);
@@ -211,15 +239,17 @@ public final class GroupSortOperator implements Operator {
         return false;
     }
 
-    /** The rows of one group that no sort has received. */
+    /** The rows that no sort has received, of the group {@code key} and perhaps of others. */
     private final class WaitingGroup {
         private final long key;
         private final FrameQueue frames = new FrameQueue(context);
         private MemoryContext bufferMemory = context.getMemory().createChild();
         private BatchBuilder buffer = new BatchBuilder(types, bufferMemory);
+        private boolean hasOtherKeys;
 
         WaitingGroup(long key) {
             this.key = key;
+            context.getMemory().reserveHeap((long) COLUMN_HEAP_BYTES * types.size());
         }
 
         void appendRows(Batch batch, int[] groupRows, int count) {

@@ -42,7 +42,7 @@ final class CopyUpload implements AutoCloseable {
     private static final int BATCH_ROW_COUNT = 4096;
 
     /** Each upload buffers a row group, of which this many fit in an eighth of the heap. */
-    private static final int WRITER_COUNT = 32;
+    private static final int WRITER_COUNT = 64;
 
     private final Path path;
     private final long maxByteCount;
@@ -53,6 +53,8 @@ final class CopyUpload implements AutoCloseable {
     private @Nullable CountingOutputStream file;
     private @Nullable ParquetOutput parquet;
     private final VectorBuilder rowNumbers = new VectorBuilder(Type.BIGINT, memory);
+    private long chargedByteCount;
+    private long writerByteCount;
     private long writtenRowCount;
     private long checkedByteCount = -SPACE_CHECK_INTERVAL;
 
@@ -70,7 +72,7 @@ final class CopyUpload implements AutoCloseable {
                     ScratchDirectories.restoreDirectory(requireNonNull(path.getParent())));
             file = new CountingOutputStream(new BufferedOutputStream(Files.newOutputStream(path)));
             if (decoder != null) {
-                heap.addBytes(Runtime.getRuntime().maxMemory() / 8 / WRITER_COUNT);
+                chargeHeap(ParquetOutput.estimateHeapBytes(decoder.listTypes().size(), WRITER_COUNT));
                 List<Column> fields = new ArrayList<>();
                 for (Type type : decoder.listTypes()) {
                     fields.add(new Column("c" + fields.size(), type));
@@ -88,6 +90,7 @@ final class CopyUpload implements AutoCloseable {
                 requireNonNull(file).write(bytes);
             } else {
                 decoder.decodeBytes(bytes, columns);
+                chargeBuffers();
                 if (columns.getFirst().getRowCount() >= BATCH_ROW_COUNT
                         || columns.stream()
                                         .mapToLong(VectorBuilder::getByteCount)
@@ -141,6 +144,21 @@ final class CopyUpload implements AutoCloseable {
                                     .toList()));
             columns.forEach(VectorBuilder::reset);
             rowNumbers.reset();
+            writerByteCount = parquet.measureHeapBytes();
+            chargeBuffers();
+        }
+    }
+
+    /** The decoded rows count too, because the writer copies them to the heap. */
+    private void chargeBuffers() {
+        chargeHeap(writerByteCount + requireNonNull(decoder).getBufferSize() + memory.getUsedBytes());
+    }
+
+    /** The charge never shrinks, so that the next row group has the heap that the previous one needed. */
+    private void chargeHeap(long byteCount) {
+        if (byteCount > chargedByteCount) {
+            heap.addBytes(byteCount - chargedByteCount);
+            chargedByteCount = byteCount;
         }
     }
 

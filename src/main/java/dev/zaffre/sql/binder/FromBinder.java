@@ -33,6 +33,7 @@ import dev.zaffre.sql.parser.Parser;
 import dev.zaffre.sql.view.ViewRelations;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -255,8 +256,10 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
         List<ColumnReference> fields = table.columns().stream()
                 .map(column -> context.columns.create(column.type()))
                 .toList();
+        BitSet groupIndexes = new BitSet();
+        groupIndexes.set(0, table.rows().getGroupCount());
         return new QueryResult(
-                new BoundRelation(new Relation.Values(fields, table.rows()), fields),
+                new BoundRelation(new Relation.Generated(table.rows(), fields, null, groupIndexes), fields),
                 table.columns().stream().map(Column::name).toList());
     }
 }

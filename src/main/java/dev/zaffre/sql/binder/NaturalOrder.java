@@ -2,6 +2,7 @@ package dev.zaffre.sql.binder;
 
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.toLiteral;
+import static java.util.Objects.requireNonNullElseGet;
 
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
@@ -31,6 +32,12 @@ record NaturalOrder(Relation relation, List<OrderKey> keys) {
     static NaturalOrder find(ColumnRegistry columns, Relation relation) {
         return switch (relation) {
             case Values values when values.rows().size() > 1 -> numberRows(columns, values);
+            case Relation.Generated rows -> {
+                ColumnReference position = requireNonNullElseGet(rows.position(), () -> columns.create(Type.BIGINT));
+                yield new NaturalOrder(
+                        new Relation.Generated(rows.generator(), rows.columns(), position, rows.groupIndexes()),
+                        OrderKey.listAscending(List.of(position)));
+            }
             case Union union -> numberInputs(columns, union);
             case Relation.Unnest unnest -> {
                 NaturalOrder input = findInInput(columns, unnest);

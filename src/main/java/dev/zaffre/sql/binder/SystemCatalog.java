@@ -2,15 +2,15 @@ package dev.zaffre.sql.binder;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.Expression;
-import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.sql.ast.SqlExpression;
+import dev.zaffre.sql.logical.RowGenerator;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The relations, functions and types that describe the database and the session. A plan that uses one is not cached. */
 public interface SystemCatalog {
-    record ConstantTable(List<Column> columns, List<List<Literal>> rows) {}
+    record ConstantTable(List<Column> columns, RowGenerator rows) {}
 
     /** Returns the relation for a name that no WITH query or table has. */
     @Nullable

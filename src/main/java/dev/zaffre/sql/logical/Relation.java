@@ -101,6 +101,26 @@ public sealed interface Relation {
     /** Constant rows. */
     record Values(List<ColumnReference> columns, List<List<Literal>> rows) implements Relation {}
 
+    /**
+     * The constant rows of some groups of {@code generator}.
+     *
+     * @param position an added BIGINT column that ascends in the order of the rows
+     */
+    record Generated(
+            RowGenerator generator,
+            List<ColumnReference> columns,
+            @Nullable ColumnReference position,
+            BitSet groupIndexes)
+            implements Relation {
+        public Generated withGroups(BitSet newGroupIndexes) {
+            return new Generated(generator, columns, position, newGroupIndexes);
+        }
+
+        public long estimateRowCount() {
+            return groupIndexes.stream().mapToLong(generator::estimateRowCount).sum();
+        }
+    }
+
     /** The rows of {@code input} that pass every conjunct. */
     record Filter(Relation input, List<Expression> conjuncts) implements Relation {}
 

@@ -93,7 +93,12 @@ public final class Relations {
 
     public static List<Relation> listInputs(Relation relation) {
         return switch (relation) {
-            case Scan _, Values _, Snapshot _, Relation.Recursion _, Relation.RecursiveReference _ -> List.of();
+            case Scan _,
+                    Values _,
+                    Relation.Generated _,
+                    Snapshot _,
+                    Relation.Recursion _,
+                    Relation.RecursiveReference _ -> List.of();
             case Filter filter -> List.of(filter.input());
             case Barrier barrier -> List.of(barrier.input());
             case Extend extend -> List.of(extend.input());
@@ -111,7 +116,12 @@ public final class Relations {
     /** Returns a copy of {@code relation} whose inputs have passed through {@code mapper}. */
     public static Relation mapInputs(Relation relation, UnaryOperator<Relation> mapper) {
         return switch (relation) {
-            case Scan _, Values _, Snapshot _, Relation.Recursion _, Relation.RecursiveReference _ -> relation;
+            case Scan _,
+                    Values _,
+                    Relation.Generated _,
+                    Snapshot _,
+                    Relation.Recursion _,
+                    Relation.RecursiveReference _ -> relation;
             case Barrier barrier -> new Barrier(mapper.apply(barrier.input()), barrier.hidesRows());
             case Filter filter -> new Filter(mapper.apply(filter.input()), filter.conjuncts());
             case Extend extend -> new Extend(mapper.apply(extend.input()), extend.assignments());
@@ -171,6 +181,10 @@ public final class Relations {
         return switch (relation) {
             case Scan scan -> findIds(scan.columns().keySet());
             case Values values -> findIds(values.columns());
+            case Relation.Generated generated ->
+                findIds(concatenate(
+                        generated.columns(),
+                        Stream.ofNullable(generated.position()).toList()));
             case Snapshot snapshot -> findIds(snapshot.columns());
             case Relation.Recursion recursion -> findIds(recursion.columns());
             case Relation.RecursiveReference reference -> findIds(reference.columns());
@@ -205,8 +219,13 @@ public final class Relations {
     public static List<? extends Expression> listExpressions(Relation relation) {
         return switch (relation) {
             case Scan scan -> scan.filters();
-            case Values _, RandomColumn _, Snapshot _, Barrier _, Relation.Recursion _, Relation.RecursiveReference _ ->
-                List.of();
+            case Values _,
+                    Relation.Generated _,
+                    RandomColumn _,
+                    Snapshot _,
+                    Barrier _,
+                    Relation.Recursion _,
+                    Relation.RecursiveReference _ -> List.of();
             case Filter filter -> filter.conjuncts();
             case Relation.Unnest unnest -> List.of(unnest.source());
             case Extend extend -> List.copyOf(extend.assignments().values());

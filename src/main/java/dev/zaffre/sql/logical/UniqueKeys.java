@@ -46,6 +46,7 @@ public record UniqueKeys(Catalog catalog) {
                 yield !names.isEmpty() && catalog.isUniqueKey(scan.table(), names);
             }
             case Values values -> values.rows().size() <= 1;
+            case Relation.Generated generated -> generated.groupIndexes().isEmpty();
             case Barrier barrier -> isUnique(barrier.input(), columns);
             case Filter filter -> isUnique(filter.input(), columns);
             case Extend extend -> isUnique(extend.input(), columns);

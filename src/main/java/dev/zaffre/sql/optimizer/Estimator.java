@@ -169,13 +169,23 @@ public final class Estimator {
         return scanProperties.computeIfAbsent(scan, _ -> catalog.describeScan(getScanStep(scan)));
     }
 
+    /** See {@link Catalog#supportsVersion}. */
+    public boolean supportsVersion(int clusterVersion) {
+        return catalog.supportsVersion(clusterVersion);
+    }
+
     /** Returns the workers that the rows of {@code relation} are spread over. */
     public int estimateWorkerCount(Relation relation) {
         int clusterSize = Math.max(1, catalog.getWorkerCount());
         return switch (relation) {
             case Scan scan
             when scan.table().lookupKey() == null -> describeScan(scan).workerCount();
-            case Scan _, Values _, Snapshot _, Relation.Recursion _, Relation.RecursiveReference _ -> 1;
+            case Scan _,
+                    Values _,
+                    Relation.Generated _,
+                    Snapshot _,
+                    Relation.Recursion _,
+                    Relation.RecursiveReference _ -> 1;
             case Aggregate _, Sort _, Window _ -> clusterSize;
             case Union union ->
                 Math.clamp(
@@ -242,6 +252,7 @@ public final class Estimator {
         return switch (relation) {
             case Scan scan -> estimateScan(scan);
             case Values values -> values.rows().size();
+            case Relation.Generated generated -> generated.estimateRowCount();
             case Snapshot snapshot -> estimateRowCount(snapshot.rows());
             case Relation.Recursion recursion -> ROWS_PER_ANCHOR_ROW * estimateRowCount(recursion.anchor());
             case Relation.RecursiveReference _ -> RECURSIVE_REFERENCE_ROW_COUNT;

@@ -59,7 +59,8 @@ public final class Optimizer {
 
     private static Relation placeJoins(
             Relation root, ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
-        return new JoinOrderer(columns, estimator, uniqueKeys).order(pushPredicates(root, columns, estimator));
+        return new JoinOrderer(columns, estimator, uniqueKeys)
+                .order(GroupSelection.rewrite(pushPredicates(root, columns, estimator)));
     }
 
     private static Relation removeBarriers(Relation relation, Predicate<Barrier> isRemoved) {

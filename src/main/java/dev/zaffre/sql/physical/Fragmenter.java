@@ -4,6 +4,7 @@ import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 
 import dev.zaffre.columnar.Column;
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -125,6 +126,12 @@ public final class Fragmenter {
         return switch (relation) {
             case Scan scan -> planScan(scan, required);
             case Values values -> planValues(values, required);
+            case Relation.Generated rows ->
+                RowStream.start(
+                        GeneratedValues.buildValues(rows, required, estimator.supportsVersion(ClusterVersions.SECOND)),
+                        Placement.ROOT,
+                        estimator.estimateRowCount(rows),
+                        required);
             case Relation.Barrier barrier -> planNode(barrier.input(), required);
             case Snapshot snapshot -> planSnapshot(snapshot, required);
             case Relation.Recursion recursion -> planRecursion(recursion).select(required);

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes the rows of the system relations that describe roles and privileges. */
 record AccessRows(CatalogObjects objects) {
+    private static final long TYPICAL_GRANT_COUNT = 3;
+
     /** Any other {@code relation} describes a kind of object that does not exist, and is empty. */
     ConstantTable createTable(SystemRelation relation) {
         AccessRules rules = objects.getAuthorizer().getRules();
@@ -50,11 +52,20 @@ record AccessRows(CatalogObjects objects) {
                                         .filter(objects.getRoleOids()::containsKey)
                                         .map(role -> List.of(getOid(role), getOid(member)))));
             case "table_privileges", "role_table_grants", "column_privileges", "role_column_grants" ->
-                relation.createTable(
-                        "grantor grantee table_catalog table_schema table_name privilege_type is_grantable"
-                                + (relation.name().contains("column") ? " column_name" : ""),
-                        objects.streamUserRelations().flatMap(table -> streamPrivileges(table, relation.name())));
-            default -> new ConstantTable(relation.columns(), List.of());
+                relation.createGroupedTable(
+                        "grantor table_catalog table_schema table_name",
+                        "grantee privilege_type is_grantable column_name",
+                        objects.streamUserRelations()
+                                .map(table -> new GroupedRows.Group(
+                                        List.of(
+                                                table.owner(),
+                                                objects.getDatabaseName(),
+                                                table.name().schemaName(),
+                                                table.name().simpleName()),
+                                        TYPICAL_GRANT_COUNT
+                                                * (relation.name().contains("column") ? table.countColumns() : 1),
+                                        () -> streamPrivileges(table, relation.name()))));
+            default -> relation.createTable("", Stream.empty());
         };
     }
 
@@ -106,18 +117,14 @@ record AccessRows(CatalogObjects objects) {
                         !relationName.startsWith("role_") || !grant.grantee().equals(Grant.PUBLIC));
         Stream<Grant> listed = relationName.contains("column")
                 ? grants.filter(grant -> grant.privilege().appliesToColumns())
-                        .flatMap(grant -> table.columns().stream()
+                        .flatMap(grant -> table.streamColumns()
                                 .filter(column -> grant.columnName() == null
                                         || grant.columnName().equals(column.name()))
                                 .map(column -> new Grant(grant.grantee(), grant.privilege(), column.name())))
                 : grants.filter(grant -> grant.columnName() == null);
         return listed.distinct()
                 .map(grant -> Arrays.<@Nullable Object>asList(
-                        table.owner(),
                         grant.grantee().equals(Grant.PUBLIC) ? "PUBLIC" : grant.grantee(),
-                        objects.getDatabaseName(),
-                        table.name().schemaName(),
-                        table.name().simpleName(),
                         grant.privilege(),
                         grant.grantee().equals(table.owner()) ? "YES" : "NO",
                         grant.columnName()));

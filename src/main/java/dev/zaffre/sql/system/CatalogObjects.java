@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
@@ -13,8 +14,10 @@ import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.ColumnRules;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.PlainView;
+import dev.zaffre.plan.PlanningBudget;
 import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.plan.access.AccessRules;
 import dev.zaffre.plan.access.Authorizer;
 import dev.zaffre.plan.access.Grant;
@@ -51,6 +54,9 @@ final class CatalogObjects {
     /** The input and output functions that {@code pg_type} refers to. Drivers choose their codecs by these names. */
     static final ImmutableMap<String, Integer> FUNCTION_OIDS = assignFunctionOids();
 
+    /** The heap of a {@link CatalogRelation}, and of the entries that the statement keeps for its OID, rights and view. */
+    private static final int RELATION_BYTES = 400;
+
     private static final int DEFAULT_OWNER_OID = 10;
     private static final int FIRST_FUNCTION_OID = 10_000;
     private static final int FIRST_PG_CATALOG_OID = 12_000;
@@ -61,7 +67,8 @@ final class CatalogObjects {
      *
      * @param object absent for a system relation
      * @param kind its {@code relkind}
-     * @param columns those that have a type, and on which the user has a privilege
+     * @param columns those on which the user has a privilege
+     * @param queryText present for a view; it may have to parse the view
      * @param sourceKeys the relations that a view reads
      */
     record CatalogRelation(
@@ -70,10 +77,21 @@ final class CatalogObjects {
             @Nullable Securable object,
             String kind,
             String owner,
-            List<Column> columns,
+            List<TableColumn> columns,
             long rowCount,
-            @Nullable String queryText,
+            @Nullable Supplier<String> queryText,
             Collection<String> sourceKeys) {
+        /** Returns the columns that have a type. */
+        Stream<Column> streamColumns() {
+            return columns.stream()
+                    .filter(column -> column.type() != null)
+                    .map(column -> new Column(column.name(), requireNonNull(column.type())));
+        }
+
+        long countColumns() {
+            return streamColumns().count();
+        }
+
         boolean isWritable() {
             return object != null && object.kind() == Securable.Kind.RELATION && kind.equals("r");
         }
@@ -107,6 +125,16 @@ final class CatalogObjects {
 
     Stream<CatalogRelation> streamUserRelations() {
         return listRelations().stream().filter(relation -> relation.object() != null);
+    }
+
+    /** Returns the characters in the queries of all plain views. */
+    long measureViewTexts() {
+        return streamUserRelations()
+                .filter(relation -> relation.queryText() != null)
+                .map(relation ->
+                        resolver.catalog().findPlainView(relation.name().getKey()))
+                .mapToLong(view -> view == null ? 0 : view.queryText().length())
+                .sum();
     }
 
     List<? extends Record> listClusterRows(String relationName) {
@@ -205,7 +233,9 @@ final class CatalogObjects {
                     null,
                     "v",
                     DEFAULT_OWNER,
-                    relation.columns(),
+                    Lists.transform(
+                            relation.columns(),
+                            column -> new TableColumn(column.name(), column.type(), 0, 0, null, null)),
                     -1,
                     null,
                     List.of()));
@@ -214,9 +244,8 @@ final class CatalogObjects {
     }
 
     private CatalogRelation describeTable(TableSchema table, int oid) {
-        List<Column> columns = table.columns().stream()
-                .flatMap(column -> Stream.ofNullable(column.type()).map(type -> new Column(column.name(), type)))
-                .toList();
+        PlanningBudget.chargeBytes(RELATION_BYTES);
+        List<TableColumn> columns = table.columns();
         RelationName name = RelationName.parseKey(table.name());
         Securable object = Securable.ofTable(table);
         PlainView plain = resolver.catalog().findPlainView(table.name());
@@ -229,7 +258,7 @@ final class CatalogObjects {
                     getOwner(object),
                     columns,
                     -1,
-                    ViewText.formatQuery(plain.queryText(), plain.binding(), resolver),
+                    () -> ViewText.formatQuery(plain.queryText(), plain.binding(), resolver),
                     plain.keysByName().values());
         }
         MaterializedView view = resolver.catalog().findView(table.name());
@@ -244,7 +273,7 @@ final class CatalogObjects {
                         getOwner(object),
                         columns,
                         table.rowCount(),
-                        ViewText.formatQuery(
+                        () -> ViewText.formatQuery(
                                 view.definition().queryText(), view.definition().binding(), resolver),
                         view.definition().getColumnsByTable().keySet());
     }

@@ -8,6 +8,7 @@ import dev.zaffre.common.ArrayText;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.PlanningBudget;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.sql.ast.Position;
 import dev.zaffre.sql.binder.UnknownTableException;
@@ -70,7 +71,18 @@ final class ObjectNames {
     /** Returns the text of the value that {@code key} has in {@code valuesByKey}, or else NULL. */
     static Expression findValue(Expression key, Map<?, ?> valuesByKey) {
         List<String> entries = new ArrayList<>();
+        if (Scalars.cast(key, Type.VARCHAR) instanceof Literal constant) {
+            return Literal.of(
+                    Type.VARCHAR,
+                    valuesByKey.entrySet().stream()
+                            .filter(entry -> entry.getKey().toString().equals(constant.text()))
+                            .map(Map.Entry::getValue)
+                            .findFirst()
+                            .orElse(null));
+        }
         valuesByKey.forEach((candidate, value) -> Collections.addAll(entries, candidate.toString(), value.toString()));
+        PlanningBudget.chargeEncodedBytes(
+                entries.stream().mapToLong(String::length).sum());
         return Scalars.call(
                 ScalarFunction.MAP_VALUE,
                 Type.VARCHAR,

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
-import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ArrayText;
 import dev.zaffre.common.ErrorCode;
@@ -45,6 +44,14 @@ public final class PostgresCatalog implements SystemCatalog {
     /** A body may repeat an argument, so nested calls grow exponentially. */
     private static final int MAX_INLINED_CALL_COUNT = 10_000;
 
+    /** If the views have more characters, {@code pg_get_viewdef} is a join, so that the plan has only those that the query selects. */
+    private static final int MAX_MAPPED_TEXT_LENGTH = 1 << 20;
+
+    private static final SystemRelation KEYWORDS =
+            SystemRelation.parseDefinition("pg_catalog.pg_get_keywords", "word text, catcode text");
+    private static final SystemRelation VIEW_TEXTS =
+            SystemRelation.parseDefinition("pg_catalog._pg_view_texts", "_pg_view_oid regclass, _pg_view_text text");
+
     /** The key, among a session's settings, of its {@code pg_backend_pid}. No client can set it. */
     public static final String PROCESS_ID_KEY = "backend_pid";
 
@@ -77,14 +84,18 @@ public final class PostgresCatalog implements SystemCatalog {
 
     @Override
     public @Nullable ConstantTable findFunctionRows(String name) {
-        return name.equals("pg_get_keywords")
-                ? new ConstantTable(
-                        List.of(new Column("word", Type.VARCHAR), new Column("catcode", Type.VARCHAR)),
+        return switch (name) {
+            case "pg_get_keywords" ->
+                KEYWORDS.createTable(
+                        "word catcode",
                         SqlIdentifiers.getKeywordCategories().entrySet().stream()
-                                .map(keyword -> List.of(
-                                        Scalars.toLiteral(keyword.getKey()), Scalars.toLiteral(keyword.getValue())))
-                                .toList())
-                : null;
+                                .map(keyword -> List.of(keyword.getKey(), keyword.getValue())));
+            case "_pg_view_texts" ->
+                VIEW_TEXTS.createTable(
+                        "_pg_view_oid _pg_view_text",
+                        streamViews().map(view -> List.of(view.oid(), requireNonNull(view.queryText()))));
+            default -> null;
+        };
     }
 
     @Override
@@ -157,7 +168,16 @@ public final class PostgresCatalog implements SystemCatalog {
                         ScalarFunction.IS_NOT_NULL,
                         findProperty(call, binder, objects.listSearchedRelations().stream(), _ -> true));
             case "pg_get_viewdef/1" ->
-                findProperty(call, binder, objects.streamUserRelations(), CatalogRelation::queryText);
+                objects.measureViewTexts() > MAX_MAPPED_TEXT_LENGTH
+                        ? inlineCall(
+                                call,
+                                "(SELECT max(_pg_view_text) FROM _pg_view_texts() WHERE _pg_view_oid = $1::regclass)",
+                                binder)
+                        : findProperty(
+                                call,
+                                binder,
+                                streamViews(),
+                                view -> requireNonNull(view.queryText()).get());
             case "pg_relation_size/1" -> {
                 Map<List<String>, Long> sizes = rows.readTableSizes();
                 yield Scalars.cast(
@@ -196,6 +216,10 @@ public final class PostgresCatalog implements SystemCatalog {
                 yield body == null ? null : inlineCall(call, body, binder);
             }
         };
+    }
+
+    private Stream<CatalogRelation> streamViews() {
+        return objects.streamUserRelations().filter(relation -> relation.queryText() != null);
     }
 
     private Expression listSchemas(boolean includesImplicit) {

@@ -2,12 +2,12 @@ package dev.zaffre.sql.system;
 
 import com.google.common.base.Enums;
 import com.google.common.base.Splitter;
-import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.PlanningBudget;
 import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.access.Authorizer;
@@ -76,16 +76,23 @@ record PrivilegeFunctions(CatalogObjects objects, Function<String, ObjectNames> 
     private Expression bindRelationCall(FunctionCall call, List<Expression> arguments, Authorizer authorizer) {
         String name = call.name().getSimpleName();
         Map<String, Boolean> resultsByKey = new HashMap<>();
+        Expression key =
+                Scalars.cast(getNames.apply("regclass").castValue(call.position(), arguments.getFirst()), Type.VARCHAR);
         for (CatalogRelation relation : objects.listRelations()) {
+            if (key instanceof Literal oid && !String.valueOf(relation.oid()).equals(oid.text())) {
+                continue;
+            }
             Securable object = relation.object();
             Predicate<@Nullable String> isHeld = column -> object == null
                     ? listPrivileges(call, arguments.getLast()).contains("SELECT")
                     : hasAny(call, arguments.getLast(), authorizer, object, column);
-            List<String> columnNames = Lists.transform(relation.columns(), Column::name);
+            List<String> columnNames =
+                    relation.streamColumns().map(Column::name).toList();
             if (name.equals("has_column_privilege")) {
                 for (int index = 0; index < columnNames.size(); index++) {
                     String column =
                             arguments.get(1).type().isInteger() ? String.valueOf(index + 1) : columnNames.get(index);
+                    PlanningBudget.chargeNode(column.length());
                     resultsByKey.put(relation.oid() + "." + column, isHeld.test(columnNames.get(index)));
                 }
             } else {
@@ -95,8 +102,6 @@ record PrivilegeFunctions(CatalogObjects objects, Function<String, ObjectNames> 
                                 || (name.contains("any") && columnNames.stream().anyMatch(isHeld)));
             }
         }
-        Expression key =
-                Scalars.cast(getNames.apply("regclass").castValue(call.position(), arguments.getFirst()), Type.VARCHAR);
         if (name.equals("has_column_privilege")) {
             key = Scalars.call(
                     ScalarFunction.CONCAT,

@@ -1,10 +1,8 @@
 package dev.zaffre.sql.system;
 
 import com.google.common.base.CaseFormat;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Column;
-import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.PropertyResources;
 import dev.zaffre.plan.Expression.Literal;
@@ -52,17 +50,17 @@ public record SystemRelation(String schemaName, String name, List<Column> column
 
     /** Each of {@code rows} has the values of {@code columnNames}, which spaces separate. Other columns have their default. */
     ConstantTable createTable(String columnNames, Stream<? extends List<?>> rows) {
-        List<String> allNames = Lists.transform(columns, Column::name);
-        int[] indexes =
-                Stream.of(columnNames.split(" ")).mapToInt(allNames::indexOf).toArray();
-        return new ConstantTable(
-                columns, rows.map(values -> createRow(indexes, values)).toList());
+        return createGroupedTable(columnNames, "", rows.map(GroupedRows.Group::ofRow));
+    }
+
+    ConstantTable createGroupedTable(String groupColumnNames, String rowColumnNames, Stream<GroupedRows.Group> groups) {
+        return new ConstantTable(columns, new GroupedRows(this, groupColumnNames, rowColumnNames, groups));
     }
 
     /** Each component of {@code records} is the column of its name in snake case. A TIMESTAMPTZ is in microseconds. */
     ConstantTable convertRecords(List<? extends Record> records) {
         if (records.isEmpty()) {
-            return new ConstantTable(columns, List.of());
+            return createTable("", Stream.empty());
         }
         List<RecordComponent> components = List.of(records.getFirst().getClass().getRecordComponents());
         return createTable(
@@ -92,23 +90,7 @@ public record SystemRelation(String schemaName, String name, List<Column> column
         return createTable(columnNames, Stream.of(List.of(values)));
     }
 
-    private List<Literal> createRow(int[] columnIndexes, List<?> values) {
-        List<Literal> row = new ArrayList<>(defaultRow);
-        for (int index = 0; index < columnIndexes.length; index++) {
-            Type type = columns.get(columnIndexes[index]).type();
-            Object value = values.get(index);
-            row.set(
-                    columnIndexes[index],
-                    Literal.of(
-                            type,
-                            value instanceof Long micros && type.equals(Type.TIMESTAMPTZ)
-                                    ? JavaValues.toInstant(micros)
-                                    : value));
-        }
-        return row;
-    }
-
-    private static SystemRelation parseDefinition(String qualifiedName, String definition) {
+    static SystemRelation parseDefinition(String qualifiedName, String definition) {
         List<Column> columns = new ArrayList<>();
         List<Literal> defaultRow = new ArrayList<>();
         for (String column : definition.split(", ", -1)) {

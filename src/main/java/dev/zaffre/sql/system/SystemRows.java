@@ -3,6 +3,7 @@ package dev.zaffre.sql.system;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.ColumnRules;
@@ -17,6 +18,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -103,15 +106,12 @@ record SystemRows(CatalogObjects objects) {
                         "table_catalog table_schema table_name table_type is_insertable_into",
                         streamRelations("rv").map(this::describeTable));
             case "pg_attribute" ->
-                relation.createTable(
-                        "attrelid attname attnum atttypid atttypmod attlen attndims attnotnull attacl",
+                relation.createGroupedTable(
+                        "attrelid",
+                        "attname attnum atttypid atttypmod attlen attndims attnotnull attacl",
                         objects.listRelations().stream()
-                                .flatMap(this::streamAttributes)
-                                .map(this::describeAttribute));
-            case "columns" ->
-                relation.createTable(
-                        "table_catalog table_schema table_name column_name ordinal_position data_type udt_catalog udt_name numeric_precision numeric_precision_radix numeric_scale datetime_precision is_nullable character_maximum_length",
-                        streamRelations("rv").flatMap(this::streamAttributes).map(this::describeColumn));
+                                .map(table -> groupAttributes(table, List.of(table.oid()), this::describeAttribute)));
+            case "columns" -> createColumnsTable(relation, database);
             case "pg_type" ->
                 relation.createTable(
                         "oid typname typlen typcategory typelem typarray typinput typoutput typreceive typsend",
@@ -129,17 +129,34 @@ record SystemRows(CatalogObjects objects) {
         };
     }
 
+    private ConstantTable createColumnsTable(SystemRelation relation, String database) {
+        return relation.createGroupedTable(
+                "table_catalog udt_catalog table_schema table_name",
+                "column_name ordinal_position data_type udt_name numeric_precision numeric_precision_radix numeric_scale datetime_precision is_nullable character_maximum_length",
+                streamRelations("rv")
+                        .map(table -> groupAttributes(
+                                table,
+                                List.of(
+                                        database,
+                                        database,
+                                        table.name().schemaName(),
+                                        table.name().simpleName()),
+                                SystemRows::describeColumn)));
+    }
+
     /** Returns the stored bytes by schema and name. */
     Map<List<String>, Long> readTableSizes() {
         ConstantTable tables = createTable(requireNonNull(SystemRelation.findRelation("system", "tables")));
         int sizeIndex = Lists.transform(tables.columns(), Column::name).indexOf("byte_count");
         Map<List<String>, Long> sizes = new HashMap<>();
-        tables.rows()
+        IntStream.range(0, tables.rows().getGroupCount())
+                .boxed()
+                .flatMap(tables.rows()::streamRows)
                 .forEach(row -> sizes.computeIfAbsent(
                         List.of(
-                                String.valueOf(row.get(0).text()),
-                                String.valueOf(row.get(1).text())),
-                        _ -> (Long) row.get(sizeIndex).getValue()));
+                                String.valueOf(row.apply(0).text()),
+                                String.valueOf(row.apply(1).text())),
+                        _ -> (Long) row.apply(sizeIndex).getValue()));
         return sizes;
     }
 
@@ -184,11 +201,21 @@ record SystemRows(CatalogObjects objects) {
                 view.name().schemaName(), view.name().simpleName(), view.owner(), view.queryText());
     }
 
-    private Stream<Attribute> streamAttributes(CatalogRelation relation) {
-        return IntStream.range(0, relation.columns().size()).mapToObj(index -> {
-            Column column = relation.columns().get(index);
-            return new Attribute(relation, column, index + 1, objects.getColumnRules(relation, column));
-        });
+    private GroupedRows.Group groupAttributes(
+            CatalogRelation relation, List<?> values, Function<Attribute, List<?>> describe) {
+        return new GroupedRows.Group(
+                values,
+                relation.columns().size(),
+                () -> Streams.mapWithIndex(
+                                relation.streamColumns(),
+                                (column, index) -> new Attribute(
+                                        relation, column, (int) index + 1, objects.getColumnRules(relation, column)))
+                        .map(describe));
+    }
+
+    /** Returns the supplier of {@link AccessRows#formatGrants}. */
+    private Supplier<@Nullable String> deferGrants(CatalogRelation relation, @Nullable String columnName) {
+        return () -> new AccessRows(objects).formatGrants(relation.object(), columnName);
     }
 
     private List<?> describeSetting(SessionParameter parameter) {
@@ -215,16 +242,15 @@ record SystemRows(CatalogObjects objects) {
                 relation.name().isTemporary() ? "t" : "p",
                 relation.kind().equals("v") ? 0 : ACCESS_METHOD_OID,
                 (double) relation.rowCount(),
-                Math.min(relation.columns().size(), Short.MAX_VALUE),
+                (Supplier<Long>) () -> Math.min(relation.countColumns(), Short.MAX_VALUE),
                 relation.queryText() != null,
-                new AccessRows(objects).formatGrants(relation.object(), null));
+                deferGrants(relation, null));
     }
 
     private List<?> describeAttribute(Attribute attribute) {
         int maxLength = attribute.rules().maxLength();
         Type type = attribute.column().type();
         return Arrays.<@Nullable Object>asList(
-                attribute.relation().oid(),
                 attribute.column().name(),
                 attribute.number(),
                 type.isArray()
@@ -234,13 +260,10 @@ record SystemRows(CatalogObjects objects) {
                 PostgresType.getSize(type),
                 type.isArray() ? 1 : 0,
                 attribute.rules().isNotNull(),
-                new AccessRows(objects)
-                        .formatGrants(
-                                attribute.relation().object(),
-                                attribute.column().name()));
+                deferGrants(attribute.relation(), attribute.column().name()));
     }
 
-    private List<?> describeColumn(Attribute attribute) {
+    private static List<?> describeColumn(Attribute attribute) {
         Type type = attribute.column().type();
         PostgresType postgresType = attribute.getScalarType();
         int maxLength = attribute.rules().maxLength();
@@ -262,13 +285,9 @@ record SystemRows(CatalogObjects objects) {
             default -> null;
         };
         return Arrays.<@Nullable Object>asList(
-                objects.getDatabaseName(),
-                attribute.relation().name().schemaName(),
-                attribute.relation().name().simpleName(),
                 attribute.column().name(),
                 attribute.number(),
                 type.isArray() ? "ARRAY" : postgresType.getStandardName(),
-                objects.getDatabaseName(),
                 (type.isArray() ? "_" : "") + postgresType.getName(),
                 precision,
                 type.isArray() ? null : radix,

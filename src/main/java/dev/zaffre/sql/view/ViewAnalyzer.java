@@ -157,7 +157,7 @@ public final class ViewAnalyzer {
             case Aggregate _ -> "a DISTINCT aggregate or a second aggregation";
             case Relation.Expand _ -> "grouping sets";
             case Relation.Union _ -> "a set operation or grouping sets";
-            case Values _ -> "constant rows instead of a table";
+            case Values _, Relation.Generated _ -> "constant rows instead of a table";
             case Join join when join.kind() == JoinKind.FULL -> "a FULL JOIN";
             default -> "a subquery";
         };

@@ -46,13 +46,16 @@ public final class ExportFile implements AutoCloseable {
     private final ObjectStores store;
     private final String location;
     private final Encoder encoder;
+    private final int writerCount;
     private @Nullable S3Upload upload;
+    private @Nullable ParquetOutput parquet;
     private long size;
     private long rowCount;
 
     /** See {@link ParquetOutput} for {@code writerCount}. */
     public ExportFile(ObjectStores store, ExportSpec spec, String name, int writerCount) {
         this.store = store;
+        this.writerCount = writerCount;
         OutputStream output = new OutputStream() {
             @Override
             public void write(int value) {
@@ -74,13 +77,19 @@ public final class ExportFile implements AutoCloseable {
             encoder = createCsvEncoder(spec.columns(), spec.csv(), output);
         } else {
             location = spec.prefix() + name + ".parquet";
-            encoder = createParquetEncoder(new ParquetOutput(spec.columns(), output, writerCount));
+            parquet = new ParquetOutput(spec.columns(), output, writerCount);
+            encoder = createParquetEncoder(parquet);
         }
     }
 
     public void encodeBatch(Batch batch) {
         encode(batch);
         rowCount += batch.rowCount();
+    }
+
+    /** Returns the heap beyond that of one of {@code writerCount} writers of few columns. */
+    long measureExcessHeapBytes() {
+        return parquet == null ? 0 : parquet.measureHeapBytes() - ParquetOutput.estimateHeapBytes(1, writerCount);
     }
 
     /** Returns the bytes that the encoder has released. */

@@ -33,6 +33,7 @@ final class ExportOperator implements Operator {
     private CompletableFuture<?> upload = CompletableFuture.completedFuture(true);
     private @Nullable ExportFile file;
     private long uploadedSize;
+    private long reservedHeapBytes;
     private boolean hasPermit;
     private boolean isInputFinished;
     private boolean isFinished;
@@ -60,6 +61,11 @@ final class ExportOperator implements Operator {
         ExportFile current = file == null ? createFile.apply("%s-%05d".formatted(taskId, results.size())) : file;
         file = current;
         current.encodeBatch(batch);
+        long addedHeapBytes = current.measureExcessHeapBytes() - reservedHeapBytes;
+        if (addedHeapBytes > 0) {
+            context.getMemory().reserveHeap(addedHeapBytes);
+            reservedHeapBytes += addedHeapBytes;
+        }
         if (current.getSize() >= MAX_FILE_SIZE) {
             finishFile(current);
         } else if (current.getSize() >= uploadedSize + UPLOAD_SIZE) {

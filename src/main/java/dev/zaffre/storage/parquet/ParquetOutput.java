@@ -71,6 +71,21 @@ public final class ParquetOutput {
     private static final int ROW_GROUP_ROW_COUNT = 1 << 20;
     private static final long MAX_ROW_GROUP_SIZE = 64 << 20;
 
+    /** The buffers and the dictionary that the writer has for a column with few values. */
+    private static final long EMPTY_COLUMN_HEAP_BYTES = 48 << 10;
+
+    /** The same with a chunk of {@link #MIN_CHUNK_SIZE}. */
+    private static final long COLUMN_HEAP_BYTES = 128 << 10;
+
+    /** The footer has an entry for each column of each row group, and stays on the heap. Smaller chunks make it too large. */
+    private static final long MIN_CHUNK_SIZE = 16 << 10;
+
+    /** A value takes this much in a dictionary, which the writer discards after the first page if it is useless. */
+    private static final int DICTIONARY_ENTRY_HEAP_BYTES = 64;
+
+    private static final int MIN_PAGE_VALUE_COUNT = 2_048;
+    private static final int MAX_PAGE_VALUE_COUNT = 60_000;
+
     private final List<Column> columns;
     private final ParquetWriter writer;
 
@@ -85,12 +100,17 @@ public final class ParquetOutput {
             fields.add(field);
             blockTypes.put(List.of(column.name()), getBlockType(field));
         }
-        long rowGroupSize = Math.min(MAX_ROW_GROUP_SIZE, Runtime.getRuntime().maxMemory() / 8 / writerCount);
+        long rowGroupSize = computeRowGroupSize(columns.size(), writerCount);
+        int pageValueCount = Math.clamp(
+                rowGroupSize / DICTIONARY_ENTRY_HEAP_BYTES / Math.max(1, columns.size()),
+                MIN_PAGE_VALUE_COUNT,
+                MAX_PAGE_VALUE_COUNT);
         writer = new ParquetWriter(
                 CloseShieldOutputStream.wrap(output),
                 new MessageType("schema", fields),
                 blockTypes,
                 ParquetWriterOptions.builder()
+                        .setMaxPageValueCount(pageValueCount)
                         .setMaxRowGroupRowCount(ROW_GROUP_ROW_COUNT)
                         .setMaxBlockSize(DataSize.ofBytes(rowGroupSize))
                         .build(),
@@ -98,6 +118,23 @@ public final class ParquetOutput {
                 "zaffre",
                 Optional.empty(),
                 Optional.empty());
+    }
+
+    /** Returns the heap that a writer needs for typical values, to be reserved before it is created. */
+    public static long estimateHeapBytes(int columnCount, int writerCount) {
+        return COLUMN_HEAP_BYTES * columnCount + 2 * computeRowGroupSize(1, writerCount);
+    }
+
+    private static long computeRowGroupSize(int columnCount, int writerCount) {
+        return Math.min(
+                MAX_ROW_GROUP_SIZE,
+                Math.max(MIN_CHUNK_SIZE * columnCount, Runtime.getRuntime().maxMemory() / 8 / writerCount));
+    }
+
+    /** Returns the heap of the row group and the footer. The writer's own count omits up to half of what the values take. */
+    public long measureHeapBytes() {
+        long countedBytes = writer.getRetainedBytes();
+        return countedBytes + Math.max(countedBytes / 8, countedBytes - EMPTY_COLUMN_HEAP_BYTES * columns.size());
     }
 
     /** Readers of Parquet find a column by its name, and some ignore its case. */

@@ -68,6 +68,11 @@ public final class BinaryCopyDecoder implements CopyDecoder {
         }
     }
 
+    @Override
+    public long getBufferSize() {
+        return input.capacity();
+    }
+
     /** Values that Parquet cannot hold exactly, or that a cast must check, are text. */
     private static Type chooseType(Type target) {
         if (target.isArray()) {

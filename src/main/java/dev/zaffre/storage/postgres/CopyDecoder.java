@@ -16,4 +16,7 @@ public interface CopyDecoder {
     void decodeBytes(byte[] bytes, List<VectorBuilder> columns);
 
     void finishInput(List<VectorBuilder> columns);
+
+    /** Returns the size of the buffers for an incomplete row. */
+    long getBufferSize();
 }

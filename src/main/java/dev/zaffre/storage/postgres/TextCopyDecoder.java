@@ -80,6 +80,11 @@ final class TextCopyDecoder implements CopyDecoder {
         }
     }
 
+    @Override
+    public long getBufferSize() {
+        return (long) line.length + field.length;
+    }
+
     private void appendToLine(byte next) {
         if (lineLength == line.length) {
             if (lineLength >= MAX_ROW_BYTE_COUNT) {

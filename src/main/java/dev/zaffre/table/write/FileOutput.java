@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.WriteSpec;
 import dev.zaffre.storage.conversion.SegmentFileWriter;
 import dev.zaffre.storage.conversion.SplitEncoder;
@@ -17,6 +18,7 @@ import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.table.metadata.FileSample;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestEntries;
+import dev.zaffre.transport.codec.RecordCodec;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -39,12 +41,14 @@ final class FileOutput {
     private final StorageDirectory directory;
     private final FileStore store;
     private final WriteSpec spec;
+    private final MemoryContext memory;
     private final List<WriteResult.WrittenFile> files = new ArrayList<>();
     private long byteCount;
     private @Nullable StagingDirectory staging;
     private @Nullable SegmentFileWriter writer;
 
-    FileOutput(String workerId, StorageDirectory directory, FileStore store, WriteSpec spec) {
+    FileOutput(String workerId, StorageDirectory directory, FileStore store, WriteSpec spec, MemoryContext memory) {
+        this.memory = memory;
         this.workerId = workerId;
         this.directory = directory;
         this.store = store;
@@ -86,8 +90,10 @@ final class FileOutput {
                     key -> ManifestEntries.sampleSplit(index, key, spec.columns()));
             Map<String, ChunkStatistics> statistics = new LinkedHashMap<>(entry.statistics());
             statistics.putAll(boundaryStatistics);
-            files.add(new WriteResult.WrittenFile(
-                    entry.withStatistics(statistics, entry.sample()).withWorkerIds(List.of(workerId)), rangeIndex));
+            WriteResult.WrittenFile file = new WriteResult.WrittenFile(
+                    entry.withStatistics(statistics, entry.sample()).withWorkerIds(List.of(workerId)), rangeIndex);
+            reserveHeap(file);
+            files.add(file);
         } catch (IOException e) {
             throw createDiskError(e);
         }
@@ -105,6 +111,14 @@ final class FileOutput {
             writer = null;
         } catch (IOException e) {
             LOGGER.warn("Cannot delete an incomplete file in {}: {}", directory, e.toString());
+        }
+    }
+
+    private void reserveHeap(WriteResult.WrittenFile file) {
+        try {
+            memory.reserveHeap(WriteResult.EXPANSION_RATIO * RecordCodec.measureValue(file, Long.MAX_VALUE));
+        } catch (ZaffreException e) {
+            throw e.getCode() == ErrorCode.MEMORY_LIMIT_EXCEEDED ? WriteResult.createSizeError("a worker") : e;
         }
     }
 

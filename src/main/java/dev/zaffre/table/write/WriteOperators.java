@@ -33,7 +33,7 @@ public record WriteOperators(
                         context);
             case PlanNode.TableWrite write ->
                 context -> new TableWriteOperator(
-                        write, new FileOutput(workerId, directory, files, write.spec()), context);
+                        write, new FileOutput(workerId, directory, files, write.spec(), context.getMemory()), context);
             default ->
                 throw new IllegalArgumentException(step.getClass().getSimpleName() + " is not a step of a write");
         };

@@ -2,6 +2,9 @@ package dev.zaffre.table.write;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.storage.conversion.ColumnSketch;
 import dev.zaffre.table.metadata.FileDistribution;
@@ -19,13 +22,28 @@ import org.jspecify.annotations.Nullable;
  * @param valueByteCounts the size of each column's values
  */
 record WriteResult(List<WrittenFile> files, List<ColumnSketch> sketches, List<Long> valueByteCounts) {
+    /** The heap of a {@link WrittenFile} and its encoded copies for each byte of its encoding. */
+    static final long EXPANSION_RATIO = 8;
+
     /** A file whose {@code entry} has its writer as the only worker. {@code rangeIndex} orders the files of a shuffle. */
     record WrittenFile(Manifest.Entry entry, int rangeIndex) {}
 
     static List<WriteResult> decodeRows(List<List<@Nullable Object>> rows) {
-        return rows.stream()
-                .map(row -> RecordCodec.decodeValue((byte[]) requireNonNull(row.getFirst()), WriteResult.class))
+        List<byte[]> encodings = Lists.transform(rows, row -> (byte[]) requireNonNull(row.getFirst()));
+        long byteCount = encodings.stream().mapToLong(bytes -> bytes.length).sum();
+        if (EXPANSION_RATIO * byteCount > Runtime.getRuntime().maxMemory() / 4) {
+            throw createSizeError("the coordinator");
+        }
+        return encodings.stream()
+                .map(bytes -> RecordCodec.decodeValue(bytes, WriteResult.class))
                 .toList();
+    }
+
+    static ZaffreException createSizeError(String nodeDescription) {
+        return new ZaffreException(
+                ErrorCode.MEMORY_LIMIT_EXCEEDED,
+                "The statistics for each column of each new file exceed their share of the Java heap of %s. Give the table fewer buckets or partitions, or write fewer rows at a time"
+                        .formatted(nodeDescription));
     }
 
     /** Returns the files of all {@code results} in the order of their ranges. */

@@ -4,18 +4,23 @@ import static dev.zaffre.testing.OperatorHarness.createSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import com.sun.management.ThreadMXBean;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.execution.spill.SpillHarness;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.SortKey;
 import dev.zaffre.testing.OperatorHarness;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,6 +63,29 @@ final class GroupSortOperatorTest {
             if (maxReleaseCount == Integer.MAX_VALUE) {
                 assertThat(run.bytesAfterRelease()).isLessThan(run.bytesBeforeRelease());
             }
+        }
+    }
+
+    /** A buffer for each column of each group would take 200 MB of the heap. */
+    @Test
+    void groupsOfWideRowsShareBuffers() {
+        List<Type> types = Stream.concat(TYPES.stream(), Collections.nCopies(1_000, Type.BIGINT).stream())
+                .toList();
+        List<List<Object>> rows = createRows(600, 4_000).stream()
+                .map(row -> Stream.concat(row.stream(), Collections.nCopies(1_000, row.get(2)).stream())
+                        .toList())
+                .toList();
+        PlanNode.GroupSort sort =
+                new PlanNode.GroupSort(new PlanNode.Values(types, List.of()), 0, SortKey.listAscending(List.of(1, 2)));
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        try (OperatorHarness harness = new OperatorHarness(600)) {
+            long startByteCount = threads.getCurrentThreadAllocatedBytes();
+            List<List<Object>> sorted =
+                    harness.run(createSource(types, rows), context -> new GroupSortOperator(sort, context));
+
+            assertThat(threads.getCurrentThreadAllocatedBytes() - startByteCount)
+                    .isLessThan(300L << 20);
+            assertSortedInGroups(sorted, rows);
         }
     }
 
