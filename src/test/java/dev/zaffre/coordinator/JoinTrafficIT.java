@@ -18,10 +18,14 @@ import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks, by the public metrics, that join state moves once in a cluster with two coordinators and two lookup shards. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class JoinTrafficIT {
     private static final int WORKER_COUNT = 2;
     private static final int CATEGORY_COUNT = 40;
@@ -86,7 +90,9 @@ class JoinTrafficIT {
         assertThat(countServedRequests() - initialRequestCount).isBetween(keyCount / 1000, keyCount / 20);
     }
 
+    /** Runs last, because the shard's restart empties the caches once more when each coordinator has reconnected. */
     @Test
+    @Order(Integer.MAX_VALUE)
     void aDeadLookupShardFailsTheQueryAndLeavesNoCachedAbsence() throws Exception {
         long expectedCount = fetchCount(PROFILE_JOIN.formatted("birth_year"));
         NodeEntry shard = cluster.killFirstNode(LOOKUP_SIMULATOR);
