@@ -4,6 +4,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -49,10 +53,27 @@ public final class BlockingTasks {
 
     /** Returns an executor that starts each task at once, on a daemon thread that ends after a minute without work. */
     public static ExecutorService createExecutor(String threadName) {
-        return Executors.newCachedThreadPool(Thread.ofPlatform()
+        return Executors.newCachedThreadPool(createThreadFactory(threadName));
+    }
+
+    /** Like {@link #createExecutor}, but tasks wait in a queue while {@code maxThreadCount} run. */
+    public static ExecutorService createBoundedExecutor(String threadName, int maxThreadCount) {
+        ThreadPoolExecutor executor = new ThreadPoolExecutor(
+                maxThreadCount,
+                maxThreadCount,
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(),
+                createThreadFactory(threadName));
+        executor.allowCoreThreadTimeOut(true);
+        return executor;
+    }
+
+    private static ThreadFactory createThreadFactory(String threadName) {
+        return Thread.ofPlatform()
                 .name(threadName + "-", 0)
                 .daemon()
                 .inheritInheritableThreadLocals(false)
-                .factory());
+                .factory();
     }
 }

@@ -24,8 +24,7 @@ final class DownloadCalls implements ServerInterceptor {
     static ServerServiceDefinition exposeCalls(ServerServiceDefinition service) {
         ServerMethodDefinition<?, ?> download = requireNonNull(
                 service.getMethod(FlightServiceGrpc.getDoGetMethod().getFullMethodName()));
-        ServerServiceDefinition.Builder builder = ServerServiceDefinition.builder(FlightServiceGrpc.SERVICE_NAME);
-        service.getMethods().stream().filter(method -> !method.equals(download)).forEach(builder::addMethod);
+        ServerServiceDefinition.Builder builder = FlightMethods.removeMethods(service, download.getMethodDescriptor());
         ServerServiceDefinition serialized = ServerInterceptors.useInputStreamMessages(
                 ServerServiceDefinition.builder(FlightServiceGrpc.SERVICE_NAME)
                         .addMethod(download)

@@ -58,7 +58,7 @@ public final class FlightApi implements AutoCloseable {
 
     private static final Logger GRPC_MESSAGE_LOGGER = Logger.getLogger("io.grpc.netty.NettyServerStream");
 
-    /** Flight's unary calls block until they have their answer, so each has its own thread. */
+    /** A call has a thread only in its callbacks, and not while it waits for the planner or for its query. */
     private final ExecutorService callExecutor = BlockingTasks.createExecutor("flight-call");
 
     private final EventLoopGroup acceptorLoop = Listener.createEventLoops("flight-acceptor", 1);
@@ -86,8 +86,10 @@ public final class FlightApi implements AutoCloseable {
         // It replaces the service of the same name that Arrow's builder adds first.
         ServerServiceDefinition service = DownloadCalls.exposeCalls(ParameterUpload.replaceUploadMethods(
                 producer,
-                FlightGrpcUtils.createFlightService(allocator, producer, ServerAuthHandler.NO_OP, callExecutor)
-                        .bindService()));
+                DescriptorCalls.replaceMethods(
+                        producer,
+                        FlightGrpcUtils.createFlightService(allocator, producer, ServerAuthHandler.NO_OP, callExecutor)
+                                .bindService())));
         SslContext sslContext = TlsIdentity.load(options)
                 .map(identity -> identity.createServerContext(GrpcSslContexts::configure))
                 .orElse(null);

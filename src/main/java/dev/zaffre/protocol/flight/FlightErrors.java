@@ -3,6 +3,7 @@ package dev.zaffre.protocol.flight;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.query.CoordinatorStoppedException;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.apache.arrow.flight.CallStatus;
 import org.apache.arrow.flight.ErrorFlightMetadata;
@@ -36,6 +37,9 @@ final class FlightErrors {
     static FlightRuntimeException convertFailure(Throwable failure) {
         if (failure instanceof FlightRuntimeException converted) {
             return converted;
+        }
+        if (failure instanceof CompletionException && failure.getCause() instanceof FlightRuntimeException wrapped) {
+            return wrapped;
         }
         ZaffreException error = ZaffreException.from(failure);
         if (error instanceof CoordinatorStoppedException) {

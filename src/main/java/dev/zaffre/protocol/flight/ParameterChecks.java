@@ -14,66 +14,73 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Finds the parameters of {@code sql} whose meaning a driver's conversion can change, by describing it again. */
-record ParameterChecks(String sql, Function<SqlStatement, StatementDescription> describer) {
-    /** Each probe plans the whole statement. */
+record ParameterChecks(String sql, Function<SqlStatement, CompletableFuture<StatementDescription>> describer) {
+    /** Each probe plans the whole statement, so they run one after another. */
     private static final int MAX_PROBE_COUNT = 32;
 
     /** Returns the types of {@code description}, in which a parameter stays a date or an integer only if the statement accepts both. */
-    List<SuggestedType> resolveAmbiguities(StatementDescription description) {
-        List<SuggestedType> types = markDividedNumbers(description);
-        List<SuggestedType> resolvedTypes = new ArrayList<>(types);
-        int probeCount = 0;
-        for (int index = 0; index < types.size() && probeCount < MAX_PROBE_COUNT; index++) {
-            SuggestedType type = types.get(index);
-            if (type.isDateOrInteger()) {
-                probeCount++;
-                Type otherType = type.type().equals(Type.DATE) ? Type.INTEGER : Type.DATE;
-                boolean acceptsBoth = describeWithType(createNulls(types.size()), List.of(index), otherType)
-                        .isPresent();
-                resolvedTypes.set(index, new SuggestedType(type.type(), type.conversion(), acceptsBoth));
-            }
-        }
-        return resolvedTypes;
+    CompletableFuture<List<SuggestedType>> resolveAmbiguities(StatementDescription description) {
+        List<SuggestedType> types = new ArrayList<>(description.parameters().stream()
+                .map(ParameterDescription::suggestedType)
+                .toList());
+        return markDividedNumbers(types, description.integerDivisionCount())
+                .thenCompose(_ -> runProbes(
+                        IntStream.range(0, types.size())
+                                .filter(index -> types.get(index).isDateOrInteger())
+                                .limit(MAX_PROBE_COUNT)
+                                .boxed()
+                                .toList(),
+                        index -> {
+                            SuggestedType type = types.get(index);
+                            Type otherType = type.type().equals(Type.DATE) ? Type.INTEGER : Type.DATE;
+                            return describeWithType(createNulls(types.size()), List.of(index), otherType)
+                                    .thenAccept(probe -> types.set(
+                                            index,
+                                            new SuggestedType(type.type(), type.conversion(), probe.isPresent())));
+                        }))
+                .thenApply(_ -> types);
     }
 
-    /** Throws INVALID_VALUE unless each parameter of {@code indexes} is still compared only with small numbers. */
-    void checkRoundedValues(List<Integer> indexes) {
-        if (indexes.isEmpty()) {
-            return;
-        }
-        List<SuggestedType> types = describer.apply(new SqlStatement(sql)).parameters().stream()
-                .map(ParameterDescription::suggestedType)
-                .toList();
-        for (int index : indexes) {
-            if (types.get(index).conversion() != Conversion.COMPARED) {
+    /** Fails with INVALID_VALUE unless each parameter of {@code indexes} is still compared only with small numbers. */
+    CompletableFuture<Void> checkRoundedValues(List<Integer> indexes) {
+        return checkParameters(indexes, (index, parameter) -> {
+            if (parameter.suggestedType().conversion() != Conversion.COMPARED) {
                 throw createRoundingError(
                         index, "and its column now has values of that size; prepare the statement again");
             }
-        }
+        });
     }
 
-    /** Throws INVALID_VALUE if a parameter of {@code indexes}, which the client has converted to an integer, now accepts fractions. */
-    void checkIntegerValues(List<Integer> indexes) {
-        if (indexes.isEmpty()) {
-            return;
-        }
-        List<ParameterDescription> parameters =
-                describer.apply(new SqlStatement(sql)).parameters();
-        for (int index = 0; index < parameters.size(); index++) {
-            ParameterDescription parameter = parameters.get(index);
-            if (indexes.contains(index)
-                    && !parameter.type().isInteger()
+    /** Fails with INVALID_VALUE if a parameter of {@code indexes}, which the client has converted to an integer, now accepts fractions. */
+    CompletableFuture<Void> checkIntegerValues(List<Integer> indexes) {
+        return checkParameters(indexes, (index, parameter) -> {
+            if (!parameter.type().isInteger()
                     && !parameter.suggestedType().type().isInteger()) {
                 throw new ZaffreException(
                         ErrorCode.INVALID_VALUE,
                         "Parameter " + (index + 1) + " was sent as an integer, which may have truncated it, but its"
                                 + " type is now " + parameter.type() + "; prepare the statement again");
             }
-        }
+        });
+    }
+
+    private CompletableFuture<Void> checkParameters(
+            List<Integer> indexes, BiConsumer<Integer, ParameterDescription> check) {
+        return indexes.isEmpty()
+                ? CompletableFuture.allOf()
+                : describer
+                        .apply(new SqlStatement(sql))
+                        .thenAccept(description -> indexes.stream()
+                                .filter(index ->
+                                        index < description.parameters().size())
+                                .forEach(index -> check.accept(
+                                        index, description.parameters().get(index))));
     }
 
     static ZaffreException createRoundingError(int index, String consequence) {
@@ -82,74 +89,83 @@ record ParameterChecks(String sql, Function<SqlStatement, StatementDescription> 
                 "Parameter " + (index + 1) + " was sent as a DOUBLE, which may have rounded it, " + consequence);
     }
 
-    /** Throws INVALID_VALUE if a division truncates only because the {@code values} at some of {@code indexes} are integers. */
-    void checkDividedValues(List<Literal> values, List<Integer> indexes) {
+    /** Fails with INVALID_VALUE if a division truncates only because the {@code values} at some of {@code indexes} are integers. */
+    CompletableFuture<Void> checkDividedValues(List<Literal> values, List<Integer> indexes) {
         if (indexes.isEmpty()) {
-            return;
+            return CompletableFuture.allOf();
         }
-        int divisionCount = describer.apply(new SqlStatement(sql, values)).integerDivisionCount();
-        for (int index : indexes) {
-            if (indexes.size() > MAX_PROBE_COUNT || reachesDivision(values, List.of(index), divisionCount)) {
-                throw new ZaffreException(
-                        ErrorCode.INVALID_VALUE,
-                        "Parameter " + (index + 1)
-                                + " is a whole number that was sent as a DOUBLE, which does not tell whether"
-                                + " the division truncates; cast the parameter, as in ?::int or ?::double");
-            }
-        }
+        return describer
+                .apply(new SqlStatement(sql, values))
+                .thenCompose(description -> runProbes(
+                        indexes,
+                        index -> reachesDivision(values, List.of(index), description.integerDivisionCount())
+                                .thenAccept(isDivided -> {
+                                    if (isDivided || indexes.size() > MAX_PROBE_COUNT) {
+                                        throw new ZaffreException(
+                                                ErrorCode.INVALID_VALUE,
+                                                "Parameter " + (index + 1)
+                                                        + " is a whole number that was sent as a DOUBLE, which does not tell whether"
+                                                        + " the division truncates; cast the parameter, as in ?::int or ?::double");
+                                    }
+                                })));
     }
 
     /** A number reaches a division of integers if the statement has fewer of those when that number is a decimal. */
-    private boolean reachesDivision(List<Literal> values, List<Integer> indexes, int divisionCount) {
+    private CompletableFuture<Boolean> reachesDivision(List<Literal> values, List<Integer> indexes, int divisionCount) {
         return describeWithType(values, indexes, Type.decimal(2, 1))
-                .filter(probe -> probe.integerDivisionCount() < divisionCount)
-                .isPresent();
+                .thenApply(probe -> probe.isPresent() && probe.get().integerDivisionCount() < divisionCount);
+    }
+
+    private static <T> CompletableFuture<Void> runProbes(
+            List<T> inputs, Function<T, CompletableFuture<Void>> runProbe) {
+        CompletableFuture<Void> last = CompletableFuture.allOf();
+        for (T input : inputs) {
+            last = last.thenCompose(_ -> runProbe.apply(input));
+        }
+        return last;
     }
 
     private static List<Literal> createNulls(int count) {
         return Collections.nCopies(count, new Literal(Type.VARCHAR, null));
     }
 
-    private List<SuggestedType> markDividedNumbers(StatementDescription description) {
-        List<SuggestedType> types = new ArrayList<>(description.parameters().stream()
-                .map(ParameterDescription::suggestedType)
-                .toList());
+    private CompletableFuture<Void> markDividedNumbers(List<SuggestedType> types, int divisionCount) {
         List<Integer> exactIndexes = IntStream.range(0, types.size())
                 .filter(index -> types.get(index).conversion() == Conversion.EXACT)
                 .boxed()
                 .toList();
-        if (description.integerDivisionCount() == 0 || exactIndexes.isEmpty()) {
-            return types;
+        if (divisionCount == 0 || exactIndexes.isEmpty()) {
+            return CompletableFuture.allOf();
         }
-        for (List<Integer> indexes :
-                Lists.partition(exactIndexes, Math.ceilDiv(exactIndexes.size(), MAX_PROBE_COUNT))) {
-            if (reachesDivision(createNulls(types.size()), indexes, description.integerDivisionCount())) {
-                for (int index : indexes) {
-                    types.set(
-                            index,
-                            new SuggestedType(
-                                    Type.DOUBLE,
-                                    Conversion.DIVIDED,
-                                    types.get(index).isDateOrInteger()));
-                }
-            }
-        }
-        return types;
+        return runProbes(
+                Lists.partition(exactIndexes, Math.ceilDiv(exactIndexes.size(), MAX_PROBE_COUNT)),
+                indexes -> reachesDivision(createNulls(types.size()), indexes, divisionCount)
+                        .thenAccept(isDivided -> {
+                            if (isDivided) {
+                                indexes.forEach(index -> types.set(
+                                        index,
+                                        new SuggestedType(
+                                                Type.DOUBLE,
+                                                Conversion.DIVIDED,
+                                                types.get(index).isDateOrInteger())));
+                            }
+                        }));
     }
 
     /** Describes the statement with {@code type} for the parameters at {@code indexes}, if it is valid with that. */
-    private Optional<StatementDescription> describeWithType(
+    private CompletableFuture<Optional<StatementDescription>> describeWithType(
             List<Literal> originalValues, List<Integer> indexes, Type type) {
         List<Literal> values = new ArrayList<>(originalValues);
         indexes.forEach(index -> values.set(index, new Literal(type, null)));
-        try {
-            return Optional.of(describer.apply(new SqlStatement(sql, values)));
-        } catch (RuntimeException e) {
-            ErrorCode code = ZaffreException.from(e).getCode();
-            if (code != ErrorCode.INVALID_SQL && code != ErrorCode.UNSUPPORTED) {
-                throw e;
-            }
-            return Optional.empty();
-        }
+        return describer
+                .apply(new SqlStatement(sql, values))
+                .thenApply(Optional::of)
+                .exceptionally(failure -> {
+                    ZaffreException error = ZaffreException.from(failure);
+                    if (error.getCode() != ErrorCode.INVALID_SQL && error.getCode() != ErrorCode.UNSUPPORTED) {
+                        throw error;
+                    }
+                    return Optional.empty();
+                });
     }
 }

@@ -2,13 +2,14 @@ package dev.zaffre.protocol.flight;
 
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.sql.SqlStatement;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.apache.arrow.flight.grpc.StatusUtils;
 import org.apache.arrow.flight.impl.Flight.FlightData;
 import org.apache.arrow.flight.impl.Flight.PutResult;
@@ -26,10 +27,6 @@ import org.jspecify.annotations.Nullable;
  * message states, and its thread waits forever if no message arrives.
  */
 final class ParameterUpload implements StreamObserver<FlightData> {
-    private static final Set<String> UPLOAD_METHOD_NAMES = Set.of(
-            FlightServiceGrpc.getDoPutMethod().getFullMethodName(),
-            FlightServiceGrpc.getDoExchangeMethod().getFullMethodName());
-
     private final StreamObserver<PutResult> results;
     private final ParameterReader reader = new ParameterReader();
     private final StatementProducer producer;
@@ -44,12 +41,9 @@ final class ParameterUpload implements StreamObserver<FlightData> {
 
     /** Returns Arrow's {@code service} with this DoPut, and without DoExchange. */
     static ServerServiceDefinition replaceUploadMethods(StatementProducer producer, ServerServiceDefinition service) {
-        ServerServiceDefinition.Builder builder = ServerServiceDefinition.builder(FlightServiceGrpc.SERVICE_NAME);
-        service.getMethods().stream()
-                .filter(method -> !UPLOAD_METHOD_NAMES.contains(
-                        method.getMethodDescriptor().getFullMethodName()))
-                .forEach(builder::addMethod);
-        return builder.addMethod(
+        return FlightMethods.removeMethods(
+                        service, FlightServiceGrpc.getDoPutMethod(), FlightServiceGrpc.getDoExchangeMethod())
+                .addMethod(
                         FlightServiceGrpc.getDoPutMethod(),
                         ServerCalls.asyncBidiStreamingCall(results -> new ParameterUpload(producer, results)))
                 .build();
@@ -73,22 +67,37 @@ final class ParameterUpload implements StreamObserver<FlightData> {
                 throw new ZaffreException(ErrorCode.INVALID_REQUEST, "The DoPut call has no message");
             }
             SqlStatement statement = SqlStatement.create(sql, reader.getValues());
-            producer.createChecks(sql, CallSessions.getCurrentContext()).checkIntegerValues(reader.getIntegerIndexes());
             ByteString handle =
                     StatementHandles.encodeHandle(statement, reader.getRoundedIndexes(), reader.getDividedIndexes());
-            ByteString result = isUpdate
-                    ? DoPutUpdateResult.newBuilder()
-                            .setRecordCount(producer.executeUpdate(handle, CallSessions.getCurrentContext()))
-                            .build()
-                            .toByteString()
-                    : DoPutPreparedStatementResult.newBuilder()
-                            .setPreparedStatementHandle(handle)
-                            .build()
-                            .toByteString();
-            results.onNext(PutResult.newBuilder().setAppMetadata(result).build());
-            results.onCompleted();
+            StatementCall call = producer.createCall();
+            StatementCall.sendResponse(
+                    call.createChecks(sql)
+                            .checkIntegerValues(reader.getIntegerIndexes())
+                            .thenCompose(_ -> createResult(call, handle)),
+                    result -> {
+                        results.onNext(PutResult.newBuilder()
+                                .setAppMetadata(result.toByteString())
+                                .build());
+                        results.onCompleted();
+                    },
+                    this::sendError);
             hasEnded = true;
         });
+    }
+
+    private CompletableFuture<Message> createResult(StatementCall call, ByteString handle) {
+        return isUpdate
+                ? call.executeUpdate(handle)
+                        .thenApply(rowCount -> DoPutUpdateResult.newBuilder()
+                                .setRecordCount(rowCount)
+                                .build())
+                : CompletableFuture.completedFuture(DoPutPreparedStatementResult.newBuilder()
+                        .setPreparedStatementHandle(handle)
+                        .build());
+    }
+
+    private void sendError(Throwable failure) {
+        results.onError(StatusUtils.toGrpcException(FlightErrors.convertFailure(failure)));
     }
 
     /** The client has cancelled the call, which holds nothing. */
@@ -129,7 +138,7 @@ final class ParameterUpload implements StreamObserver<FlightData> {
             action.run();
         } catch (RuntimeException e) {
             hasEnded = true;
-            results.onError(StatusUtils.toGrpcException(FlightErrors.convertFailure(e)));
+            sendError(e);
         }
     }
 }

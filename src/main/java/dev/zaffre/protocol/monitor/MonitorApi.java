@@ -26,6 +26,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 public final class MonitorApi implements HttpHandler {
+    private static final int MAX_THREAD_COUNT = 32;
     private static final Pattern PLAN_PATH = Pattern.compile("/v1/queries/(?<id>[^/]+)/plan");
 
     enum HistoryOrder {
@@ -51,6 +53,7 @@ public final class MonitorApi implements HttpHandler {
 
     record PlanBody(String queryId, String sql, @Nullable ErrorDetail error, PlanOutline plan) {}
 
+    private final Executor executor = BlockingTasks.createBoundedExecutor("monitor", MAX_THREAD_COUNT);
     private final WebPage page = new WebPage();
     private final Authenticator authenticator;
     private final QueryRegistry registry;
@@ -85,10 +88,10 @@ public final class MonitorApi implements HttpHandler {
             channel.writeAndFlush(file);
         } else if (endpoint != null) {
             User user = authenticator.authenticateRequest(request, channel.remoteAddress());
-            // An endpoint waits for workers and may sort many queries, so it stays off the event loop.
+            // An endpoint waits for workers and may sort many queries, so it stays off the event loop. Further requests
+            // wait without a thread.
             CompletableFuture.supplyAsync(
-                            () -> HttpResponses.createJson(HttpResponseStatus.OK, endpoint.apply(user)),
-                            BlockingTasks::start)
+                            () -> HttpResponses.createJson(HttpResponseStatus.OK, endpoint.apply(user)), executor)
                     .exceptionally(HttpResponses::createError)
                     .thenAccept(channel::writeAndFlush);
         } else {

@@ -54,11 +54,6 @@ final class Cancellation {
         }
     }
 
-    /** Blocks until {@code future} is done; see {@link #watchFuture}. */
-    <T> T awaitResult(CompletableFuture<T> future) {
-        return takeResult(watchFuture(future));
-    }
-
     /** Lets a cancellation fail {@code future} until {@link #takeResult}, so that its producer releases the result. */
     <T> CompletableFuture<T> watchFuture(CompletableFuture<T> future) {
         awaitedFuture = future;

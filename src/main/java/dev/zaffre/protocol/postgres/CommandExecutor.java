@@ -203,7 +203,12 @@ final class CommandExecutor {
             runWrite(portal, commits, rowCountConsumer);
             return;
         }
-        UploadTarget target = runner.bindUpload(write.query());
+        runner.bindUpload(
+                write.query(),
+                target -> receiveUpload(options, target, () -> runWrite(portal, commits, rowCountConsumer)));
+    }
+
+    private void receiveUpload(CopyOptions options, UploadTarget target, Runnable writeRows) {
         List<Column> columns = target.columns();
         CopyUpload opened = runner.createUpload(options, columns);
         upload = opened;
@@ -216,7 +221,7 @@ final class CommandExecutor {
                     steps.addStep(() -> {
                         runner.getWrites()
                                 .setNextUpload(new WriteTransaction.UploadedRows(opened.finishFile(), target));
-                        runWrite(portal, commits, rowCountConsumer);
+                        writeRows.run();
                     });
                 },
                 this::closeUpload);

@@ -6,6 +6,7 @@ import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.protocol.postgres.Command.QueryText;
+import dev.zaffre.sql.StatementDescription;
 import dev.zaffre.sql.binder.ParameterDescription;
 import dev.zaffre.storage.postgres.ParameterDecoder;
 import dev.zaffre.storage.postgres.PostgresException;
@@ -16,6 +17,8 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,33 +87,45 @@ final class PreparedStatement {
                 .anyMatch(index -> parameterOids.get(index) == UNSPECIFIED_OID && formats.isBinary(index));
     }
 
-    /** Gives each parameter without a declared type that of its context, and returns the query's columns. */
-    List<Column> describeQuery(QueryRunner runner) {
+    /** Gives each parameter without a declared type that of its context, and passes the query's columns to {@code consumer}. */
+    void describeQuery(QueryRunner runner, Consumer<List<Column>> consumer) {
         BindingContext context = declaredOids.contains(UNSPECIFIED_OID) ? runner.readBindingContext() : null;
-        parameterOids = inferOids(runner);
-        inferenceContext = context;
-        areParametersDescribed = true;
-        return command.findQuery()
-                .map(query ->
-                        runner.describeQuery(query, createNulls(parameterOids)).columns())
-                .orElse(List.of());
+        inferOids(runner, oids -> {
+            parameterOids = oids;
+            inferenceContext = context;
+            areParametersDescribed = true;
+            describeWithTypes(runner, oids, StatementDescription::columns, consumer);
+        });
     }
 
-    /** Returns a list for each array. A text value without a type stays a string, which takes the type of its context. */
-    List<@Nullable Object> decodeValues(
-            List<? extends @Nullable ByteBuffer> encodedValues, Formats formats, QueryRunner runner) {
+    /** Passes a list for each array. A text value without a type stays a string, which takes the type of its context. */
+    void decodeValues(
+            List<? extends @Nullable ByteBuffer> encodedValues,
+            Formats formats,
+            QueryRunner runner,
+            Consumer<List<@Nullable Object>> consumer) {
         if (encodedValues.size() != parameterOids.size()) {
             throw SqlState.PROTOCOL_VIOLATION.createError(
                     "Bind has %d parameter values, expected %d".formatted(encodedValues.size(), parameterOids.size()));
         }
-        revalidateInferredTypes(runner);
-        List<Integer> oids = hasUntypedBinaryParameter(formats) ? inferOids(runner) : parameterOids;
+        Consumer<List<Integer>> decoder =
+                oids -> consumer.accept(decodeValues(encodedValues, formats, oids, runner.getZone()));
+        revalidateInferredTypes(runner, () -> {
+            if (hasUntypedBinaryParameter(formats)) {
+                inferOids(runner, decoder);
+            } else {
+                decoder.accept(parameterOids);
+            }
+        });
+    }
+
+    private static List<@Nullable Object> decodeValues(
+            List<? extends @Nullable ByteBuffer> encodedValues, Formats formats, List<Integer> oids, ZoneId zone) {
         List<@Nullable Object> values = createNulls(oids);
         for (int index = 0; index < values.size(); index++) {
             ByteBuffer bytes = encodedValues.get(index);
             if (bytes != null) {
-                values.set(
-                        index, decodeValue(index, oids.get(index), formats.isBinary(index), bytes, runner.getZone()));
+                values.set(index, decodeValue(index, oids.get(index), formats.isBinary(index), bytes, zone));
             }
         }
         return values;
@@ -133,27 +148,50 @@ final class PreparedStatement {
         }
     }
 
-    private void revalidateInferredTypes(QueryRunner runner) {
-        if (parameterOids.equals(declaredOids)) {
+    private void revalidateInferredTypes(QueryRunner runner, Runnable continuation) {
+        BindingContext context = parameterOids.equals(declaredOids) ? null : runner.readBindingContext();
+        if (context == null || context.isSameAs(requireNonNull(inferenceContext))) {
+            continuation.run();
             return;
         }
-        BindingContext context = runner.readBindingContext();
-        if (!context.isSameAs(requireNonNull(inferenceContext))
-                && !inferOids(runner).equals(parameterOids)) {
-            throw PostgresException.createStaleStatementError("The parameters no longer have the described types");
+        inferOids(runner, oids -> {
+            if (!oids.equals(parameterOids)) {
+                throw PostgresException.createStaleStatementError("The parameters no longer have the described types");
+            }
+            inferenceContext = context;
+            continuation.run();
+        });
+    }
+
+    private void inferOids(QueryRunner runner, Consumer<List<Integer>> consumer) {
+        if (declaredOids.contains(UNSPECIFIED_OID)) {
+            describeWithTypes(
+                    runner,
+                    declaredOids,
+                    StatementDescription::parameters,
+                    descriptions -> consumer.accept(completeOids(descriptions)));
+        } else {
+            consumer.accept(declaredOids);
         }
-        inferenceContext = context;
+    }
+
+    /** Passes an empty list if the command has no query. */
+    private <T> void describeWithTypes(
+            QueryRunner runner,
+            List<Integer> oids,
+            Function<StatementDescription, List<T>> selectList,
+            Consumer<List<T>> consumer) {
+        command.findQuery()
+                .ifPresentOrElse(
+                        query -> runner.describeQuery(
+                                query,
+                                createNulls(oids),
+                                description -> consumer.accept(selectList.apply(description))),
+                        () -> consumer.accept(List.of()));
     }
 
     /** A parameter that the statement does not use is text. */
-    private List<Integer> inferOids(QueryRunner runner) {
-        if (!declaredOids.contains(UNSPECIFIED_OID)) {
-            return declaredOids;
-        }
-        List<ParameterDescription> descriptions = command.findQuery()
-                .map(query ->
-                        runner.describeQuery(query, createNulls(declaredOids)).parameters())
-                .orElse(List.of());
+    private List<Integer> completeOids(List<ParameterDescription> descriptions) {
         List<Integer> oids = new ArrayList<>(declaredOids);
         for (int index = 0; index < oids.size(); index++) {
             if (oids.get(index) == UNSPECIFIED_OID) {

@@ -3,7 +3,6 @@ package dev.zaffre.protocol.postgres;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.admission.ResourceGroup;
-import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.coordinator.query.QueryCatalog;
 import dev.zaffre.coordinator.query.QueryRegistry;
 import dev.zaffre.plan.Expression.Literal;
@@ -71,9 +70,14 @@ final class QueryRunner {
         this.cancelKeys = cancelKeys;
     }
 
-    List<Command> parseCommands(ByteBuffer text) {
+    /** Like each method with a consumer, it may add a step that calls the consumer. */
+    void parseCommands(ByteBuffer text, Consumer<List<Command>> consumer) {
         String sql = ParameterDecoder.decodeUtf8(text, "The SQL text");
-        return sql.length() <= MAX_INLINE_SQL_LENGTH ? parseScript(sql) : runPlanning(sql, () -> parseScript(sql));
+        if (sql.length() <= MAX_INLINE_SQL_LENGTH) {
+            consumer.accept(parseScript(sql));
+        } else {
+            runPlanning(sql, () -> parseScript(sql), consumer);
+        }
     }
 
     WriteTransaction getWrites() {
@@ -100,14 +104,14 @@ final class QueryRunner {
         return new BindingContext(catalog.readVersions(statement), session);
     }
 
-    StatementDescription describeQuery(QueryText query, List<@Nullable Object> values) {
+    void describeQuery(QueryText query, List<@Nullable Object> values, Consumer<StatementDescription> consumer) {
         SqlStatement statement = bindValues(query, values, getZone());
-        return runPlanning(query.sql(), () -> catalog.describeStatement(user, statement));
+        runPlanning(query.sql(), () -> catalog.describeStatement(user, statement), consumer);
     }
 
-    UploadTarget bindUpload(QueryText query) {
+    void bindUpload(QueryText query, Consumer<UploadTarget> consumer) {
         SqlStatement statement = bindValues(query, List.of(), getZone());
-        return runPlanning(query.sql(), () -> catalog.bindUpload(user, statement));
+        runPlanning(query.sql(), () -> catalog.bindUpload(user, statement), consumer);
     }
 
     /** Adds the step that passes the admitted query to {@code resultConsumer}. */
@@ -135,13 +139,10 @@ final class QueryRunner {
     }
 
     private void submitQuery(SqlStatement statement, Consumer<ResultCursor> resultConsumer) {
-        CompletableFuture<Query> submission = cancellation.watchFuture(
-                registry.submitQuery(user, /* connection= */ hashCode(), statement, /* retainsRows= */ false));
-        steps.addStepAfter(submission, () -> {
-            Query query = cancellation.takeResult(submission);
-            resultConsumer.accept(
-                    new ResultCursor(query, cancellation, steps, sendLimiter, () -> registry.deleteQuery(query)));
-        });
+        addResultStep(
+                registry.submitQuery(user, /* connection= */ hashCode(), statement, /* retainsRows= */ false),
+                query -> resultConsumer.accept(
+                        new ResultCursor(query, cancellation, steps, sendLimiter, () -> registry.deleteQuery(query))));
     }
 
     /** Returns at least one command. */
@@ -175,7 +176,11 @@ final class QueryRunner {
                 query.sql(), query.syntax(), scalars, arraysByIndex, session, writes, query.commentedSql());
     }
 
-    private <T> T runPlanning(String sql, Supplier<T> task) {
-        return cancellation.awaitResult(registry.submitPlanning(user, sql, task));
+    private <T> void runPlanning(String sql, Supplier<T> task, Consumer<T> consumer) {
+        addResultStep(registry.submitPlanning(user, sql, task), consumer);
+    }
+
+    private <T> void addResultStep(CompletableFuture<T> future, Consumer<T> consumer) {
+        steps.addStepAfter(cancellation.watchFuture(future), () -> consumer.accept(cancellation.takeResult(future)));
     }
 }

@@ -11,12 +11,15 @@ import dev.zaffre.protocol.postgres.FrontendMessage.Parse;
 import dev.zaffre.protocol.postgres.FrontendMessage.SimpleQuery;
 import dev.zaffre.protocol.postgres.FrontendMessage.Sync;
 import dev.zaffre.protocol.postgres.MessageWriter.Signal;
+import dev.zaffre.sql.system.SessionParameter;
 import dev.zaffre.storage.postgres.PostgresException;
 import dev.zaffre.storage.postgres.SqlState;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -143,6 +146,13 @@ final class Session implements AutoCloseable {
                 && !steps.isSuspended();
     }
 
+    /** Returns for how long the session may now wait for a message; zero if there is no limit. */
+    Duration getIdleTransactionTimeout() {
+        return isIdle && transaction.getStatus() != TransactionStatus.IDLE
+                ? parameters.getTimeout(SessionParameter.IDLE_IN_TRANSACTION_SESSION_TIMEOUT)
+                : Duration.ZERO;
+    }
+
     void reportFatalError(Throwable cause) {
         writer.writeError("FATAL", ClientErrors.convertFailure(cause));
     }
@@ -157,15 +167,15 @@ final class Session implements AutoCloseable {
     private void beginStatement(Runnable statement) {
         steps.addStepAfter(writer.whenCapacityAvailable(), () -> {
             parameters.beginStatement();
-            cancellation.startTimer(parameters.getStatementTimeout());
+            cancellation.startTimer(parameters.getTimeout(SessionParameter.STATEMENT_TIMEOUT));
             statement.run();
         });
     }
 
     private void dispatchMessage(FrontendMessage message) {
         switch (message) {
-            case SimpleQuery query -> runSimpleQuery(query);
-            case Parse parse -> prepareStatement(parse);
+            case SimpleQuery query -> runner.parseCommands(query.sql(), this::runSimpleQuery);
+            case Parse parse -> runner.parseCommands(parse.sql(), commands -> prepareStatement(parse, commands));
             case Bind bind -> bindPortal(bind);
             case Describe describe when describe.isPortal() -> describePortal(objects.getPortal(describe.name()));
             case Describe describe -> describeStatement(objects.getStatement(describe.name()));
@@ -231,8 +241,7 @@ final class Session implements AutoCloseable {
         executor.executePortal(portal, Long.MAX_VALUE, nextMessage instanceof Sync);
     }
 
-    private void runSimpleQuery(SimpleQuery query) {
-        List<Command> commands = runner.parseCommands(query.sql());
+    private void runSimpleQuery(List<Command> commands) {
         for (int index = 0; index < commands.size(); index++) {
             Command command = commands.get(index);
             boolean isLastStatement = index == commands.size() - 1;
@@ -259,8 +268,7 @@ final class Session implements AutoCloseable {
         return new Portal(new PreparedStatement(command, List.of(), 0, runner.getZone()), List.of(), formats, 0);
     }
 
-    private void prepareStatement(Parse parse) {
-        List<Command> commands = runner.parseCommands(parse.sql());
+    private void prepareStatement(Parse parse, List<Command> commands) {
         if (commands.size() > 1) {
             throw SqlState.SYNTAX_ERROR.createError(
                     "A prepared statement has " + commands.size() + " commands, expected 1");
@@ -278,9 +286,13 @@ final class Session implements AutoCloseable {
         PreparedStatement statement = objects.getStatement(bind.statementName());
         transaction.checkAllowed(statement.getCommand());
         if (reliesOnEarlierDescription(bind, statement)) {
-            var _ = describeColumns(statement);
+            describeColumns(statement, _ -> {});
         }
-        List<@Nullable Object> values = statement.decodeValues(bind.values(), bind.valueFormats(), runner);
+        steps.addStep(() -> statement.decodeValues(
+                bind.values(), bind.valueFormats(), runner, values -> openPortal(bind, statement, values)));
+    }
+
+    private void openPortal(Bind bind, PreparedStatement statement, List<@Nullable Object> values) {
         long byteCount = bind.values().stream()
                 .filter(Objects::nonNull)
                 .mapToLong(ByteBuffer::remaining)
@@ -300,20 +312,22 @@ final class Session implements AutoCloseable {
                                 && bind.resultFormats().binaryFlags().contains(true)));
     }
 
-    private List<Column> describeColumns(PreparedStatement statement) {
-        List<Column> queryColumns = statement.describeQuery(runner);
-        List<Column> columns = statement.getCommand() instanceof Select
-                ? queryColumns
-                : executor.getFetchedColumns(statement.getCommand());
-        statement.setDescribedColumns(columns);
-        return columns;
+    private void describeColumns(PreparedStatement statement, Consumer<List<Column>> consumer) {
+        statement.describeQuery(runner, queryColumns -> {
+            List<Column> columns = statement.getCommand() instanceof Select
+                    ? queryColumns
+                    : executor.getFetchedColumns(statement.getCommand());
+            statement.setDescribedColumns(columns);
+            consumer.accept(columns);
+        });
     }
 
     private void describeStatement(PreparedStatement statement) {
-        List<Column> columns = describeColumns(statement);
-        hasDescribedStatement = true;
-        writer.writeParameterDescription(statement.getParameterOids());
-        writer.writeRowDescription(columns, Formats.TEXT, statement.hasFixedScales());
+        describeColumns(statement, columns -> {
+            hasDescribedStatement = true;
+            writer.writeParameterDescription(statement.getParameterOids());
+            writer.writeRowDescription(columns, Formats.TEXT, statement.hasFixedScales());
+        });
     }
 
     private void describePortal(Portal portal) {

@@ -3,18 +3,22 @@ package dev.zaffre.protocol.postgres;
 import dev.zaffre.coordinator.query.ClientHeap;
 import dev.zaffre.protocol.postgres.FrontendMessage.Terminate;
 import dev.zaffre.protocol.postgres.MessageDecoder.Frame;
+import dev.zaffre.storage.postgres.SqlState;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.timeout.IdleStateEvent;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a connection's messages, in order, to its session on a thread that may block, and reports the bytes that are
@@ -47,6 +51,7 @@ final class SessionHandler extends ChannelDuplexHandler {
     private boolean isProbeScheduled;
     private boolean isShuttingDown;
     private boolean hasFailed;
+    private @Nullable Future<?> idleTransactionTimer;
 
     /** Takes ownership of {@code messageHeap}. */
     SessionHandler(
@@ -67,6 +72,7 @@ final class SessionHandler extends ChannelDuplexHandler {
         if (hasFailed) {
             return;
         }
+        cancelIdleTransactionTimer();
         Frame frame = (Frame) input;
         int byteCount = frame.byteCount() + MESSAGE_OBJECT_BYTES;
         messageHeap.addBytes(byteCount);
@@ -85,6 +91,7 @@ final class SessionHandler extends ChannelDuplexHandler {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        cancelIdleTransactionTimer();
         queuedTasks.add(session::close);
         queuedTasks.add(messageHeap::close);
         dispatchTasks(context);
@@ -106,7 +113,7 @@ final class SessionHandler extends ChannelDuplexHandler {
             context.close();
         } else if (event instanceof ShutdownEvent) {
             isShuttingDown = true;
-            closeIfDrained(context);
+            handleIdleness(context);
         }
     }
 
@@ -125,13 +132,38 @@ final class SessionHandler extends ChannelDuplexHandler {
         context.write(bytes, promise).addListener(_ -> {
             progressListener.run();
             addUnsentBytes(-byteCount);
-            closeIfDrained(context);
+            handleIdleness(context);
         });
     }
 
-    private void closeIfDrained(ChannelHandlerContext context) {
-        if (isShuttingDown && !isRunning && queuedTasks.isEmpty() && unsentByteCount == 0 && !session.hasOpenWork()) {
+    /** Acts if every message is answered, and the responses are sent. */
+    private void handleIdleness(ChannelHandlerContext context) {
+        if (isRunning
+                || !queuedTasks.isEmpty()
+                || unsentByteCount != 0
+                || !context.channel().isActive()) {
+            return;
+        }
+        Duration timeout = session.getIdleTransactionTimeout();
+        if (isShuttingDown && !session.hasOpenWork()) {
             context.close();
+        } else if (timeout.isPositive() && idleTransactionTimer == null) {
+            idleTransactionTimer = context.executor()
+                    .schedule(
+                            () -> exceptionCaught(
+                                    context,
+                                    SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT.createError(
+                                            "The session exceeded idle_in_transaction_session_timeout="
+                                                    + timeout.toMillis() + "ms; its transaction is rolled back")),
+                            timeout.toMillis(),
+                            TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void cancelIdleTransactionTimer() {
+        if (idleTransactionTimer != null) {
+            idleTransactionTimer.cancel(false);
+            idleTransactionTimer = null;
         }
     }
 
@@ -205,7 +237,7 @@ final class SessionHandler extends ChannelDuplexHandler {
                         context.close();
                     }
                     dispatchTasks(context);
-                    closeIfDrained(context);
+                    handleIdleness(context);
                 },
                 context.executor());
     }

@@ -9,6 +9,7 @@ import dev.zaffre.coordinator.access.User;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.system.PostgresCatalog;
 import dev.zaffre.sql.system.SessionParameter;
+import dev.zaffre.sql.system.TimeoutSettings;
 import dev.zaffre.storage.postgres.SqlState;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,10 +18,8 @@ import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +36,6 @@ final class SessionParameters {
     private static final Pattern STARTUP_OPTION =
             Pattern.compile("(?:-c\\s*+|--)(?<key>[\\w.-]++)=(?<value>(?:[^\\s\\\\]++|\\\\.)*+)\\s*+"
                     + "|-(?:e|d\\s*+\\d++)(?:\\s++|$)");
-
-    private static final Pattern DURATION = Pattern.compile("(\\d+) ?(\\w*)");
 
     private static final int MAX_VALUE_COUNT = 100;
 
@@ -136,19 +133,8 @@ final class SessionParameters {
         snapshot = newSnapshot;
     }
 
-    /** Returns zero if there is no timeout. */
-    Duration getStatementTimeout() {
-        MatchResult fields = DURATION.matcher(getValue(SessionParameter.STATEMENT_TIMEOUT))
-                .results()
-                .findFirst()
-                .orElseThrow();
-        long amount = Long.parseLong(fields.group(1));
-        return switch (fields.group(2).toLowerCase(Locale.ROOT)) {
-            case "s" -> Duration.ofSeconds(amount);
-            case "min" -> Duration.ofMinutes(amount);
-            case "h" -> Duration.ofHours(amount);
-            default -> Duration.ofMillis(amount);
-        };
+    Duration getTimeout(SessionParameter parameter) {
+        return TimeoutSettings.getTimeout(parameter, snapshot.currentValues());
     }
 
     /** Passes the key and the value of each reported parameter that has changed since the last call. */

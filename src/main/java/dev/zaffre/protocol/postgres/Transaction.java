@@ -143,6 +143,10 @@ final class Transaction {
             endTransaction(/* isCommitted= */ false);
         } else {
             status = TransactionStatus.FAILED;
+            // Without a savepoint it can never commit, so it need not keep its files or delay compaction.
+            if (savepoints.isEmpty()) {
+                writes.rollBack();
+            }
         }
     }
 

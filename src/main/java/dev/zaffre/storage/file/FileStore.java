@@ -36,6 +36,7 @@ public final class FileStore {
     private final Map<Long, String> damagedFileNames = new ConcurrentHashMap<>();
     private final ChangeTracker<Long> changes = new ChangeTracker<>(heldFiles.keySet());
     private volatile LongConsumer additionListener = _ -> {};
+    private volatile LongConsumer deletionListener = _ -> {};
 
     /**
      * {@code storeListener} gets the id of each file before it is stored or restored. {@code withdrawalListener} runs on the
@@ -220,7 +221,13 @@ public final class FileStore {
         Optional.ofNullable(heldFiles.remove(fileId)).ifPresent(LocalFile::clearUnloaded);
         changes.recordChange(fileId);
         damagedFileNames.remove(fileId);
+        deletionListener.accept(fileId);
         directory.deleteCopy(fileId);
+    }
+
+    /** {@code listener} gets the id of each file that {@link #deleteFile} removes. */
+    public void setDeletionListener(LongConsumer listener) {
+        deletionListener = listener;
     }
 
     private void addFile(FileIndex index) {

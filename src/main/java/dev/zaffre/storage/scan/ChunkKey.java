@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Identifies a cached chunk, whose value is absent until the task that created the entry has loaded it. */
 record ChunkKey(long fileId, int indexInFile, long columnVersion)
-        implements ColumnCache.Key<AtomicReference<@Nullable Chunk>> {
+        implements ColumnCache.FileKey<AtomicReference<@Nullable Chunk>> {
     @Override
     public boolean isComplete(AtomicReference<@Nullable Chunk> chunk) {
         return chunk.get() != null;

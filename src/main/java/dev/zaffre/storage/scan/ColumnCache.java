@@ -1,5 +1,7 @@
 package dev.zaffre.storage.scan;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
@@ -32,6 +34,9 @@ public final class ColumnCache implements AutoCloseable {
     @GuardedBy("this")
     private final Map<Key<?>, Entry<?>> entries = new HashMap<>();
 
+    @GuardedBy("this")
+    private final SetMultimap<Long, Entry<?>> entriesByFileId = HashMultimap.create();
+
     /** The unpinned entries that were used once, least recently used first. */
     @GuardedBy("this")
     private final SequencedSet<Entry<?>> probationary = new LinkedHashSet<>();
@@ -60,6 +65,11 @@ public final class ColumnCache implements AutoCloseable {
         }
     }
 
+    /** Identifies a value that is derived from one data file. */
+    interface FileKey<T> extends Key<T> {
+        long fileId();
+    }
+
     /** A value with its memory. Whoever acquired it calls {@link #release} once. */
     static final class Entry<T> {
         private final Key<T> key;
@@ -68,6 +78,7 @@ public final class ColumnCache implements AutoCloseable {
         private long chargedBytes;
         private int pinCount;
         private boolean isProtected;
+        private boolean isFileDeleted;
 
         private Entry(Key<T> key, T value, MemoryContext memory) {
             this.key = key;
@@ -140,6 +151,9 @@ public final class ColumnCache implements AutoCloseable {
             entry.chargedBytes = chargedBytes;
             pinnedBytes += chargedBytes;
             entries.put(key, entry);
+            if (key instanceof FileKey<T> fileKey) {
+                entriesByFileId.put(fileKey.fileId(), entry);
+            }
         }
         entry.pinCount++;
         return entry;
@@ -167,7 +181,7 @@ public final class ColumnCache implements AutoCloseable {
             return;
         }
         pinnedBytes -= entry.chargedBytes;
-        if (!entry.isComplete()) {
+        if (!entry.isComplete() || entry.isFileDeleted) {
             discard(entry);
             return;
         }
@@ -180,6 +194,17 @@ public final class ColumnCache implements AutoCloseable {
             addUnpinned(demoted);
         }
         evictUntilFree(0);
+    }
+
+    /** Frees the entries of a deleted file, and the pinned ones at their release. */
+    public synchronized void evictFile(long fileId) {
+        for (Entry<?> entry : entriesByFileId.removeAll(fileId)) {
+            entry.isFileDeleted = true;
+            if (entry.pinCount == 0) {
+                removeUnpinned(entry);
+                discard(entry);
+            }
+        }
     }
 
     /** Frees the entries that are not pinned. */
@@ -210,6 +235,9 @@ public final class ColumnCache implements AutoCloseable {
     @GuardedBy("this")
     private void discard(Entry<?> entry) {
         entries.remove(entry.key, entry);
+        if (entry.key instanceof FileKey<?> fileKey) {
+            entriesByFileId.remove(fileKey.fileId(), entry);
+        }
         entry.memory.close();
     }
 

@@ -38,7 +38,7 @@ public final class SplitAggregates implements AutoCloseable {
     private record ColumnRange(int columnIndex, long minimum, long maximum, boolean negated) {}
 
     private record ResultKey(long fileId, int indexInFile, String fingerprint, List<ColumnRange> ranges)
-            implements ColumnCache.Key<Buffer> {
+            implements ColumnCache.FileKey<Buffer> {
         @Override
         public boolean isComplete(Buffer frame) {
             return true;

@@ -80,8 +80,10 @@ public final class WorkerStorage implements AutoCloseable {
                     ErrorCode.INVALID_CONFIGURATION, "Cannot use the directory " + options.directory() + ": " + e, e);
         }
         boolean isCacheOn = configuration.get(StorageSettings.COLUMN_CACHE) == CacheMode.ON;
+        ColumnCache cache = new ColumnCache(cachePool, isCacheOn ? cachePool.getLimit() : 0);
+        reconciler.getFiles().setDeletionListener(cache::evictFile);
         scanResources = new ScanResources(
-                new ColumnCache(cachePool, isCacheOn ? cachePool.getLimit() : 0),
+                cache,
                 new DerivedStore(nodeDirectory.resolve("derived"), reconciler.getFiles()::getSizesByFileId),
                 metrics);
         externalFiles = new ExternalFiles(configuration, nodeDirectory, new BlockingHandlers(transport, executor));

@@ -4,17 +4,22 @@ import static dev.zaffre.coordinator.write.SqlSessions.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.QueryRows;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -79,12 +84,62 @@ final class WriteContentionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The setting has no effect", withExceptions = AssertionError.class)
     void idleTransactionEndsAfterItsTimeout() throws Exception {
-        execute(session, "SET idle_in_transaction_session_timeout = 1; BEGIN; INSERT INTO events VALUES (0)");
-        Thread.sleep(1_000);
+        execute(session, "SET idle_in_transaction_session_timeout = 1");
+        execute(session, "INSERT INTO events VALUES (1)");
+        execute(session, "BEGIN; SET LOCAL idle_in_transaction_session_timeout = '1d'; INSERT INTO events VALUES (2)");
+        execute(session, "COMMIT");
+        execute(session, "BEGIN; CREATE TABLE staged AS SELECT 1 AS id");
 
+        Polling.waitUntil(
+                "the transaction is rolled back",
+                () -> cluster.listCopies("staged", WriteCluster.WORKER_IDS).isEmpty());
         assertThatThrownBy(() -> execute(session, "COMMIT")).isInstanceOf(SQLException.class);
+        assertThat(cluster.fetchRows("SELECT id FROM events")).containsExactlyInAnyOrder("[1]", "[2]");
+    }
+
+    @Test
+    void requestsWaitForThePlannerAndForUpdatesWithoutThreads() throws Exception {
+        String flightUrl = cluster.nodes.getFlightUrl().replace("grpc:", "jdbc:arrow-flight-sql:");
+        String longQuery = "SELECT count(*) FROM events WHERE id IN (0" + ", 1".repeat(3_000) + ")";
+        try (Connection flight = DriverManager.getConnection(flightUrl + "?useEncryption=false")) {
+            CompletableFuture<?> requests = new CompletableFuture<>();
+            BlockingTasks.start(() -> {
+                try (PreparedStatement query = session.prepareStatement(longQuery);
+                        Statement statement = flight.createStatement()) {
+                    for (int round = 0; round < 3; round++) {
+                        assertThat(query.getMetaData().getColumnCount()).isEqualTo(1);
+                        assertThat(SqlSessions.fetchRows(flight, longQuery)).containsExactly("0");
+                        assertThat(statement.executeUpdate("INSERT INTO events VALUES (2)"))
+                                .isEqualTo(1);
+                    }
+                    requests.complete(null);
+                } catch (SQLException | AssertionError e) {
+                    requests.completeExceptionally(e);
+                }
+            });
+
+            while (!requests.isDone()) {
+                assertThat(Thread.getAllStackTraces().values()).noneMatch(WriteContentionTest::isWaitingRequest);
+            }
+            requests.join();
+        }
+    }
+
+    @Test
+    void deletedFilesLeaveTheColumnCache() throws Exception {
+        cluster.fetchRows("CREATE TABLE numbers AS SELECT id FROM generate_series(1, 50000) AS series(id)");
+        assertThat(cluster.fetchRows("SELECT sum(id % 7) FROM numbers")).containsExactly("[150003]");
+        assertThat(cluster.nodes.sumMetric("zaffre_cache_bytes")).isPositive();
+
+        cluster.fetchRows("DROP TABLE numbers");
+
+        Polling.waitUntil("the caches are empty", () -> cluster.nodes.sumMetric("zaffre_cache_bytes") == 0);
+    }
+
+    private static boolean isWaitingRequest(StackTraceElement[] frames) {
+        String trace = Arrays.toString(frames);
+        return trace.contains("dev.zaffre.protocol.") && trace.contains("CompletableFuture.waitingGet");
     }
 
     private static long countCommittingThreads() {
