@@ -148,8 +148,8 @@ A write now abandons its copy to a suspected receiver if another worker can stor
 - **A writer that is cut off within 250 ms of its commit leaves the change in doubt,** if another coordinator has not acknowledged it and the partition lasts 12 s. To the voters it looks like a writer that died before the commit, after which
   the other coordinators must keep their leases. `CutOffWriterTest` has the earlier test as an expected failure, and requires the confirmation after shorter partitions.
 - **A queued query with a subquery does not fail in an outage until it starts.** The subquery may exclude the missing files, and running it is what the query queues for. `RecoveryTest` has both cases.
-- **Partly read deferred results can fail each other.** If two need more spill space than a worker has, one must give its space up, and a client already has rows that a new attempt need not repeat. Their size is unknown at admission, and
-  [pausing them failed](bugs/spills-failed-admitted-queries.md).
+
+This list once said that partly read deferred results must be able to fail each other. That was [wrong](results-above-the-spool.md).
 
 ## The rules at `a0f03ee6`
 

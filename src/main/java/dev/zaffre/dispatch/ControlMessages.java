@@ -80,7 +80,14 @@ public final class ControlMessages {
     public static final RequestType<AttemptId, Usage> GET_USAGE =
             new RequestType<>("control.get_usage", AttemptId.class, Usage.class);
 
-    /** Coordinator to each worker of an acknowledged attempt, before a client gets rows that another attempt might not repeat. */
+    /** Coordinator to each worker of an acknowledged attempt, from version 11 on. {@link LocalAttempt#bufferOutputs} answers it. */
+    public static final RequestType<BufferedFragments, Empty> BUFFER_OUTPUTS =
+            new RequestType<>("control.buffer_outputs", BufferedFragments.class, Empty.class);
+
+    /**
+     * Coordinator to each worker of an acknowledged attempt, before a client gets rows that another attempt might not repeat. From
+     * version 11 on, a worker refuses it while it cannot guarantee the attempt's spill space, and workers are asked in the order of their ids.
+     */
     public static final RequestType<AttemptId, Empty> MARK_DELIVERING =
             new RequestType<>("control.mark_delivering", AttemptId.class, Empty.class);
 
@@ -128,6 +135,8 @@ public final class ControlMessages {
 
     /** The next heartbeat is due after {@code intervalCount} times {@code cluster.heartbeat_interval}. */
     public record HeartbeatResponse(int intervalCount, FinishedAttempts finishedAttempts) {}
+
+    public record BufferedFragments(String attemptId, Set<Integer> fragmentIds) {}
 
     public record ViewId(long viewId) {}
 

@@ -7,6 +7,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.dispatch.ControlMessages.Usage;
 import dev.zaffre.dispatch.layout.TaskGroup;
 import dev.zaffre.exchange.AttemptExchanges;
+import dev.zaffre.exchange.OutputBuffers;
 import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.LookupWaits;
 import dev.zaffre.execution.Task;
@@ -25,6 +26,7 @@ public final class LocalAttempt {
     private final AttemptExchanges exchanges;
     private final List<PipelineAssembler> assemblers = new ArrayList<>();
     private final List<Task> tasks = new ArrayList<>();
+    private final SpillGrowth growth;
     private final CompletableFuture<Void> completion;
     private final CompletableFuture<Void> end;
 
@@ -41,13 +43,21 @@ public final class LocalAttempt {
         isObserved = isTimed;
         this.fragment = fragment;
         this.exchanges = exchanges;
+        growth = new SpillGrowth(fragment.spillAccount());
         try {
             for (TaskGroup group : groups) {
-                PipelineAssembler assembler = new PipelineAssembler(group, fragment, exchanges, bindings, isTimed);
+                PipelineAssembler assembler =
+                        new PipelineAssembler(group, fragment, exchanges, bindings, isTimed, this::wakeTasks);
                 assemblers.add(assembler);
                 assembler.createSharedFactories();
                 for (int taskIndex = 0; taskIndex < group.taskCount(); taskIndex++) {
                     tasks.add(new Task(scheduler, fragment, assembler.assembleTask(taskIndex)));
+                }
+                if (assembler.accumulatesRows()) {
+                    growth.addGroup(
+                            group,
+                            assembler.getOutputBuffers(),
+                            tasks.subList(tasks.size() - group.taskCount(), tasks.size()));
                 }
             }
         } catch (RuntimeException e) {
@@ -77,11 +87,36 @@ public final class LocalAttempt {
         return outcome;
     }
 
-    /** Exempts the attempt from preemption. It throws if the attempt has been preempted or has failed. */
-    public void markDelivering() {
-        boolean isMarked = fragment.queryMemory().tryMarkDelivering() || completion.isDone();
-        if (!isMarked || tasks.stream().anyMatch(task -> task.getCompletion().isCompletedExceptionally())) {
-            throw new ZaffreException(ErrorCode.BUSY, "The attempt has already failed on this node");
+    /** The future completes when the tasks of {@code fragmentIds} are ready for {@link #markDelivering}, or have ended. */
+    public CompletableFuture<?> bufferOutputs(Set<Integer> fragmentIds) {
+        return fragment.queryMemory().isRestartable()
+                ? CompletableFuture.anyOf(growth.bufferOutputs(fragmentIds), completion)
+                : CompletableFuture.completedFuture(null);
+    }
+
+    /** Lets a root task spill its output while its node has spare space. The future completes when it needs its workers no more. */
+    public CompletableFuture<Void> readAhead() {
+        OutputBuffers output = assemblers.getFirst().getOutputBuffers();
+        output.setMode(OutputBuffers.Mode.OPTIONAL);
+        return output.whenComplete().thenRun(fragment.spillAccount()::recordGrowthEnd);
+    }
+
+    /**
+     * Exempts the attempt from preemption. It throws if the attempt has been preempted or has failed. With {@code checksSpace},
+     * it also does while the attempt and other exempt ones might need each other's space.
+     */
+    public void markDelivering(boolean checksSpace) {
+        boolean isMarked = checksSpace
+                ? fragment.spillAccount().tryMarkDelivering(growth.computeMaxGrowth())
+                : fragment.queryMemory().tryMarkDelivering();
+        if (isMarked) {
+            var _ = CompletableFuture.anyOf(growth.whenComplete(), end)
+                    .whenComplete((_, _) -> fragment.spillAccount().recordGrowthEnd());
+        }
+        if (!(isMarked || completion.isDone())
+                || tasks.stream().anyMatch(task -> task.getCompletion().isCompletedExceptionally())) {
+            throw new ZaffreException(
+                    ErrorCode.BUSY, "The attempt has failed on this node, or other results claim its spill space");
         }
     }
 
@@ -95,7 +130,7 @@ public final class LocalAttempt {
         if (!memory.isAborted()) {
             memory.setEvicted(
                     fragment.spillAccount().hasRoomFor(memory.getContext().getUsedBytes()));
-            tasks.forEach(Task::wake);
+            wakeTasks();
         }
     }
 
@@ -155,14 +190,25 @@ public final class LocalAttempt {
 
     void checkBackpressure() {
         tasks.forEach(Task::checkBackpressure);
+        if (assemblers.stream().anyMatch(group -> group.getOutputBuffers().getMode() == OutputBuffers.Mode.OPTIONAL)) {
+            // A task that reads ahead has frames to pass on although it is not blocked by its sink.
+            wakeTasks();
+        }
     }
 
     public LookupWaits getLookupWaits() {
         return fragment.cpuAccount().getLookupWaits();
     }
 
+    private void wakeTasks() {
+        tasks.forEach(Task::wake);
+    }
+
     private void releaseResources() {
         try {
+            if (!fragment.queryMemory().isRestartable()) {
+                fragment.spillAccount().recordGrowthEnd();
+            }
             exchanges.close();
             assemblers.forEach(PipelineAssembler::close);
         } finally {

@@ -10,6 +10,7 @@ import dev.zaffre.exchange.ForwardOperator;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.exchange.InboundStreams;
 import dev.zaffre.exchange.InputOrder;
+import dev.zaffre.exchange.OutputBuffers;
 import dev.zaffre.exchange.OutputOperator;
 import dev.zaffre.exchange.PartitionColumnOperator;
 import dev.zaffre.exchange.Partitioner;
@@ -36,6 +37,7 @@ import dev.zaffre.execution.sort.SortFactory;
 import dev.zaffre.execution.sort.SortedMerge;
 import dev.zaffre.execution.window.RankFilterOperator;
 import dev.zaffre.execution.window.WindowOperator;
+import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanStatistics;
@@ -60,19 +62,33 @@ final class PipelineAssembler {
     private final List<OperatorFactory> sharedFactories = new ArrayList<>();
 
     private final AtomicBoolean hasReportedSplits = new AtomicBoolean();
+    private final boolean accumulatesRows;
+    private final OutputBuffers outputBuffers;
 
     PipelineAssembler(
             TaskGroup group,
             FragmentContext fragment,
             AttemptExchanges exchanges,
             NodeBindings bindings,
-            boolean isTimed) {
+            boolean isTimed,
+            Runnable taskWaker) {
         this.group = group;
         this.fragment = fragment;
         this.exchanges = exchanges;
         this.bindings = bindings;
         meters = new GroupMeters(group, isTimed);
         source = group.root().listSteps().getFirst();
+        accumulatesRows = !group.isReplay() && Fragment.accumulatesRows(group.root());
+        outputBuffers = new OutputBuffers(group.taskCount(), taskWaker);
+    }
+
+    boolean accumulatesRows() {
+        return accumulatesRows;
+    }
+
+    /** Only a group that accumulates rows, and the root task, use their buffers. */
+    OutputBuffers getOutputBuffers() {
+        return outputBuffers;
     }
 
     /** Creates the state that the tasks share. {@link #close} releases it, also if this throws. */
@@ -209,10 +225,12 @@ final class PipelineAssembler {
     }
 
     private List<FrameSink> openSinks(int taskIndex, OperatorContext context) {
-        return bindings.openSinks(group, taskIndex, exchanges, context).stream()
+        List<FrameSink> sinks = bindings.openSinks(group, taskIndex, exchanges, context).stream()
                 .map(sink -> group.feedsRoot() ? ResultSources.qualifySources(sink, group.fragmentId()) : sink)
                 .map(meters::meterSink)
                 .toList();
+        boolean isRoot = group.route().destinations().isEmpty();
+        return accumulatesRows || isRoot ? outputBuffers.wrapSinks(sinks, context) : sinks;
     }
 
     private @Nullable Partitioner createPartitioner(int sinkCount, OperatorContext context) {

@@ -21,6 +21,12 @@ public final class Pipeline {
     /** The operator that the last call of {@link #advance} stopped at. */
     private int stalledIndex;
 
+    private @Nullable InputMeter inputMeter;
+
+    void setInputMeter(InputMeter meter) {
+        inputMeter = meter;
+    }
+
     /** Appends an operator; the last one is the sink, which emits nothing. */
     public void addOperator(OperatorFactory factory, FragmentContext fragment) {
         OperatorContext context = new OperatorContext(fragment);
@@ -42,6 +48,9 @@ public final class Pipeline {
             PipelineStage stage = stages.get(index);
             Batch batch = stage.operator.isFinished() ? null : stage.getOutput();
             if (batch != null) {
+                if (inputMeter != null) {
+                    inputMeter.recordInput(index + 1, batch, /* hasSourceEnded= */ firstOpenIndex > 0);
+                }
                 stages.get(index + 1).addInput(batch);
                 return null;
             }
@@ -49,6 +58,9 @@ public final class Pipeline {
                 if (index + 1 < stages.size()) {
                     stages.get(index + 1).operator.finishInput();
                     closeOperatorsBefore(index + 1);
+                    if (inputMeter != null) {
+                        inputMeter.recordInputEnd(index + 1);
+                    }
                 }
                 return null;
             }

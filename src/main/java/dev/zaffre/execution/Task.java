@@ -62,6 +62,13 @@ public final class Task {
         return completion;
     }
 
+    /** Measures the input of the task's operators. Call it before the first {@link #wake}. */
+    public InputMeter addInputMeter() {
+        InputMeter meter = new InputMeter(factories.size());
+        pipeline.setInputMeter(meter);
+        return meter;
+    }
+
     /** Lets the task run. A call without a reason is harmless. */
     public void wake() {
         boolean wasWaiting;

@@ -153,7 +153,7 @@ public final class QueryMemory implements AutoCloseable {
     }
 
     /** Returns false if the query might fail because a new attempt does not repeat the rows that its client has. */
-    boolean isRestartable() {
+    public boolean isRestartable() {
         return !isDelivering;
     }
 

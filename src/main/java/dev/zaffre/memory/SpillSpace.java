@@ -1,5 +1,7 @@
 package dev.zaffre.memory;
 
+import com.google.common.collect.Sets;
+import com.google.common.math.LongMath;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ScratchDirectories;
@@ -11,13 +13,23 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** The disk space for the spill files of a node's queries. Thread-safe. */
+/**
+ * The disk space for the spill files of a node's queries. Thread-safe.
+ *
+ * <p>A query that delivers rows cannot start again, so it must always get the space that it would get alone. It takes that of the
+ * restartable queries. Each that delivers has a <em>claim</em>, the most that it may need, and all claims fit together.
+ */
 public final class SpillSpace {
     /** Beyond this fraction of the limit, only users who hold less than an equal share may spill. */
     private static final double FAIR_SHARE_THRESHOLD = 0.9;
     /** Beyond this fraction of the limit, state that fits in memory stays there. */
     private static final double OPTIONAL_SPILL_THRESHOLD = 0.8;
+
+    /** Beyond this fraction of the limit, no result is read ahead. The rest is for the state of operators. */
+    private static final double READ_AHEAD_THRESHOLD = 0.5;
 
     /** Spill files leave this much of the disk, or a tenth of a small one, to the node's other files. */
     private static final long MIN_FREE_BYTES = 1 << 30;
@@ -39,6 +51,17 @@ public final class SpillSpace {
     @GuardedBy("this")
     private long releasedBytes;
 
+    /** A delivering query without an entry claims what it holds. */
+    @GuardedBy("this")
+    private final Map<QueryMemory, Long> claimsByQuery = new HashMap<>();
+
+    /** Results are read ahead one at a time, because only a complete one frees its workers. */
+    @GuardedBy("this")
+    private @Nullable QueryMemory readAheadQuery;
+
+    @GuardedBy("this")
+    private CompletableFuture<Void> readAheadEnd = new CompletableFuture<>();
+
     /** Creates the space in an existing {@code directory}; {@code limitName} is the setting that error messages name. */
     public SpillSpace(Path directory, String limitName, long limit) {
         this.directory = directory;
@@ -58,6 +81,11 @@ public final class SpillSpace {
         return ScratchDirectories.restoreDirectory(directory).toFile().getUsableSpace() - getDiskReserve();
     }
 
+    /** Returns the limit, or what the disk can hold if that is less. */
+    private long computeCapacity() {
+        return Math.min(limit, LongMath.saturatedAdd(getUsedBytes(), Math.max(0, getAvailableDiskBytes())));
+    }
+
     private long getDiskReserve() {
         return Math.min(MIN_FREE_BYTES, directory.toFile().getTotalSpace() / 10);
     }
@@ -74,7 +102,7 @@ public final class SpillSpace {
             String limitDescription = "the %s of %s".formatted(limitName, Units.formatSize(limit));
             ZaffreException busy = new ZaffreException(ErrorCode.BUSY, "Other queries use " + limitDescription);
             if (neededBytes > maxBytes || !tryPreempt(query, missingBytes, busy)) {
-                throw neededBytes > maxBytes
+                throw neededBytes > (query.isRestartable() ? maxBytes : FAIR_SHARE_THRESHOLD * limit)
                         ? new ZaffreException(
                                 ErrorCode.MEMORY_LIMIT_EXCEEDED,
                                 "The query fits neither in memory nor in " + limitDescription)
@@ -82,6 +110,86 @@ public final class SpillSpace {
             }
         }
         addBytes(query, byteCount);
+    }
+
+    private synchronized boolean tryStartDelivery(QueryMemory query, long growthBytes, long capacity) {
+        if (!query.isRestartable()) {
+            return true;
+        }
+        long heldBytes = getClaim(query);
+        // It is positive even on a full disk, so that two queries never have this claim together.
+        long maxClaim = Math.max(heldBytes, (long) (FAIR_SHARE_THRESHOLD * capacity) + 1);
+        long claim = Math.min(LongMath.saturatedAdd(heldBytes, growthBytes), maxClaim);
+        long otherBytes = sumClaimsExcept(query);
+        if ((claim > 0 && otherBytes > 0 && claim > capacity - otherBytes) || !query.tryMarkDelivering()) {
+            return false;
+        }
+        claimsByQuery.put(query, claim);
+        return true;
+    }
+
+    private synchronized long countUnclaimedBytes(QueryMemory query, long capacity) {
+        return capacity - sumClaimsExcept(query) - getClaim(query);
+    }
+
+    /** Returns the bytes that the other delivering queries hold or may need. */
+    @GuardedBy("this")
+    private long sumClaimsExcept(QueryMemory query) {
+        return Sets.union(bytesByQuery.keySet(), claimsByQuery.keySet()).stream()
+                .filter(other -> !other.isRestartable() && !other.equals(query))
+                .mapToLong(this::getClaim)
+                .sum();
+    }
+
+    private synchronized long getClaim(QueryMemory query) {
+        return Math.max(bytesByQuery.getOrDefault(query, 0L), claimsByQuery.getOrDefault(query, 0L));
+    }
+
+    private synchronized boolean hasSpareBytes(QueryMemory query, long byteCount, double threshold) {
+        if (usedBytes + byteCount > threshold * limit) {
+            return false;
+        }
+        return query.isRestartable() || computeRaisedClaim(query, byteCount) <= limit - sumClaimsExcept(query);
+    }
+
+    /** An optional spill leaves the rest of a claim to the required ones, unless that claim is the largest possible. */
+    @GuardedBy("this")
+    private long computeRaisedClaim(QueryMemory query, long byteCount) {
+        return Math.min(getClaim(query) + byteCount, Math.max(getClaim(query), (long) (FAIR_SHARE_THRESHOLD * limit)));
+    }
+
+    private synchronized boolean tryReserveSpare(QueryMemory query, long byteCount) {
+        if (!hasSpareBytes(query, byteCount, OPTIONAL_SPILL_THRESHOLD)) {
+            return false;
+        }
+        if (claimsByQuery.containsKey(query)) {
+            claimsByQuery.put(query, computeRaisedClaim(query, byteCount));
+        }
+        addBytes(query, byteCount);
+        return true;
+    }
+
+    private synchronized @Nullable CompletableFuture<?> acquireReadAhead(QueryMemory query) {
+        if ((readAheadQuery != null && !readAheadQuery.equals(query))
+                || !hasSpareBytes(query, 0, READ_AHEAD_THRESHOLD)) {
+            return readAheadEnd;
+        }
+        readAheadQuery = query;
+        return null;
+    }
+
+    private void endGrowth(QueryMemory query) {
+        CompletableFuture<Void> end;
+        synchronized (this) {
+            claimsByQuery.remove(query);
+            if (!query.equals(readAheadQuery)) {
+                return;
+            }
+            readAheadQuery = null;
+            end = readAheadEnd;
+            readAheadEnd = new CompletableFuture<>();
+        }
+        end.complete(null);
     }
 
     private synchronized void addBytes(QueryMemory query, long byteCount) {
@@ -140,13 +248,41 @@ public final class SpillSpace {
             reserveWithinLimit(query, byteCount);
         }
 
+        /** Reserves {@code byteCount} for a spill that could be left out, unless that could take space which a query needs. */
+        public boolean tryReserveSpareBytes(long byteCount) {
+            return tryReserveSpare(query, byteCount);
+        }
+
+        /** Returns whether a claim for {@code growthBytes} more would leave half of the space unclaimed. */
+        public boolean hasRoomForGrowth(long growthBytes) {
+            return growthBytes <= countUnclaimedBytes(query, computeCapacity() / 2);
+        }
+
+        /**
+         * Exempts the query from preemption, with a claim for {@code growthBytes} more until {@link #recordGrowthEnd}, or for as much as
+         * one query may use. Returns false if the query is aborted, or its claim does not fit.
+         */
+        public boolean tryMarkDelivering(long growthBytes) {
+            return tryStartDelivery(query, growthBytes, computeCapacity());
+        }
+
+        /** Returns null if the query may spill more of its result only to release its workers, or else a future after which it might. */
+        public @Nullable CompletableFuture<?> getReadAheadBlocker() {
+            return acquireReadAhead(query);
+        }
+
+        /** Records that the query has produced all its rows on this node, or has ended. */
+        public void recordGrowthEnd() {
+            endGrowth(query);
+        }
+
         public void releaseBytes(long byteCount) {
             addBytes(query, -byteCount);
         }
 
         /** Returns whether a spill that could be left out is unlikely to fail. */
         public boolean hasRoomFor(long byteCount) {
-            return getUsedBytes() + byteCount <= OPTIONAL_SPILL_THRESHOLD * limit
+            return hasSpareBytes(query, byteCount, OPTIONAL_SPILL_THRESHOLD)
                     && !ScratchDirectories.isStalled(directory)
                     && byteCount <= OPTIONAL_SPILL_THRESHOLD * getAvailableDiskBytes();
         }

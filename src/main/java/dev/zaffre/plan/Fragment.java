@@ -38,6 +38,19 @@ public record Fragment(
         return listSteps().stream().anyMatch(PlanNode.LookupJoin.class::isInstance);
     }
 
+    /** Returns whether a step of {@code chain} keeps rows or groups, so that its need for space depends on its input. */
+    public static boolean accumulatesRows(PlanNode chain) {
+        return chain.listSteps().stream().anyMatch(step -> switch (step) {
+            case PlanNode.Aggregate _,
+                    PlanNode.Sort _,
+                    PlanNode.GroupSort _,
+                    PlanNode.Window _,
+                    PlanNode.PartitionedJoin _,
+                    PlanNode.RecursionStart _ -> true;
+            default -> false;
+        });
+    }
+
     /** Returns whether the rows go into the image of a table, which queries share. */
     public boolean feedsTableImage() {
         return root instanceof PlanNode.CompressStrings;

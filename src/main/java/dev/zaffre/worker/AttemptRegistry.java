@@ -2,6 +2,7 @@ package dev.zaffre.worker;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Timers;
 import dev.zaffre.common.ZaffreException;
@@ -15,6 +16,7 @@ import dev.zaffre.dispatch.ControlMessages.Usage;
 import dev.zaffre.dispatch.ControlMessages.WorkerIndexes;
 import dev.zaffre.dispatch.DispatchTree;
 import dev.zaffre.dispatch.FinishedAttempts;
+import dev.zaffre.dispatch.LocalAttempt;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.LinkProbe;
@@ -29,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** Starts and releases attempts as coordinators ask, and releases those whose coordinator or release is lost. */
 final class AttemptRegistry {
@@ -62,7 +65,14 @@ final class AttemptRegistry {
                 (_, request, _) -> collectUsage(request.attemptId()).thenApply(Response::of));
         transport.registerHandler(
                 ControlMessages.MARK_DELIVERING,
-                (_, request, _) -> markDelivering(request.attemptId()).thenApply(_ -> Response.of(Empty.INSTANCE)));
+                (coordinator, request, _) -> callAttempt(request.attemptId(), tasks -> {
+                    tasks.markDelivering(coordinator.getProtocolVersion() >= ClusterVersions.SECOND);
+                    return CompletableFuture.completedFuture(null);
+                }));
+        transport.registerHandler(
+                ControlMessages.BUFFER_OUTPUTS,
+                (_, request, _) ->
+                        callAttempt(request.attemptId(), tasks -> tasks.bufferOutputs(request.fragmentIds())));
         transport.registerHandler(
                 ControlMessages.RELEASE,
                 (_, request, _) ->
@@ -173,11 +183,14 @@ final class AttemptRegistry {
                 : entry.attempt().collectUsage();
     }
 
-    private CompletableFuture<Void> markDelivering(String attemptId) {
+    /** Responds when the future of {@code action} completes, or at once if the attempt has been released. */
+    private CompletableFuture<Response<Empty>> callAttempt(
+            String attemptId, Function<LocalAttempt, CompletableFuture<?>> action) {
         Entry entry = entries.get(attemptId);
-        return entry == null
+        CompletableFuture<?> end = entry == null
                 ? CompletableFuture.completedFuture(null)
-                : entry.attempt().markDelivering();
+                : entry.attempt().whenTasksStart().thenCompose(action::apply);
+        return end.thenApply(_ -> Response.of(Empty.INSTANCE));
     }
 
     private Release releaseAttempt(String attemptId) {

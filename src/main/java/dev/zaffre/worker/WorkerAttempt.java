@@ -115,8 +115,8 @@ final class WorkerAttempt {
         return addUsageOfChildren(ControlMessages.GET_USAGE, tasks.thenApply(LocalAttempt::observeUsage));
     }
 
-    CompletableFuture<Void> markDelivering() {
-        return tasks.thenAccept(LocalAttempt::markDelivering);
+    CompletableFuture<LocalAttempt> whenTasksStart() {
+        return tasks;
     }
 
     Release getRelease() {

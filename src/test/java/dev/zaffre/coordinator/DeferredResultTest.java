@@ -35,6 +35,12 @@ class DeferredResultTest {
     private static final String WINDOW =
             "SELECT id, token, row_number() OVER (PARTITION BY id % 100) FROM visits WHERE id * 0 = 0 AND length(token) * 0 = 0";
 
+    /** Its second branch grows after the first has filled the spool. */
+    private static final String UNION = """
+            SELECT id, token, random() FROM visits WHERE id * 0 = 0 AND length(token) * 0 = 0 AND id < 60000
+            UNION ALL SELECT id, max(token), sum(random()) FROM visits
+            WHERE id * 0 = 0 AND length(token) * 0 = 0 AND id >= 60000 GROUP BY id""";
+
     @TempDir
     static Path dataDirectory;
 
@@ -85,6 +91,58 @@ class DeferredResultTest {
             assertEachRowOnce(query, new ArrayList<>());
             assertThat(query.fetchStatus().statistics().get("retry_count").asInt())
                     .isPositive();
+        }
+    }
+
+    @Test
+    void aPartlyReadResultLeavesItsWorkers() throws IOException {
+        startCluster(Map.of("spool.memory_limit", "8MB", "spool.disk_limit", "0"));
+        try (Query query = client.submit(QueryRequest.of(WINDOW))) {
+            List<String> rows = fetchFirstPage(query);
+            Polling.waitUntil(
+                    "only the root task is left, with all rows",
+                    () -> cluster.sumMetric("zaffre_active_tasks") == 1
+                            && cluster.sumMetric("zaffre_spill_bytes")
+                                    == cluster.readMetric(TestCluster.COORDINATOR, "zaffre_spill_bytes"));
+
+            List.of("worker-0", "worker-1").forEach(cluster::stopNode);
+
+            assertEachRowOnce(query, rows);
+            assertThat(query.fetchStatus().statistics().get("retry_count").asInt())
+                    .isZero();
+        }
+    }
+
+    @Test
+    void resultsThatGrowAfterTheyFillTheSpoolDoNotFailEachOther() throws Exception {
+        startCluster(Map.of(
+                "spool.memory_limit",
+                "16MB",
+                "spool.disk_limit",
+                "0",
+                "worker.memory_limit",
+                "32MB",
+                "execution.spill_limit",
+                "48MB"));
+        List<Callable<Boolean>> readers = new ArrayList<>();
+        for (int index = 0; index < 5; index++) {
+            Query query = client.submit(QueryRequest.of(UNION));
+            readers.add(() -> {
+                try (query) {
+                    assertEachRowOnce(query, fetchFirstPage(query));
+                    return true;
+                }
+            });
+        }
+
+        assertThat(QueryRows.runConcurrently(readers)).hasSize(5);
+    }
+
+    @Test
+    void aResultAboveTheSpoolAndTheSpillLimitIsDelivered() throws IOException {
+        startCluster(Map.of("spool.memory_limit", "8MB", "spool.disk_limit", "0", "execution.spill_limit", "2MB"));
+        try (Query query = client.submit(QueryRequest.of(WINDOW))) {
+            assertEachRowOnce(query, fetchFirstPage(query));
         }
     }
 

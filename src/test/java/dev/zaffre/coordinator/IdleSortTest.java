@@ -28,9 +28,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sort that does not fit in the spool, and whose client stops after the first page. */
 @Timeout(180)
@@ -65,8 +66,10 @@ class IdleSortTest {
         }
     }
 
-    @Test
-    void aDrainDoesNotWaitForAnIdleSort() throws IOException {
+    /** The second key makes the result deferred, and keeps its order. */
+    @ParameterizedTest
+    @ValueSource(strings = {"id", "id + random() / 2"})
+    void aDrainDoesNotWaitForAnIdleSort(String key) throws IOException {
         cluster = TestCluster.start(
                 dataDirectory,
                 stateDirectory,
@@ -76,7 +79,7 @@ class IdleSortTest {
         client = cluster.createClient();
         NodeOptions options = new NodeOptions(
                 "operator", stateDirectory, "127.0.0.1", "127.0.0.1", 0, 0, null, List.of(), Configuration.DEFAULTS);
-        try (Query query = startSort();
+        try (Query query = startSort(key);
                 Transport transport = new Transport(options, new Metrics())) {
             Connection coordinator =
                     transport.connect(cluster.getNode(TestCluster.COORDINATOR).getRpcAddress());
@@ -105,9 +108,9 @@ class IdleSortTest {
         assertThat(condition.getAsBoolean()).isTrue();
     }
 
-    private Query startSort() throws IOException {
-        Query query = client.submit(
-                QueryRequest.of("SELECT id, token FROM visits WHERE id * 0 = 0 AND length(token) * 0 = 0 ORDER BY id"));
+    private Query startSort(String key) throws IOException {
+        Query query = client.submit(QueryRequest.of(
+                "SELECT id, token FROM visits WHERE id * 0 = 0 AND length(token) * 0 = 0 ORDER BY " + key));
         while (rows.isEmpty()) {
             QueryRows.appendPage(query, rows, 10);
         }

@@ -22,6 +22,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -66,12 +67,13 @@ class ShutdownTest {
 
     @BeforeEach
     void startCluster(@TempDir Path stateDirectory) {
-        cluster = TestCluster.start(
-                dataDirectory,
-                stateDirectory,
-                2,
-                List.of(),
-                Map.of("spool.memory_limit", "2MB", "spool.disk_limit", "2MB"));
+        startCluster(stateDirectory, Map.of());
+    }
+
+    private void startCluster(Path stateDirectory, Map<String, String> addedSettings) {
+        Map<String, String> settings = new HashMap<>(Map.of("spool.memory_limit", "2MB", "spool.disk_limit", "2MB"));
+        settings.putAll(addedSettings);
+        cluster = TestCluster.start(dataDirectory, stateDirectory, 2, List.of(), settings);
         client = cluster.createClient();
     }
 
@@ -160,7 +162,10 @@ class ShutdownTest {
     }
 
     @Test
-    void aStoppingWorkerFinishesAnAttemptThatCannotMove() throws IOException {
+    void aStoppingWorkerFinishesAnAttemptThatCannotMove(@TempDir Path stateDirectory) throws IOException {
+        stopCluster();
+        // The remaining rows cannot move to the coordinator either.
+        startCluster(stateDirectory, Map.of("execution.spill_limit", "1MB"));
         String deferred = "SELECT *, row_number() OVER (PARTITION BY store_id ORDER BY sale_id) FROM sales";
         try (Query export = client.submit(QueryRequest.of(deferred))) {
             List<String> rows = new ArrayList<>();

@@ -3,14 +3,13 @@ package dev.zaffre.memory;
 import static dev.zaffre.memory.MemoryArbiterTest.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Workload;
 import dev.zaffre.testing.QueryRows;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SpillSpaceTest {
     private final SpillSpace space = new SpillSpace(Path.of("."), "execution.spill_limit", 1_000);
@@ -80,13 +79,67 @@ class SpillSpaceTest {
     }
 
     @Test
-    @ExpectedToFail("A query that cannot resume is restarted if others of its kind fill the spill space")
     void queriesThatDeliverRowsDoNotFailEachOther() {
-        for (int index = 0; index < 2; index++) {
-            QueryMemory query = openQuery("user", index);
-            assertThat(query.tryMarkDelivering()).isTrue();
-            assertThatNoException().isThrownBy(() -> space.createAccount(query).reserveBytes(600));
-        }
+        SpillSpace.Account first = createAccount("user");
+        SpillSpace.Account second = createAccount("user");
+        assertThat(first.tryMarkDelivering(Long.MAX_VALUE)).isTrue();
+        assertThat(second.tryMarkDelivering(Long.MAX_VALUE)).isFalse();
+        first.reserveBytes(600);
+        first.recordGrowthEnd();
+        assertThat(second.tryMarkDelivering(Long.MAX_VALUE)).isFalse();
+
+        first.releaseBytes(600);
+
+        assertThat(second.tryMarkDelivering(Long.MAX_VALUE)).isTrue();
+        second.reserveBytes(600);
+        assertThat(space.getUsedBytes()).isEqualTo(600);
+    }
+
+    @Test
+    void completeResultsLeaveAGrowingOneTheSpaceThatItWouldHaveAlone() {
+        SpillSpace.Account growing = createAccount("user");
+        SpillSpace.Account small = createAccount("user");
+        SpillSpace.Account large = createAccount("user");
+        small.reserveBytes(60);
+        large.reserveBytes(60);
+        assertThat(growing.tryMarkDelivering(Long.MAX_VALUE)).isTrue();
+        assertThat(small.tryMarkDelivering(/* growthBytes= */ 0)).isTrue();
+
+        assertThat(large.tryMarkDelivering(/* growthBytes= */ 0)).isFalse();
+        assertThat(small.tryReserveSpareBytes(60)).isFalse();
+        growing.reserveBytes(900);
+        assertFailure(() -> growing.reserveBytes(50), ErrorCode.MEMORY_LIMIT_EXCEEDED, "execution.spill_limit");
+    }
+
+    @Test
+    void boundedClaimsShareTheSpace() {
+        SpillSpace.Account first = createAccount("user");
+        SpillSpace.Account second = createAccount("user");
+        SpillSpace.Account third = createAccount("user");
+        assertThat(first.tryMarkDelivering(/* growthBytes= */ 400)).isTrue();
+        assertThat(second.tryMarkDelivering(/* growthBytes= */ 400)).isTrue();
+        assertThat(third.hasRoomForGrowth(100)).isFalse();
+        assertThat(third.tryMarkDelivering(/* growthBytes= */ 400)).isFalse();
+
+        first.recordGrowthEnd();
+
+        assertThat(third.hasRoomForGrowth(100)).isTrue();
+    }
+
+    @Test
+    void resultsAreReadAheadOneAtATimeAndUpToHalfOfTheLimit() {
+        SpillSpace.Account first = createAccount("user");
+        SpillSpace.Account second = createAccount("user");
+        assertThat(first.getReadAheadBlocker()).isNull();
+        CompletableFuture<?> blocker = second.getReadAheadBlocker();
+        assertThat(blocker).isNotDone();
+
+        first.recordGrowthEnd();
+
+        assertThat(blocker).isDone();
+        assertThat(second.getReadAheadBlocker()).isNull();
+        assertThat(second.tryReserveSpareBytes(501)).isTrue();
+        assertThat(second.getReadAheadBlocker()).isNotDone();
     }
 
     @Test

@@ -36,7 +36,9 @@ class DeliveringAttemptTest {
         DuckDb.writeParquet(root.resolve("data/profile/0.parquet"), "SELECT i AS id, i AS score FROM range(9) r(i)");
         DuckDb.writeParquet(
                 root.resolve("data/codes/0.parquet"), "SELECT i AS code, i::text AS name FROM range(9) r(i)");
-        Map<String, String> settings = Map.of("spool.memory_limit", "2MB", "spool.disk_limit", "0");
+        // The spill limit keeps the remaining rows from moving to the coordinator.
+        Map<String, String> settings =
+                Map.of("spool.memory_limit", "2MB", "spool.disk_limit", "0", "execution.spill_limit", "4MB");
         try (TestCluster cluster = TestCluster.start(
                         root.resolve("data"), root.resolve("state"), 2, List.of("profile:id"), settings);
                 ZaffreClient client = cluster.createClient();

@@ -43,8 +43,16 @@ class SilentCoordinatorTest {
                 "SELECT i AS id, sha256(i::text) || sha256((-i)::text) AS token, i // 20000 AS part FROM range(%d) r(i)"
                         .formatted(ROW_COUNT),
                 "PARTITION_BY (part)");
-        Map<String, String> settings =
-                Map.of("spool.memory_limit", "8MB", "spool.disk_limit", "0", "cluster.lease_timeout", "10m");
+        // The coordinator's spill space takes only a part of a result.
+        Map<String, String> settings = Map.of(
+                "spool.memory_limit",
+                "8MB",
+                "spool.disk_limit",
+                "0",
+                "execution.spill_limit",
+                "32MB",
+                "cluster.lease_timeout",
+                "10m");
         cluster = TestCluster.start(root.resolve("data"), root.resolve("state"), 2, List.of(), settings);
         client = cluster.createClient();
     }

@@ -1,6 +1,5 @@
 package dev.zaffre.coordinator.attempt;
 
-import dev.zaffre.common.Futures;
 import dev.zaffre.common.SpanEvent;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.coordinator.scheduling.AttemptPlacement;
@@ -22,6 +21,7 @@ import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.plan.PlanStatistics;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -166,12 +166,15 @@ final class Attempt {
      */
     CompletableFuture<Usage> release(LongPredicate finishRecorder) {
         if (finalUsage == null) {
-            boolean isFinished = haveTasksEnded && spec.workload().interactive() && !spec.timed() && !isObserved;
+            boolean isFinished = haveTasksEnded
+                    && releasedUsage == null
+                    && spec.workload().interactive()
+                    && !spec.timed()
+                    && !isObserved;
             CompletableFuture<Usage> usage = isFinished && finishRecorder.test(start.attemptNumber())
                     ? CompletableFuture.completedFuture(
                             new Usage(rootTask.getProducerWork(), 0, 0, PlanStatistics.EMPTY, 0))
-                    : DispatchTree.sumUsage(
-                            tree.getChildren().stream().map(this::releaseRange).toList());
+                    : releaseWorkers();
             releasedUsage = usage;
             rootTask.cancel();
             finalUsage = rootTask.getEnd().thenCompose(_ -> addRootStatistics(usage, rootTask.getUsage()));
@@ -179,18 +182,24 @@ final class Attempt {
         return finalUsage;
     }
 
-    /** Exempts the attempt from preemption on every node. The future fails if the attempt has failed on one of them. */
-    CompletableFuture<?> markDelivering() {
-        return acknowledgement
-                .thenRun(rootTask::markDelivering)
-                .thenCompose(_ -> Futures.collectResults(workerIndexes.stream()
-                        .mapToObj(index -> getWorker(index)
-                                .getConnection()
-                                .call(
-                                        ControlMessages.MARK_DELIVERING,
-                                        new AttemptId(getId()),
-                                        ControlMessages.CALL_TIMEOUT))
-                        .toList()));
+    /** Ends the attempt on the workers, but not its root task. It is idempotent. */
+    CompletableFuture<Usage> releaseWorkers() {
+        CompletableFuture<Usage> usage = releasedUsage;
+        if (usage == null) {
+            usage = DispatchTree.sumUsage(
+                    tree.getChildren().stream().map(this::releaseRange).toList());
+            releasedUsage = usage;
+        }
+        return usage;
+    }
+
+    /** Returns the control of an early delivery. It runs {@code workerReleaser} once the root task has spilled the last row. */
+    EarlyDelivery createEarlyDelivery(Runnable workerReleaser) {
+        return new EarlyDelivery(this, spec.layout().fragments(), rootTask, workerReleaser);
+    }
+
+    List<WorkerSession> listWorkers() {
+        return workerIndexes.stream().mapToObj(this::getWorker).toList();
     }
 
     private static CompletableFuture<Usage> addRootStatistics(CompletableFuture<Usage> workerUsage, Usage rootUsage) {

@@ -61,14 +61,21 @@ public final class AttemptGroup implements AttemptRace.Cluster {
     /** A wait for the store of this length releases the permit. The tasks of a query overlap shorter ones with their work. */
     private static final Duration SLOW_STORE_WAIT = Duration.ofMillis(100);
 
+    private static final Duration PIN_RELEASE_INTERVAL = Duration.ofSeconds(1);
+
     /**
      * The stage that the attempts belong to.
      *
      * @param target takes the rows of the attempt that commits
      * @param permit is released when that attempt first waits for {@code target}, or a worker waits for a slow lookup store
      * @param canAvoidWorkers tells whether a new attempt can do without the workers that its argument accepts
+     * @param pinReleaser runs repeatedly while only the root task is left, to release the images and drained workers of the stage
      */
-    public record Owner(ResultTarget target, Permit permit, Predicate<Predicate<WorkerSession>> canAvoidWorkers) {}
+    public record Owner(
+            ResultTarget target,
+            Permit permit,
+            Predicate<Predicate<WorkerSession>> canAvoidWorkers,
+            Runnable pinReleaser) {}
 
     private final ExecutionServices services;
     private final EventClock clock;
@@ -85,6 +92,8 @@ public final class AttemptGroup implements AttemptRace.Cluster {
     private final AtomicBoolean isCommitted = new AtomicBoolean();
     private final CompletableFuture<AttemptOutcome> outcome = new CompletableFuture<>();
     private Runnable timerCancellation = () -> {};
+    /** Whether the root task of the committed attempt has all rows, so that no worker's fate matters. */
+    private volatile boolean areWorkersReleased;
 
     public AttemptGroup(
             ExecutionServices services, QueryScope scope, AttemptPlacement placement, AttemptSpec spec, Owner owner) {
@@ -187,7 +196,7 @@ public final class AttemptGroup implements AttemptRace.Cluster {
     /** Handles a worker that is dropped, suspected or stopping, if it is among the attempt's {@code workerIndexes}. */
     void handleLoss(int attemptIndex, BitSet workerIndexes, WorkerSession worker) {
         int workerIndex = placement.view().findIndex(worker);
-        if (workerIndex == WorkerStates.NO_WORKER || !workerIndexes.get(workerIndex)) {
+        if (areWorkersReleased || workerIndex == WorkerStates.NO_WORKER || !workerIndexes.get(workerIndex)) {
             return;
         }
         if (!worker.isLost()) {
@@ -220,6 +229,9 @@ public final class AttemptGroup implements AttemptRace.Cluster {
     }
 
     void handleReport(int attemptIndex, Connection reporter, Failure failure) {
+        if (areWorkersReleased) {
+            return;
+        }
         List<WorkerSession> members = placement.view().getMembers();
         CompletableFuture<?> diagnosis = members.stream()
                 .filter(peer -> peer.getAddress().equals(failure.unreachablePeer()))
@@ -406,6 +418,22 @@ public final class AttemptGroup implements AttemptRace.Cluster {
         return attempt;
     }
 
+    private void releaseWorkers(Attempt attempt) {
+        areWorkersReleased = true;
+        scope.getEvents().execute(() -> {
+            var _ = attempt.releaseWorkers();
+            releasePins();
+        });
+    }
+
+    private void releasePins() {
+        if (!outcome.isDone()) {
+            owner.pinReleaser().run();
+            clock.runOnTimeout(
+                    outcome, PIN_RELEASE_INTERVAL, () -> scope.getEvents().execute(this::releasePins));
+        }
+    }
+
     private FrameSink openSink(int attemptIndex, OperatorContext context, Attempt attempt) {
         CommitSink sink = new CommitSink(
                 context.getMemory(), spec.retainsOutputs() ? COMMIT_BUFFER_SIZE : 0, attempt.whenAcknowledged(), () -> {
@@ -413,8 +441,9 @@ public final class AttemptGroup implements AttemptRace.Cluster {
                         return Optional.empty();
                     }
                     addShortEvent(new AttemptEvent.Committed(attemptIndex));
-                    return Optional.of(new PermitReleasingSink(
-                            owner.target().openSink(context, attempt::markDelivering), owner.permit()));
+                    EarlyDelivery delivery = attempt.createEarlyDelivery(() -> releaseWorkers(attempt));
+                    return Optional.of(
+                            new PermitReleasingSink(owner.target().openSink(context, delivery), owner.permit()));
                 });
         return new CoverageCheck(sink, spec.layout().fragments(), spec.layout().scansByFragment());
     }

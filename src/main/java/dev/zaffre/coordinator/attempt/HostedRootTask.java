@@ -16,6 +16,7 @@ import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.plan.PlanNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -42,8 +43,18 @@ public record HostedRootTask(LocalAttempt tasks) implements RootTask {
     }
 
     @Override
+    public CompletableFuture<?> bufferOutputs(Set<Integer> fragmentIds) {
+        return tasks.bufferOutputs(fragmentIds);
+    }
+
+    @Override
+    public CompletableFuture<Void> readAhead() {
+        return tasks.readAhead();
+    }
+
+    @Override
     public void markDelivering() {
-        tasks.markDelivering();
+        tasks.markDelivering(/* checksSpace= */ true);
     }
 
     @Override

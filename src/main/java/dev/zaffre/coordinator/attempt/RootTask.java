@@ -7,6 +7,7 @@ import dev.zaffre.dispatch.layout.TaskLayout;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.exchange.ReceivedStreams;
 import dev.zaffre.execution.OperatorContext;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -24,6 +25,10 @@ public interface RootTask {
     }
 
     CompletableFuture<Void> start();
+
+    CompletableFuture<?> bufferOutputs(Set<Integer> fragmentIds);
+
+    CompletableFuture<Void> readAhead();
 
     void markDelivering();
 

@@ -1,5 +1,6 @@
 package dev.zaffre.coordinator.result;
 
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.plan.QueryPlan;
@@ -10,9 +11,15 @@ import java.util.function.BooleanSupplier;
 
 /** Where the attempts of one plan, one after the other, put its result. The defaults suit a result that no client reads. */
 public interface ResultTarget {
-    /** Exempts an attempt from preemption on all its nodes. The future fails if the attempt has failed on one of them. */
-    @FunctionalInterface
+    /** Prepares an attempt for a client that gets rows which another attempt might not repeat. Each call may be repeated. */
     interface DeliveryMarker {
+        /** Runs the steps that accumulate rows, and spills their output, until the space that they may still need is small. */
+        CompletableFuture<?> bufferOutputs();
+
+        /**
+         * Exempts the attempt from preemption on all its nodes, or fails if one of them cannot guarantee its space now. The remaining
+         * rows then move to the coordinator's spill space while that has room, and the last one releases the workers.
+         */
         CompletableFuture<?> markDelivering();
     }
 
@@ -43,6 +50,11 @@ public interface ResultTarget {
     /** Discards the rows so that another plan can produce the result. Returns false if a client may have read some. */
     default boolean tryDiscardRows() {
         return true;
+    }
+
+    /** Returns whether this target may have caused {@code failure} of the last attempt, and will not cause it in the next. */
+    default boolean tryAvoidFailure(ZaffreException failure) {
+        return false;
     }
 
     /** Prepares for another attempt, after the root task of the last one has ended. It throws if none can continue the result. */

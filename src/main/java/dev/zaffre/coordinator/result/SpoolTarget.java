@@ -28,11 +28,14 @@ public final class SpoolTarget implements ResultTarget {
     /** A client that has freed no spool space for this long is idle. */
     private static final Duration IDLE_TIME = Duration.ofSeconds(2);
 
+    /** An attempt that nodes refuse to mark for this long is rejected, so that it frees what it holds and claims. */
+    private static final Duration MAX_REFUSAL_TIME = Duration.ofSeconds(3);
+
     /** The last row of a range leads from any state to COMPLETE. A retry leads to RESUMABLE if it can roll back, and otherwise to OVERFLOWING. */
     private enum State {
         /** The client sees no row after the checkpoint of the {@link ResumableResult}. Next: OVERFLOWING or ABANDONED. */
         RESUMABLE,
-        /** Withheld rows fill the spool, and the attempt is being exempted from preemption. Next: OVERFLOWED, ABANDONED or RESUMABLE. */
+        /** Withheld rows fill the spool, and the attempt is buffering its output or being exempted from preemption. Next: OVERFLOWED, ABANDONED or RESUMABLE. */
         OVERFLOWING,
         /** The client sees every row, so a failure of the attempt may fail the query. Next: RESUMABLE, if the checkpoint advances. */
         OVERFLOWED,
@@ -50,6 +53,10 @@ public final class SpoolTarget implements ResultTarget {
     private volatile boolean isLastRange = true;
     private volatile BooleanSupplier delaysDrain = () -> false;
     private volatile boolean hasProgressed;
+    /** Whether the current attempt has begun to buffer its output, and is not yet marked as delivering. */
+    private volatile boolean isBuffering;
+    /** Whether the buffered output has exceeded a node's spill space by itself, so that the result must be delivered as it grows. */
+    private volatile boolean exceedsSpillSpace;
 
     /** {@code clock} gives System.nanoTime. */
     public SpoolTarget(QueryPlan plan, ResultWriter writer, MemoryPressure memoryPressure, LongSupplier clock) {
@@ -98,8 +105,17 @@ public final class SpoolTarget implements ResultTarget {
     }
 
     @Override
+    public boolean tryAvoidFailure(ZaffreException failure) {
+        boolean isAvoidable = isBuffering
+                && (failure.getCode() == ErrorCode.MEMORY_LIMIT_EXCEEDED || failure.getCode() == ErrorCode.DISK_FULL);
+        exceedsSpillSpace |= isAvoidable;
+        return isAvoidable;
+    }
+
+    @Override
     public void prepareRetry() {
         hasProgressed = false;
+        isBuffering = false;
         if (result.tryRollBack()) {
             state.set(State.RESUMABLE);
             withholdRows();
@@ -154,7 +170,8 @@ public final class SpoolTarget implements ResultTarget {
     private final class Sink implements FrameSink {
         private final MemoryContext memory;
         private final DeliveryMarker marker;
-        private @Nullable CompletableFuture<Boolean> marking;
+        private @Nullable CompletableFuture<?> marking;
+        private @Nullable Long firstRefusalNanos;
         private long lastWriteNanos = clock.getAsLong();
 
         Sink(MemoryContext memory, DeliveryMarker marker) {
@@ -205,41 +222,57 @@ public final class SpoolTarget implements ResultTarget {
         public @Nullable CompletableFuture<?> flush() {
             // An overflow completes only a blocker that exists, so it is tested after this call.
             CompletableFuture<?> blocker = isComplete() ? null : writer.getBlocker();
-            if (blocker != null && writer.isOverflowing()) {
+            if (blocker == null) {
+                return null;
+            }
+            if (writer.isOverflowing()) {
                 state.compareAndSet(State.RESUMABLE, State.OVERFLOWING);
             }
             CompletableFuture<?> pendingMarking = state.get() == State.OVERFLOWING ? releaseWithheldRows() : null;
-            if (pendingMarking != null || blocker == null) {
-                return pendingMarking;
-            }
             if (!writer.isAwaited()) {
                 hasProgressed = true;
                 checkIdleClient();
             }
-            return blocker;
+            return pendingMarking == null ? blocker : CompletableFuture.anyOf(pendingMarking, blocker);
         }
 
-        /** Returns the future to wait for before the next call, or null once no withheld row waits for the attempt's nodes. */
+        /** Returns the request to the attempt's nodes, if withheld rows wait for one. */
         private @Nullable CompletableFuture<?> releaseWithheldRows() {
             if (marking == null) {
-                marking = marker.markDelivering().handle((_, failure) -> failure == null);
+                isBuffering = !exceedsSpillSpace;
+                marking = (isBuffering ? marker.bufferOutputs() : CompletableFuture.completedFuture(null))
+                        .thenCompose(_ -> marker.markDelivering());
             }
             if (!marking.isDone()) {
                 return marking;
             }
-            if (!marking.join()) {
-                // The node's failure ends the attempt. After a mere timeout, the periodic wake-up of a blocked task
+            if (marking.isCompletedExceptionally()) {
+                checkRefusalTime(ZaffreException.from(marking.exceptionNow()));
+                // A node's failure ends the attempt. After a refusal or a timeout, the periodic wake-up of a blocked
+                // task
                 // repeats the request.
                 marking = null;
-                return new CompletableFuture<>();
+                return null;
             }
+            isBuffering = false;
             if (state.compareAndSet(State.OVERFLOWING, State.OVERFLOWED)) {
                 writer.withholdRows(result.getRowCount());
             }
             return null;
         }
 
-        /** Ends the attempt if others need its workers. A result that may not resume keeps them. */
+        private void checkRefusalTime(ZaffreException failure) {
+            if (failure.getCode() != ErrorCode.BUSY) {
+                return;
+            }
+            if (firstRefusalNanos == null) {
+                firstRefusalNanos = clock.getAsLong();
+            } else if (clock.getAsLong() - firstRefusalNanos > MAX_REFUSAL_TIME.toNanos()) {
+                throw failure;
+            }
+        }
+
+        /** Ends the attempt if others need its workers, unless the result may not resume. */
         private void checkIdleClient() {
             boolean isIdle = clock.getAsLong() - lastWriteNanos > IDLE_TIME.toNanos();
             if (isIdle && (memoryPressure.requiresSuspension() || delaysDrain.getAsBoolean()) && result.tryRollBack()) {

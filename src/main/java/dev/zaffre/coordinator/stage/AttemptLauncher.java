@@ -32,8 +32,11 @@ final class AttemptLauncher {
     private final AttemptPlacer placer;
     private final PlanImages images;
     private final RangeSample samples;
+    private final Runnable pinReleaser;
 
-    AttemptLauncher(Stage stage, AttemptPlacer placer, PlanImages images, RangeSample samples) {
+    /** {@code pinReleaser} is that of {@link AttemptGroup.Owner}. */
+    AttemptLauncher(Stage stage, AttemptPlacer placer, PlanImages images, RangeSample samples, Runnable pinReleaser) {
+        this.pinReleaser = pinReleaser;
         this.samples = samples;
         this.stage = stage;
         this.placer = placer;
@@ -51,7 +54,7 @@ final class AttemptLauncher {
                 .thenCompose(permit -> startGroup(
                         request,
                         new AttemptGroup.Owner(
-                                target, permit, isUnusable -> placer.canAvoidWorkers(request, isUnusable)),
+                                target, permit, isUnusable -> placer.canAvoidWorkers(request, isUnusable), pinReleaser),
                         monitor))
                 .whenComplete((result, _) -> stage.admission().endAttempt(result == null ? null : result.outcome()));
     }

@@ -124,7 +124,7 @@ final class PlanExecution {
         placer = new AttemptPlacer(stage);
         trials = new LimitTrials(tables);
         images = new PlanImages(plan.images(), inheritedImages, stage.services(), scope, monitor, placer::checkOutage);
-        launcher = new AttemptLauncher(stage, placer, images, samples);
+        launcher = new AttemptLauncher(stage, placer, images, samples, this::releasePins);
     }
 
     Workload getWorkload() {
@@ -396,15 +396,20 @@ final class PlanExecution {
                         retries.restartWait();
                         return true;
                     }
-                    images.releaseLease();
-                    Set<String> drainedIds = findAvoidableDrainedWorkers();
-                    tables.releaseWorkers(drainedIds);
-                    if (!drainedIds.isEmpty()) {
-                        placer.requireCurrentView();
-                    }
+                    releasePins();
                     return false;
                 })
                 .thenApply(_ -> State.AWAITING_IMAGES);
+    }
+
+    /** Releases the images, and the drained workers that the stage can do without. No task may be running on a worker. */
+    private void releasePins() {
+        images.releaseLease();
+        Set<String> drainedIds = findAvoidableDrainedWorkers();
+        tables.releaseWorkers(drainedIds);
+        if (!drainedIds.isEmpty()) {
+            placer.requireCurrentView();
+        }
     }
 
     private Set<String> findAvoidableDrainedWorkers() {
@@ -420,12 +425,17 @@ final class PlanExecution {
             case AttemptOutcome.Suspended _ -> State.SUSPENDED;
             case AttemptOutcome.Rescheduled _ -> {
                 retries.recordRescheduling();
-                wasRejected = false;
-                retry = Retry.AT_ONCE;
-                yield State.BACKING_OFF;
+                yield retryAtOnce();
             }
+            case AttemptOutcome.Failed failed when target.tryAvoidFailure(failed.failure()) -> retryAtOnce();
             case AttemptOutcome.Failed failed -> handleAttemptFailure(failed.failure(), result);
         });
+    }
+
+    private State retryAtOnce() {
+        wasRejected = false;
+        retry = Retry.AT_ONCE;
+        return State.BACKING_OFF;
     }
 
     private State handleAttemptFailure(ZaffreException failure, AttemptLauncher.Result result) {

@@ -115,6 +115,11 @@ public final class FrameQueue implements AutoCloseable {
 
     /** Starts to move the last frames to disk while over {@code maxResidentBytes} are in memory. Returns whether to call again. */
     public boolean spillFrames(long maxResidentBytes) {
+        return spillFrames(maxResidentBytes, /* isOptional= */ true);
+    }
+
+    /** As the other overload. Unless {@code isOptional}, it takes the space of other queries, and a failed write is an error. */
+    public boolean spillFrames(long maxResidentBytes, boolean isOptional) {
         if (getBlocker() != null) {
             return true;
         }
@@ -131,10 +136,10 @@ public final class FrameQueue implements AutoCloseable {
                 freeFrame(entry);
             }
         }
-        if (written.isEmpty() || hasWriteFailed() || !channel.hasRoomFor(byteCount)) {
+        if (written.isEmpty() || (isOptional && (hasWriteFailed() || !channel.hasRoomFor(byteCount)))) {
             return false;
         }
-        startWrite(written.reversed());
+        startWrite(written.reversed(), isOptional);
         return true;
     }
 
@@ -145,7 +150,7 @@ public final class FrameQueue implements AutoCloseable {
         entries.clear();
     }
 
-    private void startWrite(List<Entry> written) {
+    private void startWrite(List<Entry> written, boolean isOptional) {
         long position = channel.getSize();
         for (Entry entry : written) {
             entry.position = position;
@@ -153,8 +158,9 @@ public final class FrameQueue implements AutoCloseable {
         }
         List<Buffer> frames =
                 written.stream().map(entry -> requireNonNull(entry.bytes)).toList();
+        CompletableFuture<?> write = channel.startWrite(frames, isOptional);
         CompletableFuture<Boolean> outcome =
-                channel.startWrite(frames, /* isOptional= */ true).handle((_, failure) -> failure == null);
+                isOptional ? write.handle((_, failure) -> failure == null) : write.thenApply(_ -> true);
         transfer = new Transfer(outcome, () -> completeWrite(written, outcome.join()));
     }
 
@@ -164,8 +170,6 @@ public final class FrameQueue implements AutoCloseable {
             written.forEach(this::freeFrame);
         } else {
             nextWriteNanos = System.nanoTime() + WRITE_RETRY_INTERVAL.toNanos();
-            channel.releaseFailedWrite(
-                    written.stream().mapToLong(entry -> entry.size).sum());
             written.forEach(entry -> entry.position = NOT_WRITTEN);
         }
     }

@@ -31,6 +31,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,7 @@ public final class SpillChannel implements AutoCloseable {
     private final OperatorContext context;
     private final SpillSpace.Account account;
     private long size;
-    private long unwrittenBytes;
+    private final AtomicLong reservedBytes = new AtomicLong();
 
     @GuardedBy("this")
     private @Nullable FileChannel channel;
@@ -68,32 +69,38 @@ public final class SpillChannel implements AutoCloseable {
         return account.hasRoomFor(byteCount);
     }
 
-    /** Appends {@code frames}, which must stay valid until the result completes. */
+    /** Appends {@code frames}, which must stay valid until the result completes. The range of a failed write stays a hole in the file. */
     CompletableFuture<?> startWrite(List<Buffer> frames, boolean isOptional) {
         long startPosition = size;
         long byteCount = frames.stream().mapToLong(Buffer::size).sum();
-        account.reserveBytes(byteCount);
         size += byteCount;
+        if (!isOptional) {
+            account.reserveBytes(byteCount);
+        } else if (!account.tryReserveSpareBytes(byteCount)) {
+            return CompletableFuture.failedFuture(new IOException("No spill space is spare"));
+        }
+        reservedBytes.addAndGet(byteCount);
         // An abandoned write may outlive its frames. Only the kernel accesses them, and its range is never read.
-        return context.runIo(
-                context.getFragment().spillExecutor(),
-                addStallTimeout(isOptional ? Duration.ZERO : REQUIRED_WRITE_TIMEOUT, () -> {
-                    account.checkDiskSpace(byteCount);
-                    long position = startPosition;
-                    for (Buffer frame : frames) {
-                        ByteBuffer bytes = frame.asByteBuffer();
-                        while (bytes.hasRemaining()) {
-                            position += openChannel().write(bytes, position);
-                        }
-                    }
-                    return true;
-                }));
-    }
-
-    /** Releases the reservation of a write of {@code byteCount} that has failed. Its range stays a hole in the file. */
-    void releaseFailedWrite(long byteCount) {
-        unwrittenBytes += byteCount;
-        account.releaseBytes(byteCount);
+        Callable<Boolean> write = addStallTimeout(isOptional ? Duration.ZERO : REQUIRED_WRITE_TIMEOUT, () -> {
+            account.checkDiskSpace(byteCount);
+            long position = startPosition;
+            for (Buffer frame : frames) {
+                ByteBuffer bytes = frame.asByteBuffer();
+                while (bytes.hasRemaining()) {
+                    position += openChannel().write(bytes, position);
+                }
+            }
+            return true;
+        });
+        return context.runIo(context.getFragment().spillExecutor(), () -> {
+            try {
+                return write.call();
+            } catch (ZaffreException e) {
+                reservedBytes.addAndGet(-byteCount);
+                account.releaseBytes(byteCount);
+                throw e;
+            }
+        });
     }
 
     /** Fills {@code frame} from {@code position} on, and verifies that it has {@code checksum}. */
@@ -128,9 +135,8 @@ public final class SpillChannel implements AutoCloseable {
     @Override
     public void close() {
         if (size > 0) {
-            long byteCount = size - unwrittenBytes;
+            long byteCount = reservedBytes.getAndSet(0);
             size = 0;
-            unwrittenBytes = 0;
             var _ = context.runIo(context.getFragment().spillExecutor(), addStallTimeout(Duration.ZERO, () -> {
                 try {
                     closeChannel();

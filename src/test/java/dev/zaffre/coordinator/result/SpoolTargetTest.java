@@ -78,6 +78,19 @@ class SpoolTargetTest {
     private SpoolTarget target;
     private RowHasher hasher;
     private CompletableFuture<Void> marking;
+    private int bufferingCount;
+    private final ResultTarget.DeliveryMarker marker = new ResultTarget.DeliveryMarker() {
+        @Override
+        public CompletableFuture<?> bufferOutputs() {
+            bufferingCount++;
+            return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
+        public CompletableFuture<?> markDelivering() {
+            return marking;
+        }
+    };
 
     @BeforeTry
     void createSpool() throws IOException {
@@ -227,6 +240,44 @@ class SpoolTargetTest {
         assertThat(page).isCompleted();
     }
 
+    @Example
+    void aResultWhoseBufferedOutputExceedsTheSpillSpaceIsDeliveredWithoutIt() {
+        ZaffreException failure = new ZaffreException(ErrorCode.MEMORY_LIMIT_EXCEEDED, "The spill space is full");
+        createTarget(AGGREGATION);
+        marking = new CompletableFuture<>();
+        FrameSink sink = openSink();
+        fillSpool(sink, /* keyStep= */ 1);
+        assertThat(target.tryAvoidFailure(failure)).isFalse();
+        CompletableFuture<Page> page = result.awaitPage(new PageRequest(0, 1, 0));
+        var _ = sink.flush();
+        assertThat(target.tryAvoidFailure(failure)).isTrue();
+
+        target.prepareRetry();
+        marking.complete(null);
+        FrameSink nextSink = openSink();
+        fillSpool(nextSink, /* keyStep= */ 1);
+        var _ = nextSink.flush();
+
+        assertThat(page).isCompleted();
+        assertThat(bufferingCount).isEqualTo(1);
+        assertThat(target.tryAvoidFailure(failure)).isFalse();
+    }
+
+    @Example
+    void anAttemptThatStaysRefusedIsRejected() {
+        createTarget(AGGREGATION);
+        marking = CompletableFuture.failedFuture(new ZaffreException(ErrorCode.BUSY, "Refused"));
+        FrameSink sink = openSink();
+        fillSpool(sink, /* keyStep= */ 1);
+        CompletableFuture<Page> page = result.awaitPage(new PageRequest(0, 1, 0));
+        assertThat(sink.flush()).isNotDone();
+
+        clock.addAndGet(Duration.ofSeconds(4).toNanos());
+
+        assertThatThrownBy(() -> assertThat(sink.flush()).isNull()).hasMessage("Refused");
+        assertThat(page).isNotDone();
+    }
+
     @Property(tries = 2)
     void anAttemptThatIsAboutToBeReplacedDoesNotOverflow(@ForAll boolean isAbandoned) {
         createTarget(AGGREGATION);
@@ -289,7 +340,7 @@ class SpoolTargetTest {
             assertThat(tryFetchPage(5)).isTrue();
             target.prepareRetry();
             try (OperatorHarness small = new OperatorHarness(64, memoryLimit, directory)) {
-                writeRows(target.openSink(new OperatorContext(small.getFragment()), () -> marking), rows);
+                writeRows(target.openSink(new OperatorContext(small.getFragment()), marker), rows);
             } catch (ZaffreException _) {
                 failureCount++;
             }
@@ -375,7 +426,7 @@ class SpoolTargetTest {
     }
 
     private FrameSink openSink() {
-        return target.openSink(new OperatorContext(harness.getFragment()), () -> marking);
+        return target.openSink(new OperatorContext(harness.getFragment()), marker);
     }
 
     private void finishRetry(List<List<Object>> rows) {

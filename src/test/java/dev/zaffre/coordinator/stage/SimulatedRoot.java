@@ -159,6 +159,16 @@ final class SimulatedRoot implements RootTask {
     }
 
     @Override
+    public CompletableFuture<?> bufferOutputs(Set<Integer> fragmentIds) {
+        throw new UnsupportedOperationException("A simulated result has no rows");
+    }
+
+    @Override
+    public CompletableFuture<Void> readAhead() {
+        throw new UnsupportedOperationException("A simulated result has no rows");
+    }
+
+    @Override
     public void markDelivering() {
         throw new UnsupportedOperationException("A simulated result has no rows");
     }

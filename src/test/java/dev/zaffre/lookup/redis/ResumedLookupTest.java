@@ -54,12 +54,21 @@ class ResumedLookupTest {
                 {"endpoints": ["%s"], "tables": [{"name": "profile", "key_column": "id", "key_prefix": "p:", "row_count": 1000,
                                                   "columns": {"id": "BIGINT", "score": "BIGINT"}}]}
                 """.formatted(server.getUri()));
+        // The spill limit keeps the remaining rows of a result from moving to the coordinator.
         cluster = TestCluster.start(
                 directory.resolve("data"),
                 directory.resolve("state"),
                 2,
                 List.of(),
-                Map.of("lookup.redis_file", file.toString(), "spool.memory_limit", "2MB", "spool.disk_limit", "2MB"));
+                Map.of(
+                        "lookup.redis_file",
+                        file.toString(),
+                        "spool.memory_limit",
+                        "2MB",
+                        "spool.disk_limit",
+                        "2MB",
+                        "execution.spill_limit",
+                        "1MB"));
     }
 
     @ParameterizedTest

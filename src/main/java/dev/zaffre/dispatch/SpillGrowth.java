@@ -1,0 +1,98 @@
+package dev.zaffre.dispatch;
+
+import com.google.common.math.LongMath;
+import dev.zaffre.common.Futures;
+import dev.zaffre.dispatch.layout.TaskGroup;
+import dev.zaffre.exchange.OutputBuffers;
+import dev.zaffre.execution.Task;
+import dev.zaffre.memory.SpillSpace;
+import dev.zaffre.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Bounds the spill space that an attempt may still need on this node, and runs its tasks until that bound is small;
+ * journal/results-above-the-spool.md. Thread-safe once all groups are added.
+ */
+final class SpillGrowth {
+    /**
+     * A task that has read all its input spills at most this multiple of it. The largest case is a window with one partition: its
+     * buffers double, the old and the new one overlap, and its functions have states.
+     */
+    private static final int MAX_SPILL_PER_INPUT_BYTE = 8;
+
+    /** {@code inputBytes} completes when every task only emits rows. */
+    private record Group(int fragmentId, OutputBuffers output, CompletableFuture<Long> inputBytes) {
+        long computeMaxGrowth() {
+            if (output.whenComplete().isDone()) {
+                return 0;
+            }
+            return LongMath.saturatedMultiply(inputBytes.getNow(Long.MAX_VALUE), MAX_SPILL_PER_INPUT_BYTE);
+        }
+    }
+
+    private final SpillSpace.Account account;
+    private final List<Group> groups = new ArrayList<>();
+
+    SpillGrowth(SpillSpace.Account account) {
+        this.account = account;
+    }
+
+    /** Adds a group that accumulates rows, before its {@code tasks} start. */
+    void addGroup(TaskGroup group, OutputBuffers output, List<Task> tasks) {
+        // Measuring would slow every scan, and a recursion is not bounded by its input.
+        boolean isMeasured = group.root().listSteps().stream()
+                .noneMatch(step -> step instanceof PlanNode.Scan || step instanceof PlanNode.RecursionStart);
+        CompletableFuture<Long> inputBytes =
+                isMeasured ? CompletableFuture.completedFuture(0L) : new CompletableFuture<>();
+        if (isMeasured) {
+            for (Task task : tasks) {
+                inputBytes = inputBytes.thenCombine(task.addInputMeter().whenEmitting(), Long::sum);
+            }
+        }
+        groups.add(new Group(group.fragmentId(), output, inputBytes));
+    }
+
+    /** Returns the bytes that the tasks may add to their spill files, which is Long.MAX_VALUE while that is unknown. */
+    long computeMaxGrowth() {
+        return groups.stream().mapToLong(Group::computeMaxGrowth).reduce(0, LongMath::saturatedAdd);
+    }
+
+    /** Returns a future that completes when the tasks need no more spill space. */
+    CompletableFuture<?> whenComplete() {
+        return whenComplete(groups);
+    }
+
+    /**
+     * Lets the tasks of {@code fragmentIds} spill their output, so that they continue although their consumer is blocked. The future
+     * completes when they have read their input and the node has room for their further growth, or else when they have ended.
+     */
+    CompletableFuture<?> bufferOutputs(Set<Integer> fragmentIds) {
+        List<Group> buffered = groups.stream()
+                .filter(group -> fragmentIds.contains(group.fragmentId()))
+                .toList();
+        CompletableFuture<?> inputEnd = Futures.whenAllEnd(buffered.stream()
+                .map(group -> CompletableFuture.anyOf(
+                        group.inputBytes(), group.output().whenComplete()))
+                .toList());
+        if (!inputEnd.isDone()) {
+            setMode(buffered, OutputBuffers.Mode.REQUIRED);
+        }
+        return inputEnd.thenCompose(_ -> {
+            boolean hasRoom = account.hasRoomForGrowth(computeMaxGrowth());
+            setMode(buffered, hasRoom ? OutputBuffers.Mode.DISABLED : OutputBuffers.Mode.REQUIRED);
+            return hasRoom ? CompletableFuture.completedFuture(null) : whenComplete(buffered);
+        });
+    }
+
+    private static void setMode(List<Group> buffered, OutputBuffers.Mode mode) {
+        buffered.forEach(group -> group.output().setMode(mode));
+    }
+
+    private static CompletableFuture<Void> whenComplete(List<Group> awaited) {
+        return Futures.whenAllEnd(
+                awaited.stream().map(group -> group.output().whenComplete()).toList());
+    }
+}
