@@ -1,5 +1,7 @@
 # Admission by running work
 
+[Deferred admission](deferred-admission.md) has replaced the estimate for bursts and the detection of an overload that this entry describes.
+
 ## Problem
 
 Admission counted only the requests that waited for a permit, and extrapolated the age of the oldest by at most three times. So nothing was refused in the first 5 s of any backlog, and 160 attempts that shared the workers did not count.

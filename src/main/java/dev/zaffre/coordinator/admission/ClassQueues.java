@@ -33,6 +33,9 @@ public final class ClassQueues {
     /** An admitted interactive query must finish well within a client's usual timeout of a minute. */
     private static final int INTERACTIVE_WAIT_DIVISOR = 4;
 
+    /** The completions per second that are assumed until more have been measured. */
+    private static final double MIN_INTERACTIVE_RATE = 1;
+
     /** In an overload, a backlog only makes every query late. */
     private static final int OVERLOAD_WAIT_DIVISOR = 200;
 
@@ -80,6 +83,7 @@ public final class ClassQueues {
         this.limitFraction = limitFraction;
         maxWait = isInteractive ? maxQueueWait.dividedBy(INTERACTIVE_WAIT_DIVISOR) : maxQueueWait;
         imageWaits = new Backlog(clock, maxWait);
+        imageWaits.setMinCounts(new Backlog.MinCounts(MAX_STARTING_COUNT));
         backlog = new Backlog(
                 clock,
                 maxWait,
@@ -107,21 +111,29 @@ public final class ClassQueues {
                 clock, /* isInteractive= */ false, minBatchCount, maxQueueWait, backlog::getBatchFraction);
     }
 
-    /** Throws BUSY if a query of {@code owner} would wait for too long. */
+    /** Throws BUSY if a query of {@code owner} would wait for too long, and that is known without a deferral. */
     public void checkCapacity(QueryOwner owner, int workerCount) {
-        // A batch query that gets a permit at once does not wait, however long the others take.
-        int minCount = Math.max(Backlog.MIN_COUNT, isInteractive ? 0 : computeLimit(workerCount, 1));
-        int minOverloadCount = Math.max(
-                Backlog.MIN_COUNT, minRunningCount * SMALL_WORKER_COUNT / Math.max(SMALL_WORKER_COUNT, workerCount));
-        String reason;
-        if (imageWaits.refusesQuery(owner, MAX_STARTING_COUNT)) {
-            reason = "Queries like this one have waited for the image of a table for longer than";
-        } else if (backlog.refusesQuery(owner, minCount, minOverloadCount)) {
-            reason = "Queries like this one arrive faster than the workers complete them, and would exceed";
-        } else {
-            return;
+        backlog.setMinCounts(computeMinCounts(workerCount));
+        if (imageWaits.refusesQuery(owner)) {
+            throw createRefusal("Queries like this one have waited for the image of a table for longer than");
         }
-        throw new ZaffreException(
+        if (backlog.refusesQuery(owner)) {
+            throw createRefusal();
+        }
+    }
+
+    /** Adds a query that has passed {@link #checkCapacity}, and was submitted {@code age} ago. The caller closes the result. */
+    public Backlog.Entry requestAdmission(QueryOwner owner, Duration age) {
+        return backlog.requestAdmission(owner, age);
+    }
+
+    /** Returns the error of a query that is not admitted. */
+    public ZaffreException createRefusal() {
+        return createRefusal("Queries like this one arrive faster than the workers complete them, and would exceed");
+    }
+
+    private ZaffreException createRefusal(String reason) {
+        return new ZaffreException(
                 ErrorCode.BUSY,
                 "%s their limit of %d s%s from %s"
                         .formatted(
@@ -131,7 +143,20 @@ public final class ClassQueues {
                                 SchedulingSettings.MAX_QUEUE_WAIT.key()));
     }
 
-    /** Adds a query that waits for the workers or runs on them. */
+    private Backlog.MinCounts computeMinCounts(int workerCount) {
+        // A batch query that gets a permit at once does not wait, and the timeout of the permits guarantees a rate.
+        int refusalCount = Math.max(Backlog.MIN_COUNT, isInteractive ? 0 : computeLimit(workerCount, 1));
+        double minRate = isInteractive
+                ? MIN_INTERACTIVE_RATE
+                : computeLimit(workerCount, limitFraction.getAsDouble()) / (double) BATCH_PERMIT_TIMEOUT.toSeconds();
+        int overloadCount = minRunningCount * SMALL_WORKER_COUNT / Math.max(SMALL_WORKER_COUNT, workerCount);
+        return new Backlog.MinCounts(
+                refusalCount,
+                Math.max(refusalCount, (int) (minRate * (double) maxWait.toSeconds())),
+                Math.max(Backlog.MIN_COUNT, overloadCount));
+    }
+
+    /** Adds an admitted query that waits for the workers or runs on them. */
     public Backlog.Entry addQuery(QueryOwner owner) {
         return backlog.addQuery(owner);
     }

@@ -24,7 +24,7 @@ public final class ConcurrencyLimits {
     /** Throws BUSY if a query of {@code owner} would be queued for longer than {@code maxWait}. */
     public void checkCapacity(QueryOwner owner) {
         UserQueue queue = queuesByUser.get(owner.user());
-        if (queue != null && queue.backlog().refusesQuery(owner, /* minCount= */ 1)) {
+        if (queue != null && queue.backlog().refusesQuery(owner)) {
             throw new ZaffreException(
                     ErrorCode.BUSY,
                     "Queries of user %s would wait longer than %s for max_running_queries=%d of resource group %s"
@@ -43,14 +43,17 @@ public final class ConcurrencyLimits {
             start.run();
             return;
         }
-        UserQueue queue = queuesByUser.computeIfAbsent(
-                owner.user(),
-                _ -> new UserQueue(
-                        new AdmissionQueue(SystemClock.INSTANCE, null), new Backlog(SystemClock.INSTANCE, maxWait)));
+        UserQueue queue = queuesByUser.computeIfAbsent(owner.user(), _ -> createQueue());
         queue.permits().setLimits(limit, limit);
         Backlog.Entry entry = queue.backlog().addQuery(owner);
         Permit permit = queue.permits().requestPermit(owner, 1);
         var _ = end.thenRun(entry::close).thenRun(permit::close);
         var _ = permit.whenGranted().thenRun(entry::complete).thenRun(start);
+    }
+
+    private UserQueue createQueue() {
+        Backlog backlog = new Backlog(SystemClock.INSTANCE, maxWait);
+        backlog.setMinCounts(new Backlog.MinCounts(1));
+        return new UserQueue(new AdmissionQueue(SystemClock.INSTANCE, null), backlog);
     }
 }

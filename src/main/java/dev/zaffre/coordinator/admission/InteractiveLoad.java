@@ -5,22 +5,25 @@ import java.util.function.IntSupplier;
 /**
  * Tells an overload of a {@link Backlog} from a burst or a stall, and decides how much batch work runs beside it.
  *
- * <p>A burst ends by itself, and during a stall, as after a start or the loss of a worker, fewer queries end than usually arrive.
- * Neither is a reason to refuse queries early. An overload is a backlog that keeps growing although the usual load would be served.
- * Not thread-safe.
+ * <p>The backlog of a burst or of a fixed pool of clients stops growing, and during a stall, as after a start or the loss of a
+ * worker, fewer queries end than usually arrive. A <i>surge</i> is a backlog that grows although the usual load would be served. One
+ * that lasts is an overload. Not thread-safe.
  */
 final class InteractiveLoad {
     private static final double TICK_SECONDS = 0.1;
     private static final double RATE_WINDOW_SECONDS = 0.5;
     private static final double USUAL_WINDOW_SECONDS = 30;
 
-    private static final double SURGE_FACTOR = 1.25;
+    /** A backlog grows if it exceeds its last peak by this factor within this time. */
+    private static final double PEAK_FACTOR = 1.1;
 
-    /** Fewer submissions than this above that multiple of the usual rate may be chance. */
-    private static final int MIN_SIGNIFICANT_COUNT = 80;
+    private static final double MAX_PEAK_INTERVAL_SECONDS = 2;
 
-    /** So a surge lasts for at least four ticks, and a burst is none. */
-    private static final int MAX_TICK_EXCESS_COUNT = 25;
+    private static final double STEEP_PEAK_INTERVAL_SECONDS = 0.5;
+    private static final double EXCESS_FACTOR = 1.25;
+
+    /** A surge that grows for this long is an overload. */
+    private static final double MAX_SURGE_SECONDS = 3;
 
     /** Batch work yields when more queries than this wait, for this fraction of the delay that an overload permits. */
     private static final int MAX_UNDELAYED_COUNT = 4;
@@ -44,14 +47,16 @@ final class InteractiveLoad {
 
     private double completionRate;
 
-    /** Decaying sums of the submissions and the time of the ticks outside an overload. */
+    /** Decaying sums of the submissions and the time of the ticks outside a surge or an overload. */
     private double usualCount;
 
     private double usualSeconds;
-    private boolean isSurging;
+    private boolean servesUsualLoad;
 
-    /** The cumulative sum of the submissions above {@link #SURGE_FACTOR} times the usual rate. */
-    private double excessCount;
+    private int peakCount;
+    private double peakSeconds;
+    private boolean isSurging;
+    private double surgeStartSeconds;
 
     private double batchFraction;
 
@@ -60,8 +65,21 @@ final class InteractiveLoad {
         this.blockedCount = blockedCount;
     }
 
-    void recordSubmission() {
+    /** Records a query that raises the unfinished ones, admitted or not, to {@code count}. A surge starts only if {@code isDelayed}. */
+    void recordSubmission(int count, boolean isDelayed, double nowSeconds) {
         submittedCount++;
+        if (!isSurging) {
+            // The peak of an earlier backlog must not hide the growth of the next one.
+            peakCount = Math.min(peakCount, (int) (PEAK_FACTOR * count));
+        }
+        if (count > PEAK_FACTOR * peakCount) {
+            peakCount = count;
+            peakSeconds = nowSeconds;
+            if (!isSurging && isDelayed && servesUsualLoad) {
+                isSurging = true;
+                surgeStartSeconds = nowSeconds;
+            }
+        }
     }
 
     void recordEnd(BacklogMeter backlog, boolean isCompleted) {
@@ -73,9 +91,22 @@ final class InteractiveLoad {
         return backlog.getCount() + blockedCount.getAsInt() == 0 && completionRate < 1 ? 1 : batchFraction;
     }
 
-    /** Returns whether more queries arrive than usual, and at least the usual number completes. */
     boolean isSurging() {
         return isSurging;
+    }
+
+    /** Returns whether a surge grows so fast that its older queries will probably be refused. */
+    boolean isSurgeSteep(double nowSeconds) {
+        return isSurging && nowSeconds - peakSeconds <= STEEP_PEAK_INTERVAL_SECONDS;
+    }
+
+    /** Returns whether clearly more queries complete than usually arrive, which shows that no stall delays them. */
+    boolean exceedsUsualLoad() {
+        return completionRate * usualSeconds > EXCESS_FACTOR * usualCount;
+    }
+
+    boolean hasLastingSurge() {
+        return isSurging && peakSeconds - surgeStartSeconds >= MAX_SURGE_SECONDS;
     }
 
     /** Ends the tick if it is due. It precedes each change of {@code backlog}. */
@@ -88,16 +119,14 @@ final class InteractiveLoad {
         completionRate += (tickRate - completionRate) * Math.min(1, seconds / RATE_WINDOW_SECONDS);
         // An idle time is no load, and shows nothing about the effect of batch work.
         double activeSeconds = Math.min(seconds, 1);
-        if (!isOverloaded) {
+        if (!isOverloaded && !isSurging) {
             double decay = 1 - activeSeconds / USUAL_WINDOW_SECONDS;
             usualCount = decay * usualCount + submittedCount;
             usualSeconds = decay * usualSeconds + activeSeconds;
         }
-        double usualRate = usualCount / usualSeconds;
         boolean isBlocked = blockedCount.getAsInt() > MAX_BLOCKED_COUNT;
-        double tickExcess = Math.min(submittedCount - SURGE_FACTOR * usualRate * seconds, MAX_TICK_EXCESS_COUNT);
-        excessCount = isBlocked ? 0 : Math.clamp(excessCount + tickExcess, 0, 2 * MIN_SIGNIFICANT_COUNT);
-        isSurging = excessCount >= MIN_SIGNIFICANT_COUNT && Math.min(completionRate, tickRate) >= usualRate;
+        servesUsualLoad = !isBlocked && completionRate >= usualCount / usualSeconds;
+        isSurging &= servesUsualLoad && !isOverloaded && nowSeconds - peakSeconds <= MAX_PEAK_INTERVAL_SECONDS;
         boolean isDelayed = minCount > MAX_UNDELAYED_COUNT && backlog.isDelayed(BATCH_DELAY_FRACTION, nowSeconds);
         if (isDelayed || isBlocked) {
             batchFraction /= 2;

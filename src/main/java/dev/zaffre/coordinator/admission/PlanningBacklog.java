@@ -19,6 +19,8 @@ public final class PlanningBacklog {
     /** In an overload, this delay adds to that on the workers, which is three times as long. */
     private static final int OVERLOAD_WAIT_DIVISOR = 600;
 
+    private static final int MIN_OVERLOAD_COUNT = 80;
+
     private final EventClock clock;
     private final Duration maxWait;
     private final Backlog backlog;
@@ -32,25 +34,29 @@ public final class PlanningBacklog {
                 maxWait,
                 maxQueueWait.dividedBy(OVERLOAD_WAIT_DIVISOR),
                 new InteractiveLoad(/* blockedCount= */ () -> 0));
+        // The timeout bounds this wait, so only a surge defers a statement.
+        backlog.setMinCounts(new Backlog.MinCounts(Backlog.MIN_COUNT, Integer.MAX_VALUE, MIN_OVERLOAD_COUNT));
     }
 
     /**
-     * Adds a statement, or throws BUSY. The caller completes the result when its planning starts. The statement is not admitted
-     * yet, so the result fails with BUSY if it has waited for the whole limit, and many others wait too.
+     * Adds a statement, and returns a future that completes when it may wait for a thread, or with BUSY. The caller completes {@code
+     * start} when its planning starts. It is not admitted yet, so {@code start} fails with BUSY if it has waited for the whole limit,
+     * and many others wait too.
      */
-    public CompletableFuture<Boolean> addStatement(QueryOwner owner) {
-        if (backlog.refusesQuery(owner, Backlog.MIN_COUNT)) {
-            throw createRefusal();
+    public CompletableFuture<?> addStatement(QueryOwner owner, CompletableFuture<?> start) {
+        if (backlog.refusesQuery(owner)) {
+            return CompletableFuture.failedFuture(createRefusal());
         }
-        Backlog.Entry entry = backlog.addQuery(owner);
-        CompletableFuture<Boolean> start = new CompletableFuture<>();
-        var _ = start.thenRun(entry::complete).whenComplete((_, _) -> entry.close());
-        clock.runOnTimeout(start, maxWait, () -> {
-            if (backlog.getCount() >= Backlog.MIN_COUNT) {
-                start.completeExceptionally(createRefusal());
-            }
+        Backlog.Entry entry = backlog.requestAdmission(owner, Duration.ZERO);
+        long deadlineNanos = clock.getNanos() + maxWait.toNanos();
+        return entry.whenAdmitted(PlanningBacklog::createRefusal).thenRun(() -> {
+            var _ = start.thenRun(entry::complete).whenComplete((_, _) -> entry.close());
+            clock.runOnTimeout(start, Duration.ofNanos(deadlineNanos - clock.getNanos()), () -> {
+                if (backlog.getCount() >= Backlog.MIN_COUNT) {
+                    start.completeExceptionally(createRefusal());
+                }
+            });
         });
-        return start;
     }
 
     private static ZaffreException createRefusal() {

@@ -5,6 +5,7 @@ import dev.zaffre.common.Work;
 import dev.zaffre.common.Workload;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.ResultWriter;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,14 @@ public interface PreparedQuery {
 
     /** Throws BUSY if the workers have no memory for this query. It is called once, before admission. */
     void checkCapacity();
+
+    /**
+     * Returns a future that completes when the workers have room for this query, which was submitted {@code age} ago, or with BUSY.
+     * It may never complete after {@link #cancel}.
+     */
+    default CompletableFuture<?> requestAdmission(Duration age) {
+        return CompletableFuture.completedFuture(null);
+    }
 
     /** Throws if the query still waits for its start, and has long been unable to run. It is called periodically. */
     default void checkOutage() {}

@@ -312,47 +312,65 @@ public final class QueryRegistry implements AutoCloseable {
     private void schedulePlanning(
             QueryOwner owner, SqlStatement statement, Runnable task, CompletableFuture<?> future) {
         long length = statement.computeLength();
-        CompletableFuture<Boolean> planningStart;
+        Reservation heap;
         try {
-            planningStart = planningBacklog.addStatement(owner);
+            heap = quotas.reserveHeap(
+                    owner,
+                    length <= PlanningScheduler.MAX_SHORT_LENGTH,
+                    SUBMISSION_HEAP_BYTES + statement.estimateHeapBytes());
         } catch (ZaffreException e) {
             refuseSubmission(future, e);
             return;
         }
+        CompletableFuture<Boolean> planningStart = new CompletableFuture<>();
         var _ = planningStart.whenComplete((_, failure) -> {
             if (failure != null) {
                 refuseSubmission(future, ZaffreException.from(failure));
             }
         });
-        try {
-            Reservation heap = quotas.reserveHeap(
-                    owner,
-                    length <= PlanningScheduler.MAX_SHORT_LENGTH,
-                    SUBMISSION_HEAP_BYTES + statement.estimateHeapBytes());
-            planningScheduler.schedulePlanning(owner, QueryOwner.hashStatement(statement.text()), length, () -> {
-                heap.close();
-                if (planningStart.complete(true)) {
-                    task.run();
-                }
-            });
-        } catch (ZaffreException e) {
-            planningStart.completeExceptionally(e);
-        } catch (RejectedExecutionException _) {
-            planningStart.completeExceptionally(createShutdownError());
-        }
+        Runnable planning = () -> {
+            heap.close();
+            if (planningStart.complete(true)) {
+                task.run();
+            }
+        };
+        int shape = QueryOwner.hashStatement(statement.text());
+        var _ = planningBacklog
+                .addStatement(owner, planningStart)
+                .thenRun(() -> planningScheduler.schedulePlanning(owner, shape, length, planning))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        heap.close();
+                        planningStart.completeExceptionally(
+                                failure.getCause() instanceof RejectedExecutionException
+                                        ? createShutdownError()
+                                        : failure);
+                    }
+                });
     }
 
     private void processSubmission(Submission submission, CompletableFuture<Query> future) {
         if (future.isDone()) {
             return;
         }
-        Query query;
+        List<Runnable> rollbackActions = new ArrayList<>();
+        CompletableFuture<Query> admission;
         try {
-            query = admitQuery(submission, future);
+            admission = admitQuery(submission, future, rollbackActions);
         } catch (RuntimeException | Error e) {
-            refuseSubmission(future, ZaffreException.from(e));
-            return;
+            admission = CompletableFuture.failedFuture(e);
         }
+        var _ = admission.whenComplete((query, failure) -> {
+            if (failure == null) {
+                startQuery(query, submission, future);
+            } else {
+                rollbackActions.forEach(Runnable::run);
+                refuseSubmission(future, ZaffreException.from(failure));
+            }
+        });
+    }
+
+    private void startQuery(Query query, Submission submission, CompletableFuture<Query> future) {
         openQueries.put(query.getId(), query);
         admittedCount.increment();
         listener.handleAdmission(query);
@@ -387,8 +405,9 @@ public final class QueryRegistry implements AutoCloseable {
                 planningScheduler.getSerialExecutor(owner, statement.computeLength()));
     }
 
-    /** Plans the query and acquires all its resources, or none. */
-    private Query admitQuery(Submission submission, CompletableFuture<?> future) {
+    /** Plans the query and acquires its resources. If that fails, the caller runs {@code rollbackActions}. */
+    private CompletableFuture<Query> admitQuery(
+            Submission submission, CompletableFuture<?> future, List<Runnable> rollbackActions) {
         QueryOwner owner = submission.resourceOwner();
         SqlStatement statement = submission.statement();
         PreparedQuery execution = planUntilDone(
@@ -400,23 +419,27 @@ public final class QueryRegistry implements AutoCloseable {
                                 statement,
                                 owner,
                                 planning -> submitReplanning(owner, statement, planning))));
-        List<Runnable> rollbackActions = new ArrayList<>(List.of(execution::cancel));
-        try {
-            // The shutdown waits for an open transaction, which must be able to commit.
-            if (isShuttingDown && !statement.followsWrites()) {
-                throw createShutdownError();
-            }
-            QueryPlan plan = execution.getPlan();
-            Workload workload = execution.getWorkload();
-            Reservation openQuery = quotas.reserveOpenQuery(owner, workload.interactive());
-            rollbackActions.add(openQuery::close);
-            Reservation export = quotas.reserveExport(owner, plan.estimatedRowCount());
-            rollbackActions.add(export::close);
-            concurrencyLimits.checkCapacity(owner);
-            recentRefusals.runCheck(owner, execution::checkCapacity);
-            Reservation heap = quotas.reserveHeap(
-                    owner, workload.interactive(), ExecutionHandle.estimateHeapBytes(statement, plan));
-            rollbackActions.add(heap::close);
+        rollbackActions.add(execution::cancel);
+        checkShutdown(statement);
+        QueryPlan plan = execution.getPlan();
+        Workload workload = execution.getWorkload();
+        Reservation openQuery = quotas.reserveOpenQuery(owner, workload.interactive());
+        rollbackActions.add(openQuery::close);
+        Reservation export = quotas.reserveExport(owner, plan.estimatedRowCount());
+        rollbackActions.add(export::close);
+        concurrencyLimits.checkCapacity(owner);
+        recentRefusals.runCheck(owner, execution::checkCapacity);
+        Reservation heap =
+                quotas.reserveHeap(owner, workload.interactive(), ExecutionHandle.estimateHeapBytes(statement, plan));
+        rollbackActions.add(heap::close);
+        CompletableFuture<?> room =
+                execution.requestAdmission(SystemClock.INSTANCE.getTimeSince(submission.submitNanos()));
+        if (!room.isDone()) {
+            var _ = future.whenComplete(
+                    (_, _) -> room.completeExceptionally(new QueryDeletedException("The client has left")));
+        }
+        return room.thenApply(_ -> {
+            checkShutdown(statement);
             long expectedBytes = (long) (ENCODED_SIZE_RATIO * plan.estimatedRowCount() * plan.estimatedRowSize());
             SpooledResult result = spool.admitResult(
                     plan.columns().stream().map(Column::type).toList(),
@@ -433,9 +456,13 @@ public final class QueryRegistry implements AutoCloseable {
                     .observeResult();
             var _ = query.whenEnded().thenRun(export::close);
             return query;
-        } catch (RuntimeException | Error e) {
-            rollbackActions.forEach(Runnable::run);
-            throw e;
+        });
+    }
+
+    /** The shutdown waits for an open transaction, which must be able to commit. */
+    private void checkShutdown(SqlStatement statement) {
+        if (isShuttingDown && !statement.followsWrites()) {
+            throw createShutdownError();
         }
     }
 

@@ -65,6 +65,7 @@ final class DistributedQuery implements PreparedQuery {
     private volatile QueryPlan plan;
     private final Function<PlanFallback, CompletableFuture<QueryPlan>> fallbackPlanner;
     private final TableSnapshot tables;
+    private final PlanAdmission admission;
     private final PlanExecution execution;
 
     DistributedQuery(Supplier<PinnedPlan> planner, QueryOwner owner, ExecutionServices services) {
@@ -80,7 +81,9 @@ final class DistributedQuery implements PreparedQuery {
         this.services = services;
         monitor = new PlanMonitor(plan.analyzedPlan() != null);
         try {
-            execution = createExecution(plan.getExecutedPlan(), monitor);
+            Stage stage = createStage(plan.getExecutedPlan());
+            admission = stage.admission();
+            execution = new PlanExecution(stage, monitor, Map.of());
         } catch (RuntimeException e) {
             tables.close();
             throw e;
@@ -101,6 +104,11 @@ final class DistributedQuery implements PreparedQuery {
     @Override
     public void checkCapacity() {
         execution.checkCapacity();
+    }
+
+    @Override
+    public CompletableFuture<?> requestAdmission(Duration age) {
+        return admission.requestAdmission(age);
     }
 
     /** Once the query has started, its stage does this check. */
@@ -127,6 +135,7 @@ final class DistributedQuery implements PreparedQuery {
     public void cancel() {
         scope.cancel();
         if (tryClaim()) {
+            admission.leaveBacklog();
             tables.close();
             releasedAfterMillis = getElapsedMillis();
         }
@@ -171,6 +180,7 @@ final class DistributedQuery implements PreparedQuery {
     }
 
     private void handleEnd(String queryId, ResultWriter writer, @Nullable Throwable cause) {
+        admission.leaveBacklog();
         try (tables) {
             if (cause != null) {
                 ZaffreException failure = ZaffreException.from(cause);
@@ -228,8 +238,11 @@ final class DistributedQuery implements PreparedQuery {
     }
 
     private PlanExecution createExecution(QueryPlan stagePlan, PlanMonitor stageMonitor) {
-        return new PlanExecution(
-                Stage.createStage(stagePlan, /* isWrite= */ false, tables, services, scope), stageMonitor, Map.of());
+        return new PlanExecution(createStage(stagePlan), stageMonitor, Map.of());
+    }
+
+    private Stage createStage(QueryPlan stagePlan) {
+        return Stage.createStage(stagePlan, /* isWrite= */ false, tables, services, scope);
     }
 
     private ResultTarget createSpoolTarget(QueryPlan stagePlan, ResultWriter writer) {

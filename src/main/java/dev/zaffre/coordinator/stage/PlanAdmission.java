@@ -101,6 +101,17 @@ final class PlanAdmission {
         queues.checkCapacity(owner, workerCount);
     }
 
+    /** Returns a future that completes when the plan has room in the backlog, or with BUSY. {@link #leaveBacklog} withdraws it. */
+    CompletableFuture<?> requestAdmission(Duration age) {
+        // The wait for max_running_queries has a limit of its own, and is no backlog of the workers.
+        if (owner.group().maxRunningQueries() != Integer.MAX_VALUE) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Backlog.Entry entry = queues.requestAdmission(owner, age);
+        backlogEntry = entry;
+        return entry.whenAdmitted(queues::createRefusal);
+    }
+
     /** Requests the permit to prepare. The grant of the first attempt's permit releases it, or {@link #recordImageWait}. */
     Permit requestStartPermit() {
         enterBacklog();

@@ -66,6 +66,6 @@ class BacklogTest {
     }
 
     private boolean refusesQuery(QueryOwner owner) {
-        return backlog.refusesQuery(owner, Backlog.MIN_COUNT);
+        return backlog.refusesQuery(owner);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.common.Configuration;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.SimulatedClock;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
@@ -16,10 +17,10 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the queues against simulated workers that complete attempts at a given rate. */
 class OverloadTest {
@@ -97,26 +98,12 @@ class OverloadTest {
     }
 
     @Test
-    @ExpectedToFail("Before any of its queries completes, a burst is judged by the earlier rate")
-    void anInstantaneousBurstThatTakesFiveSecondsIsNotRefused() {
-        runLoad(20, 80, 400);
-        Stream.generate(() -> createOwner("ann", 1)).limit(2000).forEach(this::submitQuery);
-        runLoad(20, 80, 400);
-
-        assertThat(refusedCount).isZero();
-    }
-
-    @Test
     void aSlowStartAStallAndABurstRefuseNothing() {
         runLoad(3, 80, 20);
         runLoad(20, 80, 400);
         runLoad(3, 80, 0);
         runLoad(20, 80, 400);
-        // 2,000 queries in 0.1 s, which is faster than a coordinator plans them.
-        for (int step = 0; step < 100; step++) {
-            Stream.generate(() -> createOwner("ann", 1)).limit(20).forEach(this::submitQuery);
-            runLoad(0.001, 80, 400);
-        }
+        Stream.generate(() -> createOwner("ann", 1)).limit(2000).forEach(this::submitQuery);
         runLoad(20, 80, 400);
 
         assertThat(refusedCount).isZero();
@@ -178,11 +165,10 @@ class OverloadTest {
         // The planner takes one statement in each step, of which the last half gets three.
         for (int step = 0; step < 20_000; step++) {
             for (int count = step < 10_000 ? step % 2 : 3; count > 0; count--) {
-                try {
-                    statements.add(backlog.addStatement(createOwner("ann", 1 + random.nextInt(4))));
-                } catch (ZaffreException _) {
-                    refusedCount++;
-                }
+                CompletableFuture<Boolean> start = new CompletableFuture<>();
+                var _ = backlog.addStatement(createOwner("ann", 1 + random.nextInt(4)), start)
+                        .thenRun(() -> statements.add(start))
+                        .exceptionally(this::countRefusal);
             }
             maxSize = Math.max(maxSize, statements.size());
             Stream.ofNullable(statements.poll()).forEach(start -> start.complete(true));
@@ -196,9 +182,11 @@ class OverloadTest {
     @Test
     void aBacklogOfThePlannerEndsAtItsLimitButAFewStatementsKeepWaiting() {
         PlanningBacklog backlog = new PlanningBacklog(Configuration.DEFAULTS, clock);
-        List<CompletableFuture<Boolean>> statements = Stream.generate(() -> backlog.addStatement(createOwner("ann", 1)))
-                .limit(100)
-                .toList();
+        List<CompletableFuture<Boolean>> statements =
+                Stream.generate(CompletableFuture<Boolean>::new).limit(100).toList();
+        assertThat(statements)
+                .allMatch(start ->
+                        backlog.addStatement(createOwner("ann", 1), start).isDone());
 
         clock.advanceTime(Duration.ofSeconds(9));
         assertThat(statements).noneMatch(CompletableFuture::isDone);
@@ -240,8 +228,20 @@ class OverloadTest {
             return;
         }
         long submissionNanos = clock.getNanos();
+        Backlog.Entry entry = queues.requestAdmission(owner, Duration.ZERO);
+        var _ = entry.whenAdmitted(queues::createRefusal)
+                .thenRun(() -> runQuery(owner, entry, submissionNanos))
+                .exceptionally(this::countRefusal);
+    }
+
+    private @Nullable Void countRefusal(Throwable failure) {
+        assertThat(ZaffreException.from(failure).getCode()).isEqualTo(ErrorCode.BUSY);
+        refusedCount++;
+        return null;
+    }
+
+    private void runQuery(QueryOwner owner, Backlog.Entry entry, long submissionNanos) {
         double cost = costsByApplication.get((owner.application() - 1) % costsByApplication.size());
-        Backlog.Entry entry = queues.addQuery(owner);
         Permit start = queues.requestStartPermit(owner, cost);
         var _ = start.whenGranted()
                 .thenRun(() -> clock.execute(() -> {

@@ -98,7 +98,14 @@ final class AdmissionSimulation {
             return;
         }
         Query query = new Query(application, admission);
-        var _ = admission.requestStartPermit().whenGranted().thenRunAsync(() -> startAttempt(query), clock);
+        var _ = admission
+                .requestAdmission(Duration.ZERO)
+                .thenCompose(_ -> admission.requestStartPermit().whenGranted())
+                .thenRunAsync(() -> startAttempt(query), clock)
+                .exceptionally(_ -> {
+                    refusedApplicationIds.add(application.id());
+                    return null;
+                });
     }
 
     void clearResults() {

@@ -6,11 +6,10 @@ import dev.zaffre.coordinator.stage.AdmissionSimulation.Application;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All times are simulated. {@code -Dsimulation.seed_count} repeats each scenario with further seeds. */
 class AdmissionSimulationTest {
@@ -64,15 +63,22 @@ class AdmissionSimulationTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void fourCoordinatorsKeepAnOverloadedClusterBusyAndItsQueriesFast(int seed) {
+        checkOverload(seed, /* rate= */ 200);
+        checkOverload(seed, /* rate= */ 450);
+    }
+
+    private static void checkOverload(int seed, int rate) {
         AdmissionSimulation simulation = new AdmissionSimulation(seed, 4, 300);
         List<Application> dashboards = createDashboards(150, 80);
         simulation.runLoad(60, 20, dashboards);
-        simulation.runLoad(20, 450, dashboards);
+        simulation.runLoad(20, rate, dashboards);
         simulation.clearResults();
 
-        simulation.runLoad(20, 450, dashboards);
+        simulation.runLoad(20, rate, dashboards);
         assertThat(simulation.responses).hasSizeGreaterThan(20 * 140);
-        assertThat(simulation.computeResponseSeconds(0.99)).isLessThan(1.5);
+        assertThat(simulation.computeResponseSeconds(0.99))
+                .as("p99 at %d a second", rate)
+                .isLessThan(1.3);
 
         simulation.runLoad(3, 20, dashboards);
         simulation.clearResults();
@@ -98,19 +104,13 @@ class AdmissionSimulationTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void aClusterThatStaysSlowBoundsTheResponseTime(int seed) {
-        AdmissionSimulation simulation = runSlowCluster(seed);
+    void aClusterThatStaysSlowAnswersWithinThirtySeconds(int seed) {
+        AdmissionSimulation simulation = new AdmissionSimulation(seed, 2, 6);
+        simulation.speed = 0.04;
+        simulation.runLoad(90, 40, DASHBOARDS);
 
         assertThat(simulation.responses).hasSizeGreaterThan(90 * 19);
-        // The first 10 s are admitted, and the most expensive application arrives five times as fast as its share
-        // serves it.
-        assertThat(simulation.computeResponseSeconds(1)).isLessThan(10 * 5);
-    }
-
-    @Test
-    @ExpectedToFail("The first seconds of a slow cluster look like a stall, which must refuse nothing")
-    void aClusterThatStaysSlowAnswersWithinThirtySeconds() {
-        assertThat(runSlowCluster(0).computeResponseSeconds(1)).isLessThan(30);
+        assertThat(simulation.computeResponseSeconds(1)).isLessThan(30);
     }
 
     @ParameterizedTest
@@ -147,11 +147,52 @@ class AdmissionSimulationTest {
         assertThat(simulation.refusedApplicationIds).isEmpty();
     }
 
-    private static AdmissionSimulation runSlowCluster(int seed) {
-        AdmissionSimulation simulation = new AdmissionSimulation(seed, 2, 6);
-        simulation.speed = 0.04;
-        simulation.runLoad(90, 40, DASHBOARDS);
-        return simulation;
+    @ParameterizedTest
+    @CsvSource({"100, 0.3", "150, 1", "300, 0.3", "300, 2", "400, 0.1"})
+    void aPoolWhoseClientsStartTogetherIsNoOverload(int clientCount, double startSeconds) {
+        AdmissionSimulation simulation = new AdmissionSimulation(1, 1, 3);
+        List<Application> dashboards = createDashboards(150, 5);
+        simulation.runLoad(10, 15, dashboards);
+        simulation.runLoad(1, 0, dashboards);
+        simulation.clearResults();
+
+        int submittedCount = 0;
+        for (double seconds = 0; seconds < 20; seconds += 0.008) {
+            while (submittedCount - simulation.responses.size() < clientCount * Math.min(1, seconds / startSeconds)) {
+                simulation.submitQuery(dashboards.get(submittedCount++ % dashboards.size()));
+            }
+            simulation.runLoad(0.008, 0, dashboards);
+        }
+
+        assertThat(simulation.refusedApplicationIds).isEmpty();
+        assertThat(simulation.responses).hasSizeGreaterThan(20 * 130);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30})
+    void aBurstIsJudgedByItsOwnRate(int earlierCount) {
+        AdmissionSimulation simulation = new AdmissionSimulation(1, 1, 3);
+        Application remote = new Application("ann", 9, 0.005, Duration.ofMillis(200));
+        for (int count = 0; count < earlierCount; count++) {
+            simulation.submitQuery(remote);
+            simulation.runLoad(0.3, 0, DASHBOARDS);
+        }
+
+        IntStream.range(0, 2000).forEach(_ -> simulation.submitQuery(remote));
+        simulation.runLoad(14, 0, DASHBOARDS);
+
+        assertThat(simulation.responses).hasSize(earlierCount + 2000);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void aBurstOfAnUnknownStatementIsAdmittedUpToTheLimit(int seed) {
+        AdmissionSimulation simulation = new AdmissionSimulation(seed, 1, 3);
+
+        IntStream.range(0, 300).forEach(_ -> simulation.submitQuery(HEAVY));
+        simulation.runLoad(20, 0, DASHBOARDS);
+
+        assertThat(simulation.responses).hasSizeGreaterThan(30).hasSize(300 - simulation.refusedApplicationIds.size());
     }
 
     /** Returns four applications of different costs, of which a cluster completes {@code capacity} a second. */

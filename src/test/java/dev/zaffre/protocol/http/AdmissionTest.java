@@ -3,9 +3,12 @@ package dev.zaffre.protocol.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.protocol.http.ApiHarness.Reply;
 import dev.zaffre.spool.SpoolUsage;
 import dev.zaffre.testing.Polling;
+import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,6 +65,42 @@ class AdmissionTest {
         assertThat(refusedQuery.cancellation).isDone();
         api.submitQuery(FakeQuery.createIdle(1));
         api.postQuery(FakeQuery.createIdle(1), "").assertError(ErrorCode.BUSY);
+    }
+
+    @Test
+    void aDeferredQueryIsAnsweredOnceItIsDecidedAndHoldsNothingIfItIsNotAdmitted() throws IOException {
+        api = new ApiHarness(directory, "query.max_open_count=1");
+        FakeQuery refusedQuery = createDeferredQuery();
+        CompletableFuture<Reply> refusal = postDeferredQuery(refusedQuery);
+        refusedQuery.room.completeExceptionally(new ZaffreException(ErrorCode.BUSY, "No room"));
+        refusal.join().assertError(ErrorCode.BUSY);
+        assertThat(refusedQuery.cancellation).isDone();
+
+        FakeQuery abandonedQuery = createDeferredQuery();
+        try (Socket _ = api.openRequest("POST", "", "{\"sql\": \"" + api.registerQuery(abandonedQuery) + "\"}")) {
+            Polling.waitUntil("the query is deferred", abandonedQuery.admissionRequest::isDone);
+        }
+        Polling.waitUntil("its heap is free", () -> api.readMetric("zaffre_query_heap_bytes") == 0);
+        assertThat(abandonedQuery.cancellation).isDone();
+
+        FakeQuery admittedQuery = createDeferredQuery();
+        CompletableFuture<Reply> admission = postDeferredQuery(admittedQuery);
+        admittedQuery.room.complete(null);
+        api.assertResult(admission.join().readJson().get("query_id").asText(), 10, 10);
+    }
+
+    private static FakeQuery createDeferredQuery() {
+        FakeQuery query = FakeQuery.createProducing(10);
+        query.room = new CompletableFuture<>();
+        return query;
+    }
+
+    private CompletableFuture<Reply> postDeferredQuery(FakeQuery query) {
+        CompletableFuture<Reply> reply =
+                CompletableFuture.supplyAsync(() -> api.postQuery(query, ""), Thread::startVirtualThread);
+        Polling.waitUntil("the query is deferred", query.admissionRequest::isDone);
+        assertThat(reply).isNotDone();
+        return reply;
     }
 
     @Test

@@ -10,6 +10,7 @@ import dev.zaffre.coordinator.query.QueryProgress;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.NumberedRows;
 import dev.zaffre.spool.ResultWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,9 @@ final class FakeQuery implements PreparedQuery {
     volatile boolean hasBegunCommit;
     /** The planning thread waits for it. */
     volatile CompletableFuture<Void> planningEnd = CompletableFuture.completedFuture(null);
+
+    volatile CompletableFuture<Void> room = CompletableFuture.completedFuture(null);
+    final CompletableFuture<Void> admissionRequest = new CompletableFuture<>();
 
     private final CompletableFuture<ResultWriter> writer = new CompletableFuture<>();
     private final QueryPlan plan;
@@ -74,6 +78,12 @@ final class FakeQuery implements PreparedQuery {
         if (areWorkersFull) {
             throw new ZaffreException(ErrorCode.BUSY, "The workers have no memory");
         }
+    }
+
+    @Override
+    public CompletableFuture<?> requestAdmission(Duration age) {
+        admissionRequest.complete(null);
+        return room;
     }
 
     @Override
