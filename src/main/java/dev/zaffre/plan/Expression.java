@@ -108,4 +108,15 @@ public sealed interface Expression {
 
     /** A function call. {@link ScalarFunction} states the argument types that the planner ensures. */
     record Call(ScalarFunction function, List<Expression> arguments, Type type) implements Expression {}
+
+    /**
+     * The last argument of {@link ScalarFunction#APPLY}, whose value is that of the last step. In a step, the first column indexes
+     * denote the other arguments, and the following ones the earlier steps. To a rewrite it is a constant, so its columns stay as they are.
+     */
+    record Lambda(List<Expression> steps) implements Expression {
+        @Override
+        public Type type() {
+            return steps.getLast().type();
+        }
+    }
 }

@@ -62,7 +62,7 @@ public final class Expressions {
     public static Expression replaceColumns(Expression expression, Function<ColumnReference, Expression> replacement) {
         return switch (expression) {
             case ColumnReference column -> replacement.apply(column);
-            case Literal _, Expression.Untyped _ -> expression;
+            case Literal _, Expression.Untyped _, Expression.Lambda _ -> expression;
             case Call call -> {
                 PlanningBudget.chargeNode(call.arguments().size());
                 yield new Call(

@@ -184,6 +184,7 @@ public final class PlanPrinter {
         return switch (expression) {
             case Expression.Untyped untyped -> String.valueOf(untyped.text());
             case ColumnReference column -> columnNames.apply(column.index());
+            case Expression.Lambda lambda -> format(lambda.steps(), step -> format(step, index -> "$" + index));
             case Literal literal ->
                 switch (literal.getValue()) {
                     case null -> "NULL";

@@ -183,7 +183,14 @@ public enum ScalarFunction {
     /** (array, {@link ElementFunction} as a JSON literal [, zone literal]): the array of its results. */
     MAP_ELEMENTS,
     /** (timestamp, timestamp, INTERVAL, zone literal): the elements of {@code generate_series} as an array of microseconds. */
-    TIME_SERIES;
+    TIME_SERIES,
+    /**
+     * (argument..., {@link Expression.Lambda}), from cluster version 11. The results and errors are those of the last step with all others and the
+     * arguments copied into it, but a row evaluates each of them at most once.
+     */
+    APPLY,
+    /** (BIGINT row index, integer literal): the value of an argument or a step of APPLY. It exists only in the evaluator. */
+    STEP_VALUE;
 
     /** Returns whether this is one of the six comparisons that are NULL if an operand is. */
     public boolean isComparison() {

@@ -37,6 +37,12 @@ public final class PredicatePlanner {
             return new Authorizer(Authorizer.createUnrestricted().getPrincipal(), this);
         }
 
+        /** The plan may reach a worker of any release. */
+        @Override
+        public boolean supportsVersion(int clusterVersion) {
+            return false;
+        }
+
         @Override
         public Principal getPrincipal(String name) {
             throw createRefusal();

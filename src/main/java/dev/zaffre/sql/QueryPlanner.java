@@ -5,6 +5,7 @@ import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -25,6 +26,7 @@ import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.logical.Relation;
+import dev.zaffre.sql.logical.SharedOperands;
 import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.optimizer.Estimator;
 import dev.zaffre.sql.optimizer.Optimizer;
@@ -125,13 +127,13 @@ public final class QueryPlanner {
     /** Resolves and authorizes {@code query} without planning it, because it may be executable only inside another one. */
     public BoundQuery bindQuery(Query query, SqlStatement statement) {
         BindInputs inputs = createInputs(statement, new RecordingCatalog(catalog), /* isDescribed= */ false);
-        return refuseDeepNesting(() -> Binder.bindQuery(query, inputs, /* inlinesWithQueries= */ true));
+        return runStep(() -> Binder.bindQuery(query, inputs, /* inlinesWithQueries= */ true));
     }
 
     /** Returns the result of {@code planning}, which binds a part of {@code statement} or builds a relation for {@link #planLogicalQuery}. */
     public <T> T runPlanning(SqlStatement statement, boolean isDescribed, Function<BindInputs, T> planning) {
         BindInputs inputs = createInputs(statement, new RecordingCatalog(catalog), isDescribed);
-        return refuseDeepNesting(() -> planning.apply(inputs));
+        return runStep(() -> planning.apply(inputs));
     }
 
     /** Returns the plan of {@code statement} for after one of its build sides has proved too large to broadcast. */
@@ -240,7 +242,7 @@ public final class QueryPlanner {
     }
 
     private Planning runPhases(Query syntax, BindInputs inputs) {
-        return refuseDeepNesting(() -> {
+        return runStep(() -> {
             BoundQuery bound = Binder.bindQuery(syntax, inputs, inlinesWithQueries);
             return new Planning(planLogicalQuery(bound.query(), inputs), bound);
         });
@@ -284,6 +286,11 @@ public final class QueryPlanner {
         Relation optimized = Optimizer.optimize(rewritten, inputs.columns(), inputs.estimator(), inputs.uniqueKeys());
         return new Fragmenter(inputs.columns(), inputs.estimator(), inputs.uniqueKeys(), fragmenterOptions)
                 .createPlan(optimized, query.outputs(), query.names());
+    }
+
+    private <T> T runStep(Supplier<T> step) {
+        return refuseDeepNesting(
+                () -> SharedOperands.runPlanning(catalog.supportsVersion(ClusterVersions.SECOND), step));
     }
 
     static <T> T refuseDeepNesting(Supplier<T> step) {

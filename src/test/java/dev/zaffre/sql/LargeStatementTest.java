@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeStatementTest {
     private static final QueryPlanner PLANNER = new QueryPlanner(new RetailCatalog(), Configuration.DEFAULTS);
@@ -112,6 +113,40 @@ class LargeStatementTest {
         }
 
         assertThat(measurePlanningBytes("SELECT " + key + ", count(*) FROM sales GROUP BY 1"))
+                .isLessThan(16 << 20);
+    }
+
+    @Test
+    void smallExpressionsAndComparisonsStayVisibleToRewrites() {
+        String value = "quantity";
+        for (int depth = 0; depth < 20; depth++) {
+            value = "nullif(" + value + ", " + depth + ")";
+        }
+
+        assertThat(Plans.describeScanFilter("SELECT 1 FROM sales WHERE nullif(nullif(quantity, 1), 2) > 0"))
+                .doesNotContain("apply");
+        assertThat(Plans.describeScanFilter("SELECT 1 FROM sales WHERE " + value + " > 0 AND store_id = 7"))
+                .contains("(store_id = 7)", "apply(quantity");
+    }
+
+    @Test
+    @ExpectedToFail("The binder copies a WITH query for each reference")
+    void chainedWithQueriesWithTwoReferencesAreNotCopiedExponentiallyOften() {
+        assertChainIsSmall("SELECT x FROM w# WHERE x > (SELECT avg(x) FROM w#)");
+    }
+
+    @Test
+    @ExpectedToFail("A correlation without an equality copies the outer rows")
+    void chainedRangeCorrelationsAreNotCopiedExponentiallyOften() {
+        assertChainIsSmall("SELECT (SELECT max(store_id) FROM store WHERE store_id < x) AS x FROM w#");
+    }
+
+    private static void assertChainIsSmall(String step) {
+        String chain = IntStream.range(0, 15)
+                .mapToObj(index -> ", w" + (index + 1) + " AS (" + step.replace("#", String.valueOf(index)) + ")")
+                .collect(Collectors.joining());
+
+        assertThat(measurePlanningBytes("WITH w0 AS (SELECT quantity AS x FROM sales)" + chain + " SELECT x FROM w15"))
                 .isLessThan(16 << 20);
     }
 

@@ -97,9 +97,9 @@ class RefusalTest {
     }
 
     @Test
-    void shortQueriesThatExpandExponentiallyAreRefused() {
+    void queriesThatExpandBeyondALimitAreRefused() {
         assertRefused(
-                "SELECT " + "nullif(".repeat(50) + "store_id" + ", 1)".repeat(50) + " FROM store",
+                "SELECT CASE store_id " + join(55_000, " ", i -> "WHEN " + i + " THEN 1") + " END FROM store",
                 ErrorCode.INVALID_SQL,
                 "expands");
         assertRefused(
@@ -113,8 +113,8 @@ class RefusalTest {
                 ErrorCode.INVALID_SQL,
                 "grouping sets");
         assertRefused(
-                "SELECT 1 FROM store s "
-                        + join(30, " ", i -> "FULL JOIN store s%d ON s%1$d.region = s.region".formatted(i)),
+                "WITH c0 AS (SELECT count(*) FROM sales GROUP BY store_id), c1 AS ("
+                        + join(25, " UNION ALL ", _ -> "TABLE c0") + ") " + join(21, " UNION ALL ", _ -> "TABLE c1"),
                 ErrorCode.INVALID_SQL,
                 "fragments");
     }

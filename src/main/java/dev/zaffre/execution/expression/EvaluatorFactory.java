@@ -22,8 +22,14 @@ import org.jspecify.annotations.Nullable;
  * Translates an expression into a tree of evaluators.
  *
  * @param memoizes false below a {@link DictionaryMemoEvaluator}, which already evaluates each code once
+ * @param application the enclosing APPLY
  */
-record EvaluatorFactory(MemoryContext memory, boolean memoizes) {
+record EvaluatorFactory(
+        MemoryContext memory, boolean memoizes, @Nullable ApplyEvaluator application) {
+    EvaluatorFactory(MemoryContext memory, boolean memoizes) {
+        this(memory, memoizes, null);
+    }
+
     EvaluatorFactory(MemoryContext memory) {
         this(memory, true);
     }
@@ -33,6 +39,7 @@ record EvaluatorFactory(MemoryContext memory, boolean memoizes) {
             case ColumnReference column -> batch -> batch.getColumn(column.index());
             case Literal literal -> new ConstantEvaluator(literal, memory);
             case Untyped _ -> throw new IllegalArgumentException(expression + " has not been given a type");
+            case Expression.Lambda _ -> throw new IllegalArgumentException("A lambda is only an argument of APPLY");
             case Call call -> memoizes && readsOneStringColumn(call) ? createMemo(call, null) : createCall(call);
         };
     }
@@ -61,7 +68,7 @@ record EvaluatorFactory(MemoryContext memory, boolean memoizes) {
     private static boolean readsOnlyStrings(Expression expression) {
         return switch (expression) {
             case ColumnReference column -> column.type().getLayout() == Layout.STRING;
-            case Literal _, Untyped _ -> true;
+            case Literal _, Untyped _, Expression.Lambda _ -> true;
             case Call call -> call.arguments().stream().allMatch(EvaluatorFactory::readsOnlyStrings);
         };
     }
@@ -118,12 +125,15 @@ record EvaluatorFactory(MemoryContext memory, boolean memoizes) {
                                         call.type())),
                         scratch);
             case CATCH_ERROR ->
-                new CatchErrorEvaluator(new EvaluatorFactory(memory, false).createSubsetEvaluator(first), scratch);
+                new CatchErrorEvaluator(
+                        new EvaluatorFactory(memory, false, application).createSubsetEvaluator(first), scratch);
             case RETHROW_ERROR ->
                 new KernelEvaluator(CatchErrorEvaluator::rethrowError, List.of(createEvaluator(first)), scratch);
             case UNIFORM_HASH ->
                 new UniformHashEvaluator(
                         arguments.stream().map(this::createEvaluator).toList(), scratch);
+            case APPLY -> new ApplyEvaluator(call, this);
+            case STEP_VALUE -> Objects.requireNonNull(application).createReader(call, scratch);
             case EXTRACT -> createExtraction(call, scratch);
             default -> createKernelCall(call, scratch);
         };

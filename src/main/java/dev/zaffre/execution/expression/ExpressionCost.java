@@ -28,7 +28,10 @@ public final class ExpressionCost {
         long byteCount = 0;
         for (Expression expression : expressions) {
             byteCount += expression instanceof ColumnReference ? 0 : HEAP_BYTES_PER_EVALUATOR;
-            if (expression instanceof Call call) {
+            if (expression instanceof Expression.Lambda lambda) {
+                // A step has a builder, and each of its uses an evaluator.
+                byteCount += 3 * estimateHeapBytes(lambda.steps());
+            } else if (expression instanceof Call call) {
                 List<Expression> arguments = call.arguments();
                 byteCount += call.function() == ScalarFunction.IN
                         ? estimateHeapBytes(arguments.subList(0, 1))
@@ -50,7 +53,9 @@ public final class ExpressionCost {
     private static long sumCosts(List<Expression> expressions) {
         long cost = 0;
         for (Expression expression : expressions) {
-            if (expression instanceof Call call) {
+            if (expression instanceof Expression.Lambda lambda) {
+                cost += sumCosts(lambda.steps());
+            } else if (expression instanceof Call call) {
                 boolean handlesStrings =
                         isString(call) || call.arguments().stream().anyMatch(ExpressionCost::isString);
                 cost += 1

@@ -97,7 +97,7 @@ final class WithSnapshots {
         return switch (value) {
             case ColumnReference column -> Stream.of(column);
             case Expression.Call call -> call.arguments().stream().flatMap(WithSnapshots::listColumns);
-            case Expression.Literal _, Expression.Untyped _ -> Stream.empty();
+            case Expression.Literal _, Expression.Untyped _, Expression.Lambda _ -> Stream.empty();
         };
     }
 

@@ -11,6 +11,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Lambda;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Expression.Untyped;
 import dev.zaffre.plan.ScalarFunction;
@@ -140,7 +141,7 @@ public final class Scalars {
     /** Replaces the columns that {@code replacements} has, and simplifies the result. */
     public static Expression substitute(
             Expression expression, Map<ColumnReference, ? extends Expression> replacements) {
-        return checkSize(replace(expression, replacements));
+        return limitSize(replace(expression, replacements), MAX_DEPTH);
     }
 
     public static List<Expression> substitute(
@@ -169,14 +170,19 @@ public final class Scalars {
         return replacement == null ? expression : replacement;
     }
 
-    /** Returns {@code expression}, or refuses it if repeated operands have made it too large to evaluate. */
+    /** Returns {@code expression}, with {@link SharedOperands} if it has many copies of them. It refuses one that is too large to evaluate. */
     public static Expression checkSize(Expression expression) {
-        spendCallBudget(expression, MAX_CALL_COUNT, 0);
-        return expression;
+        return limitSize(expression, Integer.MAX_VALUE);
+    }
+
+    private static Expression limitSize(Expression expression, int maxUncutDepth) {
+        Expression shared = SharedOperands.isEnabled() ? SharedOperands.rewrite(expression, maxUncutDepth) : expression;
+        spendCallBudget(shared, MAX_CALL_COUNT, 0);
+        return shared;
     }
 
     private static int spendCallBudget(Expression expression, int budget, int depth) {
-        if (!(expression instanceof Call call)) {
+        if (!(expression instanceof Call) && !(expression instanceof Lambda)) {
             return budget;
         }
         if (budget == 0 || depth > MAX_DEPTH) {
@@ -184,10 +190,19 @@ public final class Scalars {
                     "An expression expands to more than " + MAX_CALL_COUNT + " operations or " + MAX_DEPTH + " levels");
         }
         int remaining = budget - 1;
-        for (Expression argument : call.arguments()) {
-            remaining = spendCallBudget(argument, remaining, depth + 1);
+        for (Expression operand : listOperands(expression)) {
+            remaining = spendCallBudget(operand, remaining, expression instanceof Lambda ? 0 : depth + 1);
         }
         return remaining;
+    }
+
+    /** Returns the arguments of a call, or the steps of a lambda, whose columns are not those of the rows. */
+    private static List<Expression> listOperands(Expression expression) {
+        return switch (expression) {
+            case Call call -> call.arguments();
+            case Lambda lambda -> lambda.steps();
+            default -> List.of();
+        };
     }
 
     /** Returns whether {@code predicate} is never true for a row whose {@code columnIds} are all NULL. */
@@ -207,7 +222,7 @@ public final class Scalars {
     public static boolean propagatesNulls(Expression expression, BitSet columnIds) {
         return switch (expression) {
             case ColumnReference column -> columnIds.get(column.index());
-            case Literal _, Untyped _ -> isNull(expression);
+            case Literal _, Untyped _, Lambda _ -> isNull(expression);
             case Call call ->
                 listStrictArguments(call).stream().anyMatch(argument -> propagatesNulls(argument, columnIds));
         };
@@ -216,8 +231,17 @@ public final class Scalars {
     /** Returns the arguments that make {@code call} NULL when they are. */
     static List<Expression> listStrictArguments(Call call) {
         return switch (call.function()) {
-            case AND, OR, IS_NULL, IS_NOT_NULL, IS_NOT_DISTINCT_FROM, CASE, COALESCE, GREATEST, LEAST, CATCH_ERROR ->
-                List.of();
+            case AND,
+                    OR,
+                    IS_NULL,
+                    IS_NOT_NULL,
+                    IS_NOT_DISTINCT_FROM,
+                    CASE,
+                    COALESCE,
+                    GREATEST,
+                    LEAST,
+                    CATCH_ERROR,
+                    APPLY -> List.of();
             case IN -> call.arguments().subList(0, 1);
             default -> call.arguments();
         };
@@ -226,7 +250,7 @@ public final class Scalars {
     /** Returns whether {@code value} has a variable divisor or a cast from text, whose invalid rows a later filter may exclude. */
     public static boolean mayNeedFilter(Expression value) {
         if (!(value instanceof Call call) || !canFail(call)) {
-            return false;
+            return value instanceof Lambda lambda && lambda.steps().stream().anyMatch(Scalars::mayNeedFilter);
         }
         boolean hasRestrictedDomain = switch (call.function()) {
             case DIVIDE, MODULO -> !(call.arguments().getLast() instanceof Literal);
@@ -239,7 +263,7 @@ public final class Scalars {
     /** Returns whether {@code expression} raises an error for invalid UTF-8, which {@link #canFail} disregards. */
     public static boolean readsCharacters(Expression expression) {
         if (!(expression instanceof Call call)) {
-            return false;
+            return listOperands(expression).stream().anyMatch(Scalars::readsCharacters);
         }
         boolean validatesText = switch (call.function()) {
             case LENGTH, UPPER, LOWER -> true;
@@ -268,7 +292,8 @@ public final class Scalars {
     /** Returns whether {@code expression} may raise an error, so that it must not move ahead of its guards. */
     public static boolean canFail(Expression expression) {
         if (!(expression instanceof Call call)) {
-            return false;
+            // Another step may cast the date that one chooses.
+            return listOperands(expression).stream().anyMatch(step -> canFail(step) || choosesDate(step));
         }
         Type type = call.type();
         boolean isInfallible = switch (call.function()) {
@@ -277,6 +302,7 @@ public final class Scalars {
                         && !choosesDate(call.arguments().getFirst());
             case ADD, SUBTRACT, MULTIPLY -> type.kind() == Type.Kind.DECIMAL && type.precision() < Type.MAX_PRECISION;
             case LIKE -> hasValidPattern(call);
+            case APPLY -> true;
             case TO_LOCAL_TIME, FROM_LOCAL_TIME -> call.arguments().get(1) instanceof Literal;
             default -> INFALLIBLE_FUNCTIONS.contains(call.function());
         };

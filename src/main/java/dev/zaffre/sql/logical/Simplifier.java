@@ -16,6 +16,7 @@ import dev.zaffre.execution.expression.ConstantFolder;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.PlanningBudget;
 import dev.zaffre.plan.ScalarFunction;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ final class Simplifier {
             case OR -> simplifyConnective(call, FALSE, TRUE);
             case CASE -> simplifyCase(call);
             case COALESCE -> simplifyCoalesce(call);
+            case APPLY -> Expressions.findColumns(call).isEmpty() ? fold(call) : call;
             default ->
                 call.arguments().stream().allMatch(Literal.class::isInstance) ? fold(call) : simplifyOperator(call);
         };

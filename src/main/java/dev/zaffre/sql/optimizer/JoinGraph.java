@@ -22,6 +22,7 @@ import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,7 @@ final class JoinGraph {
 
     private final ColumnRegistry columns;
     private final Predicate<Join> isMovable;
+    private final IdentityHashMap<Expression, BitSet> idsByCondition = new IdentityHashMap<>();
 
     /** Takes {@code root} apart, down to the joins that are not {@code isMovable}. */
     JoinGraph(Join root, ColumnRegistry columns, Predicate<Join> isMovable) {
@@ -66,8 +68,7 @@ final class JoinGraph {
         List<Leaf> remainingLeaves = orderedLeaves.stream()
                 .map(leaf -> new Leaf(leaf, Relations.findOutputs(leaf)))
                 .collect(Collectors.toCollection(ArrayList::new));
-        List<BitSet> conjunctColumns =
-                conjuncts.stream().map(Expressions::findColumns).toList();
+        List<BitSet> conjunctColumns = conjuncts.stream().map(this::findColumns).toList();
         BitSet availableIds = new BitSet();
         List<Leaf> joined = Relations.concatenate(
                 List.of(remainingLeaves.remove(probeIndex)),
@@ -76,7 +77,7 @@ final class JoinGraph {
             joined.forEach(leaf -> availableIds.or(leaf.ids()));
             for (Step step : steps) {
                 BitSet ids = Relations.unite(availableIds, Relations.findOutputs(step.right()));
-                if (step.conditions().stream().allMatch(condition -> Scalars.readsOnly(condition, ids))) {
+                if (step.conditions().stream().allMatch(condition -> readsOnly(condition, ids))) {
                     availableIds.or(ids);
                 }
             }
@@ -92,10 +93,20 @@ final class JoinGraph {
         return remainingLeaves.stream().map(Leaf::relation).toList();
     }
 
+    /** Returns the ids that {@code condition} reads. The search for an order asks for them once for each pair of leaves. */
+    BitSet findColumns(Expression condition) {
+        return idsByCondition.computeIfAbsent(condition, Expressions::findColumns);
+    }
+
+    boolean readsOnly(Expression condition, BitSet ids) {
+        return Relations.subtract(findColumns(condition), ids).isEmpty();
+    }
+
     private boolean suppliesKey(BitSet availableIds, Relation leaf) {
-        BitSet ids = Relations.unite(availableIds, Relations.findOutputs(leaf));
+        BitSet leafIds = Relations.findOutputs(leaf);
+        BitSet ids = Relations.unite(availableIds, leafIds);
         List<Expression> conditions = conjuncts.stream()
-                .filter(conjunct -> Scalars.readsOnly(conjunct, ids))
+                .filter(conjunct -> findColumns(conjunct).intersects(leafIds) && readsOnly(conjunct, ids))
                 .toList();
         return JoinOrderer.isLookup(leaf)
                 ? JoinKey.findLookupKey(leaf, conditions) != null

@@ -176,11 +176,11 @@ final class JoinOrderer {
         while (true) {
             BitSet availableIds = Relations.findOutputs(chain);
             chain = Relations.filter(
-                    chain, Relations.extract(conjuncts, conjunct -> readsOnly(conjunct, availableIds)));
+                    chain, Relations.extract(conjuncts, conjunct -> graph.readsOnly(conjunct, availableIds)));
             if (leaves.isEmpty() && steps.isEmpty()) {
                 return Relations.extend(chain, graph.assignments);
             }
-            Step next = chooseStep(availableIds, leaves, steps, conjuncts);
+            Step next = chooseStep(availableIds, leaves, steps, graph);
             if (next.kind() == JoinKind.INNER) {
                 leaves.remove(next.right());
                 conjuncts.removeAll(next.conditions());
@@ -239,22 +239,22 @@ final class JoinOrderer {
                 : new Step(step.kind(), order(step.right()), step.conditions(), step.mark());
     }
 
-    private Step chooseStep(BitSet availableIds, List<Relation> leaves, List<Step> steps, List<Expression> conjuncts) {
+    private Step chooseStep(BitSet availableIds, List<Relation> leaves, List<Step> steps, JoinGraph graph) {
         Stream<Step> innerJoins = leaves.stream().map(leaf -> {
             BitSet ids = Relations.unite(availableIds, Relations.findOutputs(leaf));
             return new Step(
                     JoinKind.INNER,
                     leaf,
-                    conjuncts.stream()
-                            .filter(conjunct -> readsOnly(conjunct, ids))
+                    graph.conjuncts.stream()
+                            .filter(conjunct -> graph.readsOnly(conjunct, ids))
                             .toList(),
                     null);
         });
         Stream<Step> readySteps = steps.stream().filter(step -> {
             BitSet ids = Relations.unite(availableIds, Relations.findOutputs(step.right()));
-            return step.conditions().stream().allMatch(condition -> readsOnly(condition, ids));
+            return step.conditions().stream().allMatch(condition -> graph.readsOnly(condition, ids));
         });
-        IdentityHashMap<Relation, Double> selectivities = estimateIndirectSelectivities(leaves, conjuncts);
+        IdentityHashMap<Relation, Double> selectivities = estimateIndirectSelectivities(leaves, graph);
         return Stream.concat(innerJoins, readySteps)
                 .map(step -> Map.entry(step, rank(step, selectivities.getOrDefault(step.right(), 1.0))))
                 .min(Map.Entry.comparingByValue())
@@ -263,12 +263,11 @@ final class JoinOrderer {
     }
 
     /** Returns the fraction of the rows of each stored table that its most selective join with another one keeps. */
-    private IdentityHashMap<Relation, Double> estimateIndirectSelectivities(
-            List<Relation> leaves, List<Expression> conjuncts) {
+    private IdentityHashMap<Relation, Double> estimateIndirectSelectivities(List<Relation> leaves, JoinGraph graph) {
         IdentityHashMap<Relation, Double> selectivities = new IdentityHashMap<>();
         List<BitSet> outputs = leaves.stream().map(Relations::findOutputs).toList();
-        for (Expression conjunct : conjuncts) {
-            BitSet ids = Relations.findIds(List.of(conjunct));
+        for (Expression conjunct : graph.conjuncts) {
+            BitSet ids = graph.findColumns(conjunct);
             List<Relation> sides = IntStream.range(0, leaves.size())
                     .filter(index -> outputs.get(index).intersects(ids))
                     .mapToObj(leaves::get)

@@ -15,6 +15,7 @@ import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.WindowCall;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Comparisons;
+import dev.zaffre.sql.logical.Decomposition;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Aggregate;
 import dev.zaffre.sql.logical.Relation.Barrier;
@@ -31,9 +32,11 @@ import dev.zaffre.sql.logical.Relation.Window;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.ViewBarriers;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -61,11 +64,7 @@ final class PredicatePushdown {
         return switch (relation) {
             case Scan scan ->
                 new Scan(scan.table(), scan.columns(), orderByCost(concatenate(scan.filters(), conjuncts)));
-            case Filter filter -> push(filter.input(), concatenate(filter.conjuncts(), conjuncts));
-            case Extend extend ->
-                new Extend(
-                        push(extend.input(), Scalars.substituteConjuncts(conjuncts, extend.assignments())),
-                        extend.assignments());
+            case Filter _, Extend _ -> pushThroughProjections(relation, conjuncts);
             case Sort sort when sort.limit() == 0 -> Relations.createEmpty(sort, columns);
             case Sort sort when !sort.dropsRows() -> Relations.mapInputs(sort, input -> push(input, conjuncts));
             case Aggregate aggregate
@@ -91,6 +90,26 @@ final class PredicatePushdown {
             case Join join -> pushIntoJoin(join, conjuncts);
             default -> stop(relation, conjuncts);
         };
+    }
+
+    /** Pushes below a chain of filters and projections at once, because each step would rewrite the conjuncts of all later ones again. */
+    private Relation pushThroughProjections(Relation relation, List<Expression> conjuncts) {
+        Deque<Relation> chain = new ArrayDeque<>();
+        Relation base = relation;
+        for (;
+                base instanceof Filter || base instanceof Extend;
+                base = Relations.listInputs(base).getFirst()) {
+            chain.push(base);
+        }
+        List<Expression> onBase = Decomposition.listConjuncts(Relations.filter(relation, conjuncts));
+        if (onBase.contains(FALSE)) {
+            return Relations.createEmpty(relation, columns);
+        }
+        Relation rows = push(base, onBase);
+        for (Relation step : chain) {
+            rows = step instanceof Extend extend ? new Extend(rows, extend.assignments()) : rows;
+        }
+        return rows;
     }
 
     private Relation stop(Relation relation, List<Expression> conjuncts) {

@@ -42,11 +42,16 @@ record JoinDistribution(Fragmenter fragmenter, Join join, List<ColumnReference> 
     /** The image of a table may be this many times its estimated size. */
     private static final int MAX_SIZE_ERROR_FACTOR = 4;
 
+    private static final int MAX_DOUBLING_COUNT = 3;
+
     boolean shouldPartition() {
         if (!PARTITIONABLE_KINDS.contains(join.kind())
                 || JoinKey.list(join).isEmpty()
                 || Relations.hasRecursiveReference(join.left())) {
             return false;
+        }
+        if (repeatsLeftTooOften(join)) {
+            return true;
         }
         Fragmenter.Options options = fragmenter.options;
         if (join.right() instanceof Scan scan
@@ -66,6 +71,25 @@ record JoinDistribution(Fragmenter fragmenter, Join join, List<ColumnReference> 
         boolean isTooLarge =
                 hasReliableEstimate() && estimateImageSize(estimateBuildRowCount()) > options.maxImageSize();
         return isTooLarge || isPartitioningFaster();
+    }
+
+    /** A broadcast join that preserves its build side evaluates its left side twice, which multiplies in a chain of such joins. */
+    static boolean repeatsLeftTooOften(Join join) {
+        return evaluatesLeftTwice(join) && countDoublings(join.left()) >= MAX_DOUBLING_COUNT;
+    }
+
+    private static boolean evaluatesLeftTwice(Join join) {
+        return join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL;
+    }
+
+    private static int countDoublings(Relation node) {
+        if (node instanceof Join nested && evaluatesLeftTwice(nested)) {
+            return Math.max(1 + countDoublings(nested.left()), countDoublings(nested.right()));
+        }
+        return Relations.listInputs(node).stream()
+                .mapToInt(JoinDistribution::countDoublings)
+                .max()
+                .orElse(0);
     }
 
     /** A computed key makes the image of a table private. */

@@ -194,9 +194,10 @@ final class JoinPlanner {
 
     /** Plans the matches, and from a second evaluation of the left side the right rows that have none. */
     private RowStream planRightPreserving(BuildSide build, JoinType type) {
-        Function<List<ColumnReference>, RowStream> left = Relations.isRepeatable(join.left())
-                ? columns -> fragmenter.plan(join.left(), columns)
-                : materializeLeft();
+        Function<List<ColumnReference>, RowStream> left =
+                Relations.isRepeatable(join.left()) && !JoinDistribution.repeatsLeftTooOften(join)
+                        ? columns -> fragmenter.plan(join.left(), columns)
+                        : materializeLeft();
         RowStream matches = probe(left, type, build, leftOutputs, rightOutputs);
         Map<ColumnReference, Expression> nulls = new HashMap<>();
         leftOutputs.forEach(column -> nulls.put(column, new Literal(column.type(), null)));

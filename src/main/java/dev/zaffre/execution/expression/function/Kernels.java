@@ -82,6 +82,8 @@ public final class Kernels {
                     LEAST,
                     TRY_CAST,
                     CATCH_ERROR,
+                    APPLY,
+                    STEP_VALUE,
                     RETHROW_ERROR,
                     UNIFORM_HASH ->
                 throw new IllegalArgumentException(call.function() + " has an evaluator of its own");

@@ -1,0 +1,143 @@
+package dev.zaffre.execution.expression;
+
+import dev.zaffre.columnar.Batch;
+import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.columnar.Type;
+import dev.zaffre.columnar.Vector;
+import dev.zaffre.columnar.VectorBuilder;
+import dev.zaffre.common.Cancellation;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.plan.Expression;
+import dev.zaffre.plan.Expression.Call;
+import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.Expression.Lambda;
+import dev.zaffre.plan.Expression.Literal;
+import dev.zaffre.plan.Expressions;
+import dev.zaffre.plan.ScalarFunction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * APPLY. A row evaluates a step when it first reaches a use of it, so a branch that the row does not take raises no error. The batch
+ * gets a column of row indexes, by which a use below CASE, COALESCE, AND or OR knows its rows.
+ */
+final class ApplyEvaluator implements Evaluator {
+    private static final int NOT_EVALUATED = -1;
+
+    private final MemoryContext memory;
+    private final ColumnReference rowIndexColumn;
+    private final List<Step> steps = new ArrayList<>();
+    private final Evaluator result;
+    private Buffer rowIndexes = Buffer.EMPTY;
+    private Batch input = new Batch(0, List.of());
+
+    ApplyEvaluator(Call call, EvaluatorFactory outerFactory) {
+        memory = outerFactory.memory();
+        rowIndexColumn = new ColumnReference(Expressions.findColumns(call).length(), Type.BIGINT);
+        EvaluatorFactory factory = new EvaluatorFactory(memory, outerFactory.memoizes(), this);
+        List<Expression> values = new ArrayList<>();
+        for (Expression argument : call.arguments().subList(0, call.arguments().size() - 1)) {
+            values.add(argument instanceof Call ? addStep(argument, factory) : argument);
+        }
+        for (Expression step : ((Lambda) call.arguments().getLast()).steps()) {
+            values.add(addStep(Expressions.replaceColumns(step, column -> values.get(column.index())), factory));
+        }
+        result = factory.createEvaluator(values.getLast());
+    }
+
+    @Override
+    public Vector evaluate(Batch batch) {
+        rowIndexes = memory.grow(rowIndexes, (long) Long.BYTES * batch.rowCount());
+        for (int row = 0; row < batch.rowCount(); row++) {
+            rowIndexes.setLong(row, row);
+        }
+        List<Vector> columns = new ArrayList<>(batch.columns().subList(0, rowIndexColumn.index()));
+        columns.add(new Vector(Type.BIGINT, rowIndexes, null, null));
+        input = new Batch(batch.rowCount(), columns, batch.sourceId());
+        steps.forEach(Step::discardValues);
+        return result.evaluate(input);
+    }
+
+    /** Returns the evaluator of a call of STEP_VALUE. */
+    Evaluator createReader(Call call, ScratchVector scratch) {
+        Step step = steps.get(Integer.parseInt(((Literal) call.arguments().getLast()).text()));
+        return batch -> step.readValues(batch, scratch);
+    }
+
+    /** Returns the expression that reads the new step. */
+    private Expression addStep(Expression definition, EvaluatorFactory factory) {
+        steps.add(new Step(factory.createSubsetEvaluator(definition), new VectorBuilder(definition.type(), memory)));
+        return new Call(
+                ScalarFunction.STEP_VALUE,
+                List.of(rowIndexColumn, Literal.of(Type.INTEGER, steps.size() - 1)),
+                definition.type());
+    }
+
+    /** The values of one step for the rows of {@link #input} that have needed them. */
+    private final class Step {
+        private final SubsetEvaluator definition;
+        private final VectorBuilder someValues;
+
+        /** Present if the first use has read all rows. */
+        private @Nullable Vector allValues;
+
+        /** For each row of the input, its index in {@link #someValues}. */
+        private int[] valueIndexes = {};
+
+        private int[] rows = {};
+
+        Step(SubsetEvaluator definition, VectorBuilder someValues) {
+            this.definition = definition;
+            this.someValues = someValues;
+        }
+
+        void discardValues() {
+            allValues = null;
+            someValues.reset();
+        }
+
+        /** {@code batch} has some rows of the input, in their order. */
+        Vector readValues(Batch batch, ScratchVector scratch) {
+            int rowCount = batch.rowCount();
+            if (rowCount == input.rowCount() && someValues.getRowCount() == 0) {
+                if (allValues == null) {
+                    allValues = definition.evaluator().evaluate(input);
+                }
+                return allValues;
+            }
+            Vector indexes = batch.getColumn(rowIndexColumn.index());
+            rows = RowIndexes.ensureCapacity(rows, rowCount, memory);
+            if (allValues == null) {
+                evaluateMissingRows(indexes, rowCount);
+            }
+            for (int row = 0; row < rowCount; row++) {
+                int inputRow = (int) indexes.getLong(row);
+                rows[row] = allValues == null ? valueIndexes[inputRow] : inputRow;
+            }
+            return scratch.gather(allValues == null ? someValues.build() : allValues, rows, rowCount);
+        }
+
+        private void evaluateMissingRows(Vector indexes, int rowCount) {
+            int valueCount = someValues.getRowCount();
+            if (valueCount == 0) {
+                valueIndexes = RowIndexes.ensureCapacity(valueIndexes, input.rowCount(), memory);
+                Arrays.fill(valueIndexes, 0, input.rowCount(), NOT_EVALUATED);
+            }
+            int missingCount = 0;
+            for (int row = 0; row < rowCount; row++) {
+                rows[missingCount] = (int) indexes.getLong(row);
+                missingCount += valueIndexes[rows[missingCount]] == NOT_EVALUATED ? 1 : 0;
+            }
+            if (missingCount > 0) {
+                Cancellation.throwIfCancelled();
+                someValues.appendRange(definition.evaluate(input, rows, missingCount), 0, missingCount);
+                for (int index = 0; index < missingCount; index++) {
+                    valueIndexes[rows[index]] = valueCount + index;
+                }
+            }
+        }
+    }
+}
