@@ -11,6 +11,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.sql.SqlStatement;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -85,6 +86,9 @@ final class StatementHandles {
         return switch (new Literal(parameter.type(), text).getValue()) {
             case Long number when parameter.type().equals(Type.INTEGER) -> Integer.valueOf(Math.toIntExact(number));
             case Double number when parameter.type().equals(Type.REAL) -> Float.valueOf(number.floatValue());
+            case BigDecimal number
+            when parameter.type().equals(Type.NUMERIC) && number.scale() > 0 ->
+                new Literal(Type.NUMERIC, Literal.ofDecimal(number).text());
             case Object value -> value;
             case null -> null;
         };

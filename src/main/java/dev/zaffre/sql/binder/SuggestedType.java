@@ -3,6 +3,7 @@ package dev.zaffre.sql.binder;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.Expression.Literal;
 import java.math.BigDecimal;
 
 /**
@@ -35,13 +36,15 @@ public record SuggestedType(Type type, Conversion conversion, boolean isDateOrIn
         DIVIDED;
 
         /** Returns the value that the client has bound, or throws INVALID_VALUE. */
-        public Number restoreNumber(double value) {
+        public Object restoreNumber(double value) {
             if (!mayBeRounded(value)) {
                 BigDecimal number = BigDecimal.valueOf(value).stripTrailingZeros();
                 if (number.scale() <= 0) {
                     return (long) value;
                 }
-                return number.precision() <= DOUBLE_DIGIT_COUNT ? number : Double.valueOf(value);
+                // The scale of a DECIMAL would leave a product few integer digits, and a DOUBLE would round the other
+                // operands.
+                return number.precision() <= DOUBLE_DIGIT_COUNT ? number : Literal.of(Type.NUMERIC, number);
             }
             if (this == RANGE_BOUND && Math.abs(value) == 0x1p63) {
                 return (long) value;

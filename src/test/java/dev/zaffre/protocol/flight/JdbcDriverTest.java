@@ -3,6 +3,7 @@ package dev.zaffre.protocol.flight;
 import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.zaffre.bench.data.DatasetGenerator;
 import dev.zaffre.bench.data.DatasetSpec;
@@ -110,6 +111,28 @@ class JdbcDriverTest {
         assertThat(runPrepared("SELECT ?::numeric::text", "0.25")).containsExactly("0.25");
         assertThat(runPrepared("SELECT (avg(amount) > ?)::text FROM sales", new BigDecimal("0.25")))
                 .containsExactly("true");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CASE WHEN id = 2 THEN ? ELSE total END", "CASE WHEN id = 2 THEN ? * id ELSE total END"})
+    void aLongFractionRoundsNoOtherValue(String expression) throws SQLException {
+        String sql = "SELECT (%s)::text FROM (VALUES (1, 12345678901234567.89), (2, 0)) t (id, total) WHERE id = 1";
+
+        assertThat(new BigDecimal(runPrepared(sql.formatted(expression.replace("total", "total / 1")), 1.0 / 3)
+                        .getFirst()))
+                .isEqualByComparingTo("12345678901234567.89");
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {1.0 / 3, 1e-5 / 3, 1e-30 / 3, 1e-200 / 3, 1e15 / 3})
+    void aProductOfLongFractionsDoesNotOverflow(double factor) throws SQLException {
+        String product = runPrepared(
+                        "SELECT (max(sale_id * 0 + 1000000000000) * ? * ? * 1000000)::double::text FROM sales",
+                        factor,
+                        1.0 / 7)
+                .getFirst();
+
+        assertThat(Double.parseDouble(product)).isCloseTo(1e18 * factor / 7, withinPercentage(1e-10));
     }
 
     @Test
