@@ -14,6 +14,7 @@ import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.StatementDescription;
 import dev.zaffre.sql.ast.WriteStatement.CopyFrom;
 import dev.zaffre.sql.write.Upload;
+import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.sql.write.WritePlanner;
 import dev.zaffre.table.metadata.CoordinatorStorage;
 import dev.zaffre.table.metadata.TableSnapshot;
@@ -85,17 +86,20 @@ public record WriteEngine(
         TableSnapshot tables = storage.pinTables(statement);
         try {
             SqlStatement bound = applyUploadTarget(statement, tables);
-            return new StatementContext.Attempt(
-                    engine.planWith(
-                            user,
-                            tables,
-                            (planner, catalog) ->
-                                    new WritePlanner(adaptPlanner.apply(planner), catalog, bound).planStatement()),
-                    tables);
+            return new StatementContext.Attempt(planStatement(user, bound, tables, adaptPlanner), tables);
         } catch (RuntimeException | Error e) {
             tables.close();
             throw e;
         }
+    }
+
+    WritePlan planStatement(
+            User user, SqlStatement statement, TableSnapshot tables, UnaryOperator<QueryPlanner> adaptPlanner) {
+        return engine.planWith(
+                user,
+                tables,
+                (planner, catalog) ->
+                        new WritePlanner(adaptPlanner.apply(planner), catalog, statement).planStatement());
     }
 
     @Override

@@ -222,6 +222,11 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
     }
 
     @Override
+    public WritePlan planStatement(TableSnapshot snapshot) {
+        return engine.planStatement(user, statement, snapshot, this::adaptPlanner);
+    }
+
+    @Override
     public QueryPlan planInternalQuery(TableSnapshot snapshot, InternalQuery query) {
         return executor.engine().planWith(user, snapshot, (planner, _) -> query.createPlan(adaptPlanner(planner)));
     }

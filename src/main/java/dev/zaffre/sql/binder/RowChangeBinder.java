@@ -85,7 +85,8 @@ public final class RowChangeBinder {
      */
     public record ByRowId(List<Column> assignedColumns) implements Decision {}
 
-    public record Result(BoundQuery query, Decision decision) {}
+    /** With {@code isIncremental}, each effect belongs to one row of the target, and depends on no other row of it. */
+    public record Result(BoundQuery query, Decision decision, boolean isIncremental) {}
 
     private final BindContext context;
     private final FromBinder from;
@@ -117,7 +118,34 @@ public final class RowChangeBinder {
                 .filter(pass -> pass.context.relations.equals(query.relations()))
                 .findFirst()
                 .orElseThrow();
-        return new Result(query, requireNonNull(chosen.decision));
+        return new Result(
+                query,
+                requireNonNull(chosen.decision),
+                chosen.isIncremental(change, query.query().root()));
+    }
+
+    private boolean isIncremental(RowChange change, Relation rows) {
+        return !(change instanceof Merge merge && mayInsert(merge))
+                && !context.relations
+                        .getStoredTableKeys()
+                        .contains(change.table().name())
+                && !context.hasReadSystemCatalog
+                && context.randomSeeds.getDrawCount() == 0
+                && hasRepeatableSources(rows, change.table());
+    }
+
+    /** Returns whether each evaluation of {@code rows} combines those of {@code table} with the same other rows. */
+    private static boolean hasRepeatableSources(Relation rows, TableSchema table) {
+        return Relations.containsNode(
+                        rows,
+                        node -> node instanceof Relation.Scan scan
+                                && scan.table().equals(table))
+                ? Relations.listInputs(rows).stream().allMatch(input -> hasRepeatableSources(input, table))
+                : Relations.isRepeatable(rows) && !Relations.containsNode(rows, Relation.Snapshot.class::isInstance);
+    }
+
+    private static boolean mayInsert(Merge merge) {
+        return merge.clauses().stream().anyMatch(clause -> clause.action() == MergeAction.INSERT);
     }
 
     private Source bindTarget(NamedTable name, TableSchema table) {
@@ -241,7 +269,7 @@ public final class RowChangeBinder {
                         new Relation.Extend(target.rows().relation(), Map.of(marker, Scalars.TRUE))));
         List<Expression> conditions = joinBinder.bindConjuncts(List.of(merge.condition()));
         Relation pairs = new Join(JoinKind.LEFT, joinBinder.getInput(0), joinBinder.getInput(1), conditions);
-        boolean mayInsert = merge.clauses().stream().anyMatch(clause -> clause.action() == MergeAction.INSERT);
+        boolean mayInsert = mayInsert(merge);
         BoundRelation rows = new BoundRelation(mayInsert ? pairs : Relations.filter(pairs, List.of(isMatched)), fields);
 
         // The operands of a CASE whose result is the index of the first clause that applies to a pair of rows.

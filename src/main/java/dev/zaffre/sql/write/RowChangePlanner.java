@@ -49,7 +49,8 @@ record RowChangePlanner(QueryPlanner planner, TableResolver resolver, SqlStateme
                                     table.name(),
                                     byFilter.filter(),
                                     convertRows(query, TargetColumns.listStoredColumns(table.columns())),
-                                    readNames);
+                                    readNames,
+                                    bound.isIncremental());
                         case RowChangeBinder.ByRowId(List<Column> assignedColumns) ->
                             new WritePlan.RowIdChange(
                                     table.name(),
@@ -57,7 +58,8 @@ record RowChangePlanner(QueryPlanner planner, TableResolver resolver, SqlStateme
                                     convertRows(
                                             query,
                                             Relations.concatenate(EffectQueries.LEADING_COLUMNS, assignedColumns)),
-                                    readNames);
+                                    readNames,
+                                    bound.isIncremental());
                     };
                 });
     }

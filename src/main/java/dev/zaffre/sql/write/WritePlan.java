@@ -38,14 +38,14 @@ public interface WritePlan {
         return true;
     }
 
-    /** Returns the table from which the statement removes rows. */
-    default @Nullable String findRewrittenTable() {
-        return null;
-    }
-
     /** Returns the tables whose files the statement relies on until its commit. */
     default Set<String> listHeldTables() {
         return Set.of();
+    }
+
+    /** Returns whether running the statement separately on each subset of its table's files has the same effect as running it once. */
+    default boolean isIncremental() {
+        return false;
     }
 
     /** {@code values} computes each column of the table from a row of {@code query}. */
@@ -84,20 +84,25 @@ public interface WritePlan {
         }
 
         @Override
-        default String findRewrittenTable() {
-            return tableName();
-        }
-
-        @Override
         default Set<String> listHeldTables() {
             return Sets.union(Set.of(tableName()), readTableNames());
         }
     }
 
     /** Deletes by a condition that reads only the row itself. Without a {@code filter}, it is never true. */
-    record Deletion(String tableName, PlanNode.@Nullable Scan filter) implements RowChange {}
+    record Deletion(String tableName, PlanNode.@Nullable Scan filter) implements RowChange {
+        @Override
+        public boolean isIncremental() {
+            return true;
+        }
+    }
 
     record Truncation(List<Deletion> deletions) implements WritePlan {
+        @Override
+        public boolean isIncremental() {
+            return true;
+        }
+
         @Override
         public Set<String> listHeldTables() {
             return deletions.stream().map(Deletion::tableName).collect(Collectors.toSet());
@@ -105,11 +110,21 @@ public interface WritePlan {
     }
 
     /** Replaces the rows of a {@link Deletion} by {@code rows}, whose query evaluates the same bound {@code filter}. */
-    record FilteredUpdate(String tableName, PlanNode.@Nullable Scan filter, NewRows rows, Set<String> readTableNames)
+    record FilteredUpdate(
+            String tableName,
+            PlanNode.@Nullable Scan filter,
+            NewRows rows,
+            Set<String> readTableNames,
+            boolean isIncremental)
             implements RowChange {}
 
     /** MERGE, or any other UPDATE or DELETE. {@link RowChangeBinder.ByRowId} describes the {@code rows}. */
-    record RowIdChange(String tableName, List<Column> assignedColumns, NewRows rows, Set<String> readTableNames)
+    record RowIdChange(
+            String tableName,
+            List<Column> assignedColumns,
+            NewRows rows,
+            Set<String> readTableNames,
+            boolean isIncremental)
             implements RowChange {}
 
     record ColumnAddition(String tableName, List<NewColumn> columns) implements WritePlan {}

@@ -205,6 +205,12 @@ public record Manifest(
         return withParts(ManifestPart.partitionEntries(entries, listStoredColumns(schema.columns())));
     }
 
+    /** Returns a scope of the table that has only its {@code files}, for a plan to read. */
+    public Manifest selectFiles(List<Entry> files) {
+        return TableScope.createManifest(this, withEntries(files).parts(), countRows(files))
+                .withLoadHistory(LoadHistory.EMPTY);
+    }
+
     public Manifest withParts(List<ManifestPart> newParts) {
         return new Manifest(schema, replicaCount, properties, isModified, newParts, durationUnits, loadHistory);
     }

@@ -96,11 +96,21 @@ public final class ManifestRevision {
         return removedRowCount;
     }
 
-    public boolean isEmpty() {
+    /** Returns whether the revision is the result of {@link #moveFiles}. */
+    public boolean isMove() {
+        return movedManifest != null;
+    }
+
+    /** Returns whether the table keeps its properties and all its files. */
+    public boolean isAppend() {
         return replacementsByFileId.isEmpty()
+                && properties.equals(base.getManifest().properties());
+    }
+
+    public boolean isEmpty() {
+        return isAppend()
                 && sources.size() == 1
-                && movedManifest == null
-                && properties.equals(base.getManifest().properties())
+                && !isMove()
                 && loadHistory.equals(base.getManifest().loadHistory());
     }
 

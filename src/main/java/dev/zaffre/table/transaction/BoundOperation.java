@@ -35,6 +35,11 @@ public record BoundOperation(Operation operation, CatalogState planned) implemen
         return merged == null ? null : new BoundOperation(merged, planned);
     }
 
+    @Override
+    public boolean isAppend() {
+        return operation.isAppend();
+    }
+
     private void requireSameObjects(CatalogState latest, CatalogUpdate update) {
         // Tables and views share their names.
         RelationIdentities.read(planned, listNames(List.of(EntryKind.TABLE, EntryKind.VIEW), latest, update))

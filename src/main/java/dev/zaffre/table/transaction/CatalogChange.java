@@ -1,5 +1,6 @@
 package dev.zaffre.table.transaction;
 
+import com.google.common.base.Stopwatch;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.RelationName;
 import dev.zaffre.table.load.TableAdministration;
@@ -12,6 +13,8 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,7 @@ public final class CatalogChange implements AutoCloseable {
     /** Like a query's, it delays the stop of a worker that is drained while the change may assign files to it. */
     private final TableSnapshot snapshot;
 
+    private final TableReservations reservations;
     private @Nullable Runnable pendingConfirmation;
     private Runnable precondition = () -> {};
     private CommittedChange.@Nullable Author author;
@@ -36,6 +40,11 @@ public final class CatalogChange implements AutoCloseable {
         this.pins = pins;
         snapshot = new TableSnapshot(pins, null);
         this.publisher = publisher;
+        reservations = new TableReservations(publisher, id);
+    }
+
+    public TableReservations getReservations() {
+        return reservations;
     }
 
     TableSnapshot getSnapshot() {
@@ -103,26 +112,42 @@ public final class CatalogChange implements AutoCloseable {
         for (Manifest manifest : manifests) {
             update.moveTable(manifest.schema().name(), manifest);
         }
-        boolean isCommitted = commitUpdate(update);
+        // A move invalidates no work of a statement, and the caller continues with other changes after a conflict.
+        boolean isCommitted = attemptCommit(update, _ -> {}, () -> false);
         awaitConfirmation();
         return isCommitted;
     }
 
     /**
-     * Returns false, and changes nothing, if {@code update} conflicts with another commit. Other coordinators may not see the
-     * result before {@link #awaitConfirmation}.
+     * Returns false, and changes nothing, if {@code update} conflicts with another commit or a reservation. It then
+     * first waits for the turn of this change. Other coordinators may not see the result before {@link #awaitConfirmation}.
      */
     public boolean commitUpdate(CatalogUpdate update) throws IOException {
-        return commitUpdate(update, () -> {});
+        return commitUpdate(update, Stopwatch.createStarted(), () -> {});
     }
 
-    /** See {@link UpdateExtension#extendUpdate} for {@code releaseLocks}. */
-    boolean commitUpdate(CatalogUpdate update, Runnable releaseLocks) throws IOException {
+    /** {@code attemptTime} includes the derivation of {@code update}. {@code releaseLocks} runs before any slow work or wait. */
+    boolean commitUpdate(CatalogUpdate update, Stopwatch attemptTime, Runnable releaseLocks) throws IOException {
+        Consumer<String> beginAggregation = factTableName -> {
+            releaseLocks.run();
+            reservations.beginAggregation(factTableName);
+        };
+        BooleanSupplier isBlocked = () -> reservations.isBlocked(update);
+        if (!isBlocked.getAsBoolean() && attemptCommit(update, beginAggregation, isBlocked)) {
+            reservations.releaseAll();
+            return true;
+        }
+        reservations.prepareRetry(update, readLatestTables().getState(), attemptTime.elapsed(), releaseLocks);
+        return false;
+    }
+
+    private boolean attemptCommit(CatalogUpdate update, Consumer<String> beginAggregation, BooleanSupplier isBlocked)
+            throws IOException {
         for (UpdateExtension extension : updateExtensions) {
-            extension.extendUpdate(update, releaseLocks);
+            extension.extendUpdate(update, beginAggregation);
         }
         TableSet before = readLatestTables();
-        CatalogPublisher.LocalCommit commit = publisher.commitUpdate(id, update, () -> {
+        CatalogPublisher.LocalCommit commit = publisher.commitUpdate(id, update, isBlocked, () -> {
             update.checkLimits(readLatestTables());
             precondition.run();
         });
@@ -140,7 +165,7 @@ public final class CatalogChange implements AutoCloseable {
         do {
             update = new CatalogUpdate(readLatestTables().getState());
             update.fenceEntry(EntryKind.WORKER, workerId);
-        } while (!publisher.commitUpdate(id, update, () -> {}).isCommitted());
+        } while (!publisher.commitUpdate(id, update, () -> false, () -> {}).isCommitted());
     }
 
     /** Blocks until every later statement on every coordinator sees the last commit, or the one that it conflicted with. */
@@ -165,6 +190,7 @@ public final class CatalogChange implements AutoCloseable {
 
     /** Like {@link #close}, without the wait. Any thread may call it. */
     void endChange() {
+        reservations.close();
         publisher.endChange(id);
         snapshot.close();
     }

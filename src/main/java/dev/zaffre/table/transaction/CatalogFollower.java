@@ -65,6 +65,8 @@ final class CatalogFollower implements CatalogClient.VersionListener {
     private volatile @Nullable LoadedVersion loaded;
     private final AtomicReference<@Nullable LoadedProposal> lastProposal = new AtomicReference<>();
     private volatile @Nullable String loadFailure;
+    private final AtomicReference<CompletableFuture<Boolean>> nextVersion =
+            new AtomicReference<>(new CompletableFuture<>());
 
     /** Runs while a manifest blob is missing. Only the loader uses it. */
     private final Stopwatch missingBlobTime = Stopwatch.createUnstarted();
@@ -93,6 +95,10 @@ final class CatalogFollower implements CatalogClient.VersionListener {
     @Nullable
     LoadedVersion findLoadedVersion() {
         return loaded;
+    }
+
+    CompletableFuture<Boolean> whenNextVersionLoaded() {
+        return nextVersion.get();
     }
 
     Optional<String> findLoadFailure() {
@@ -200,6 +206,7 @@ final class CatalogFollower implements CatalogClient.VersionListener {
             ClusterUpgrade.applyVersion(state, transport);
             activateTables(state);
             loaded = new LoadedVersion(historyId, version);
+            nextVersion.getAndSet(new CompletableFuture<>()).complete(true);
             loadFailure = null;
         } catch (IOException | RuntimeException e) {
             if (loadFailure == null) {

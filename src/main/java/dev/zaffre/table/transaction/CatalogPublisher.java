@@ -1,5 +1,6 @@
 package dev.zaffre.table.transaction;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -36,6 +37,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -127,13 +129,54 @@ final class CatalogPublisher {
         runningChangeIds.remove(changeId);
     }
 
-    /** See {@link CatalogChange#commitUpdate}. {@code checkPrecondition} runs just before each attempt, and throws to prevent it. */
-    LocalCommit commitUpdate(long changeId, CatalogUpdate update, Runnable checkPrecondition) throws IOException {
+    /** The future completes once this coordinator knows the reservations {@code ids}. The caller ends them, even if it fails. */
+    CompletableFuture<?> beginReservations(Set<Long> ids, Set<String> fencedKeys) {
+        runningChangeIds.addAll(ids);
+        List<CatalogCommand> commands = new ArrayList<>();
+        ids.forEach(id -> commands.add(new CatalogCommand.Begin(id, self.nodeId(), self.incarnation())));
+        if (!fencedKeys.isEmpty()) {
+            commands.add(new CatalogCommand.Commit(ids.iterator().next(), 0, Set.of(), Map.of(), fencedKeys));
+        }
+        return client.submitCommands(commands).thenCompose(CatalogClient.Outcome::localConfirmation);
+    }
+
+    /** It does not block. If the log does not get the aborts, {@link #abortAbandonedChanges} repeats them. */
+    void endReservations(List<Long> ids) {
+        ids.forEach(this::endChange);
+        var _ = client.submitCommands(Lists.transform(ids, CatalogCommand.Abort::new));
+    }
+
+    /** See {@link ReservationQueue#isBlocked}. An aborted change waits for nothing, so that its commit fails. */
+    boolean isBlocked(long changeId, long token, Set<ReservationQueue.Target> targets) {
+        CatalogFollower.LoadedVersion loaded = follower.findLoadedVersion();
+        return loaded != null
+                && ReservationQueue.isBlocked(loaded.version().openChanges(), token, targets, this::isAbandoned)
+                && loaded.version().isOpen(changeId);
+    }
+
+    CompletableFuture<Boolean> whenNextVersionLoaded() {
+        return follower.whenNextVersionLoaded();
+    }
+
+    /** Blocks until {@code nextVersion} completes, or for {@link #POLL_INTERVAL}. Throws BUSY without a quorum. */
+    void awaitVersion(CompletableFuture<Boolean> nextVersion) {
+        if (!client.hasLease()) {
+            confirmCommands(List.of());
+        }
+        awaitResult(nextVersion.copy().completeOnTimeout(false, POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS));
+    }
+
+    /**
+     * See {@link CatalogChange#commitUpdate}. {@code isBlocked} counts like a conflict. {@code checkPrecondition} runs just before each
+     * attempt, and throws to prevent it.
+     */
+    LocalCommit commitUpdate(long changeId, CatalogUpdate update, BooleanSupplier isBlocked, Runnable checkPrecondition)
+            throws IOException {
         if (follower.findLoadedVersion() == null) {
             throw createAbortedException();
         }
         TableSet tables = pins.getCurrent();
-        if (update.conflictsWith(tables.getState())) {
+        if (update.conflictsWith(tables.getState()) || isBlocked.getAsBoolean()) {
             return createConflict();
         }
         CatalogUsage growth = update.getValuesByKey().isEmpty() ? CatalogUsage.NONE : prepareCommit(tables, update);
@@ -146,14 +189,18 @@ final class CatalogPublisher {
         }
         locks.forEach(Lock::lock);
         try {
-            return commitPrepared(changeId, update, growth, checkPrecondition);
+            return commitPrepared(changeId, update, growth, isBlocked, checkPrecondition);
         } finally {
             locks.forEach(Lock::unlock);
         }
     }
 
     private LocalCommit commitPrepared(
-            long changeId, CatalogUpdate update, CatalogUsage growth, Runnable checkPrecondition) {
+            long changeId,
+            CatalogUpdate update,
+            CatalogUsage growth,
+            BooleanSupplier isBlocked,
+            Runnable checkPrecondition) {
         boolean isLarge = CatalogLimits.isLarge(update, growth);
         // The log also refuses a commit after a fence, which leaves the entries as they are.
         while (true) {
@@ -162,7 +209,7 @@ final class CatalogPublisher {
             if (loaded == null) {
                 throw createAbortedException();
             }
-            if (update.conflictsWith(tables.getState())) {
+            if (update.conflictsWith(tables.getState()) || isBlocked.getAsBoolean()) {
                 return createConflict();
             }
             CatalogLimits.DEFAULT.requireCapacity(tables, growth);
@@ -322,7 +369,7 @@ final class CatalogPublisher {
     }
 
     @CanIgnoreReturnValue
-    private static <T> T awaitResult(CompletableFuture<T> future) {
+    static <T> T awaitResult(CompletableFuture<T> future) {
         try {
             return future.get();
         } catch (ExecutionException e) {

@@ -2,6 +2,7 @@ package dev.zaffre.table.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.zaffre.common.ClusterVersions;
@@ -21,6 +22,7 @@ import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.migration.ClusterUpgrade;
 import dev.zaffre.table.view.StoredView;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -72,6 +74,7 @@ public final class CatalogUpdate {
     private final Map<String, byte[]> newBlobs = new HashMap<>();
     private final Map<String, List<ManifestRevision.Rewrite>> rewritesByTable = new HashMap<>();
     private final Map<String, SharedLimit> limitsByName = new HashMap<>();
+    private final Map<String, TableEffect> effectsByKey = new HashMap<>();
     private Consumer<TableSet> limitCheck = _ -> {};
 
     public CatalogUpdate(CatalogState base) {
@@ -202,6 +205,33 @@ public final class CatalogUpdate {
         fencedKeys.addAll(later.fencedKeys);
         newBlobs.putAll(later.newBlobs);
         limitsByName.putAll(later.limitsByName);
+        later.effectsByKey.forEach((key, effect) -> effectsByKey.merge(key, effect, Comparators::max));
+    }
+
+    /** Describes the version of the table that this update has just written. The default is {@link TableEffect#REPLACEMENT}. */
+    void setEffect(String tableName, TableEffect effect) {
+        effectsByKey.put(createTableKey(tableName), effect);
+    }
+
+    Set<ReservationQueue.Target> listTableWrites() {
+        return effectsByKey.entrySet().stream()
+                .map(entry -> new ReservationQueue.Target(entry.getKey(), entry.getValue()))
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the keys of at most {@code maxCount} of the tables that the update reads or writes, first those that differ in {@code latest}. */
+    List<String> listTableKeys(CatalogState latest, int maxCount) {
+        return dependencies.stream()
+                .filter(entry -> entry.kind().equals(EntryKind.TABLE))
+                .sorted(Comparator.comparing(entry -> !hasChanged(entry, latest)))
+                .limit(maxCount)
+                .map(Dependency::createKey)
+                .toList();
+    }
+
+    /** Returns the same key for each letter case of {@code tableName}. */
+    static String createTableKey(String tableName) {
+        return new Dependency(EntryKind.TABLE, tableName).createKey();
     }
 
     /**
@@ -288,6 +318,9 @@ public final class CatalogUpdate {
             entry = entry.withBlob(blob);
         }
         entriesByKey.put(key, Optional.ofNullable(entry));
+        if (kind.equals(EntryKind.TABLE)) {
+            setEffect(name, TableEffect.REPLACEMENT);
+        }
         fenceEntry(kind, name);
     }
 
@@ -331,8 +364,11 @@ public final class CatalogUpdate {
 
     public boolean conflictsWith(CatalogState latest) {
         return !latest.drainedWorkerIds().equals(base.drainedWorkerIds())
-                || dependencies.stream()
-                        .anyMatch(entry -> !entry.selectEntries(latest).equals(entry.selectEntries(base)));
+                || dependencies.stream().anyMatch(entry -> hasChanged(entry, latest));
+    }
+
+    private boolean hasChanged(Dependency entry, CatalogState latest) {
+        return !entry.selectEntries(latest).equals(entry.selectEntries(base));
     }
 
     /** This update must not conflict with the version {@code expectedGeneration}. */

@@ -2,6 +2,8 @@ package dev.zaffre.table.transaction;
 
 import dev.zaffre.table.metadata.TableSet;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,5 +17,31 @@ public interface Operation {
     /** Returns an operation that is cheaper than this one followed by {@code next}, and equivalent, if there is one. */
     default @Nullable Operation mergeWith(Operation next) {
         return null;
+    }
+
+    /** Returns whether the operation only adds rows to one table. The order of such operations has no effect. */
+    default boolean isAppend() {
+        return false;
+    }
+
+    /** Returns equivalent operations that are cheaper to apply. An append joins the previous one of its table, also past those of others. */
+    static List<Operation> mergeAll(List<Operation> operations) {
+        List<Operation> merged = new ArrayList<>();
+        for (Operation operation : operations) {
+            int index = merged.size() - 1;
+            Operation both = null;
+            while (index >= 0
+                    && (both = merged.get(index).mergeWith(operation)) == null
+                    && operation.isAppend()
+                    && merged.get(index).isAppend()) {
+                index--;
+            }
+            if (both == null) {
+                merged.add(operation);
+            } else {
+                merged.set(index, both);
+            }
+        }
+        return merged;
     }
 }

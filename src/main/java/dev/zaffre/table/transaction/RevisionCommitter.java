@@ -1,5 +1,6 @@
 package dev.zaffre.table.transaction;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.MapMaker;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -37,7 +38,7 @@ public final class RevisionCommitter {
         CatalogUpdate deriveUpdate(TableSet tables) throws IOException;
     }
 
-    /** The changes of one coordinator wait for each other instead of conflicting, so that none of them starves. */
+    /** The changes of one coordinator wait for each other instead of conflicting. None waits for a reservation with a lock. */
     private final Map<String, Semaphore> locksByTableName =
             new MapMaker().weakValues().makeMap();
 
@@ -105,6 +106,7 @@ public final class RevisionCommitter {
     /** Blocks until an update of {@code tableNames}, and of any other entries, is confirmed. */
     void commitUpdate(CatalogChange change, Set<String> tableNames, UpdateSource source) throws IOException {
         List<Semaphore> locks = tableNames.stream().sorted().map(this::getLock).toList();
+        change.getReservations().cancelDelayedRelease();
         AtomicBoolean isLocked = new AtomicBoolean();
         Runnable releaseLock = () -> {
             if (isLocked.getAndSet(false)) {
@@ -117,8 +119,9 @@ public final class RevisionCommitter {
                     locks.forEach(Semaphore::acquireUninterruptibly);
                     isLocked.set(true);
                 }
+                Stopwatch attemptTime = Stopwatch.createStarted();
                 CatalogUpdate update = source.deriveUpdate(change.readLatestTables());
-                if (update != null && change.commitUpdate(update, releaseLock)) {
+                if (update != null && change.commitUpdate(update, attemptTime, releaseLock)) {
                     break;
                 }
             }
@@ -129,8 +132,7 @@ public final class RevisionCommitter {
         change.awaitConfirmation();
     }
 
-    /** Returns the lock that each commit to the table takes on this coordinator. */
-    public Semaphore getLock(String tableName) {
+    private Semaphore getLock(String tableName) {
         return locksByTableName.computeIfAbsent(tableName, _ -> new Semaphore(1, true));
     }
 
@@ -156,6 +158,9 @@ public final class RevisionCommitter {
             update.putTable(tableName, manifest);
         } else {
             update.moveTable(tableName, manifest);
+        }
+        if (revision.isAppend()) {
+            update.setEffect(tableName, revision.isMove() ? TableEffect.MOVE : TableEffect.APPEND);
         }
     }
 }

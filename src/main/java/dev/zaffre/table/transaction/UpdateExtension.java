@@ -1,9 +1,10 @@
 package dev.zaffre.table.transaction;
 
 import java.io.IOException;
+import java.util.function.Consumer;
 
 /** Adds entries to each update of a change, before the attempt to commit it. */
 public interface UpdateExtension {
-    /** Runs {@code releaseLocks} before any slow work, so that other changes can commit meanwhile. */
-    void extendUpdate(CatalogUpdate update, Runnable releaseLocks) throws IOException;
+    /** Before each plan for a view, it passes the name of the fact table to {@code beginAggregation}, so that appends continue meanwhile. */
+    void extendUpdate(CatalogUpdate update, Consumer<String> beginAggregation) throws IOException;
 }

@@ -1,7 +1,6 @@
 package dev.zaffre.table.transaction;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -225,6 +224,12 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         }
     }
 
+    /** Call it after {@link #beginChange}. The reservations end with the transaction at the latest. */
+    public synchronized TableReservations getReservations(Ticket ticket) {
+        requireValid(ticket);
+        return requireNonNull(change).getReservations();
+    }
+
     /** Blocks until no compaction starts to replace the files of the table, up to the end of the transaction. */
     public void holdRewrites(Ticket ticket, long tableId) {
         synchronized (this) {
@@ -256,19 +261,18 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
      * Commits the staged operations and then {@code last}, and blocks until every later statement on every coordinator sees them. If
      * it throws before the attempt to commit, the transaction is as it was.
      *
-     * @param tableNames those of {@code last}. This coordinator's commits to one table wait for each other instead of conflicting.
-     *     Absent if the caller holds a lock, and so must wait for none
+     * @param tableNames those of {@code last}. This coordinator's commits to one table wait for each other instead of conflicting
      * @param prepareChange adds the precondition and the extensions
      */
     public void commitOperations(
-            Ticket ticket, Operation last, @Nullable Set<String> tableNames, Consumer<CatalogChange> prepareChange) {
+            Ticket ticket, Operation last, Set<String> tableNames, Consumer<CatalogChange> prepareChange) {
         List<Operation> staged;
         CatalogChange open;
         Set<String> allNames;
         synchronized (this) {
             requireValid(ticket);
             staged = List.copyOf(operations);
-            allNames = tableNames == null ? Set.of() : Set.copyOf(Sets.union(lockNames, tableNames));
+            allNames = Set.copyOf(Sets.union(lockNames, tableNames));
             open = requireNonNull(change);
             stagedFiles.markIncomplete();
         }
@@ -410,17 +414,9 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     /** Each of {@code staged} has succeeded once, so a refusal is the result of a concurrent change. */
     private CatalogDraft replayOperations(
             TableSet latest, List<Operation> staged, BiFunction<CatalogDraft, Operation, CatalogDraft> applyOperation) {
-        List<Operation> merged = new ArrayList<>();
-        for (Operation operation : staged) {
-            Operation both = merged.isEmpty() ? null : merged.getLast().mergeWith(operation);
-            if (both != null) {
-                merged.removeLast();
-            }
-            merged.add(requireNonNullElse(both, operation));
-        }
         CatalogDraft result = new CatalogDraft(latest, blobs);
         try {
-            for (Operation operation : merged) {
+            for (Operation operation : Operation.mergeAll(staged)) {
                 result = applyOperation.apply(result, operation);
             }
         } catch (ZaffreException e) {

@@ -4,6 +4,8 @@ import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.table.metadata.PartSubset;
 import dev.zaffre.table.metadata.TablePins;
 import dev.zaffre.table.metadata.TableSet;
@@ -120,6 +122,9 @@ public final class ViewMaintenance {
             }
             backoffsByName.remove(name);
         } catch (IOException | RuntimeException e) {
+            if (e instanceof ZaffreException failure && failure.getCode() == ErrorCode.WRITE_CONFLICT) {
+                return false;
+            }
             LOGGER.warn("Cannot maintain the materialized view {} now: {}", name, e.toString());
             if (request != null) {
                 Stream.concat(request.discardedUnits().stream(), request.merges().stream())
@@ -136,6 +141,7 @@ public final class ViewMaintenance {
             ViewUpdater updater = createUpdater.get();
             updater.requestMaintenance(name, request);
             change.addUpdateExtension(updater);
+            change.getReservations().yieldToStatements();
             boolean isCommitted = false;
             while (!isCommitted) {
                 isCommitted = change.commitUpdate(

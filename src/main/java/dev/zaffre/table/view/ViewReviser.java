@@ -317,8 +317,12 @@ final class ViewReviser {
                 && (cause == Cause.BACKGROUND || PartSubset.countRows(remainingFiles) <= getMaxPendingRowCount(view))) {
             return builtUnits;
         }
+        UnitPolicy policy =
+                new UnitPolicy(view, tables.getTables().getState().workerIds().size());
+        LongSet transientIds = collectTransientIds(attempt, view);
         List<List<PartSubset>> groups =
-                new UnitPolicy(view, tables.getTables().getState().workerIds().size()).groupFiles(remainingFiles);
+                new ArrayList<>(policy.groupFiles(selectFiles(remainingFiles, id -> !transientIds.contains(id))));
+        groups.addAll(policy.groupFiles(selectFiles(remainingFiles, transientIds::contains)));
         boolean requiresAll = cause == Cause.CREATION || !request.discardedUnits.isEmpty();
         List<List<PartSubset>> selected = requiresAll ? groups : selectGroups(groups);
         long unitFileCount = 1
@@ -334,6 +338,25 @@ final class ViewReviser {
             throw new ZaffreException(ErrorCode.DATA_UNAVAILABLE, "No uncovered partition could be aggregated");
         }
         return builtUnits;
+    }
+
+    /**
+     * Returns the committed fact files that the background may soon compact or cover. That discards the unit of such a file, so a
+     * statement puts no other file into it.
+     */
+    private LongSet collectTransientIds(Attempt attempt, ViewCoverage view) {
+        LongSet fileIds = new LongOpenHashSet();
+        if (cause != Cause.BACKGROUND && attempt.rewrites.isEmpty()) {
+            attempt.before.getTables().findTable(view.getDefinition().getFactTableName()).stream()
+                    .flatMap(fact -> fact.getIndex().getParts().stream())
+                    .flatMap(part -> part.getCompactionCandidates().stream())
+                    .forEach(file -> fileIds.add(file.fileId()));
+            ViewCoverage before = attempt.before.getTables().findView(viewName);
+            if (before != null) {
+                fileIds.addAll(collectIds(before.getPendingFiles()));
+            }
+        }
+        return fileIds;
     }
 
     /** Returns nothing after a tolerated failure. Several calls run at once. */

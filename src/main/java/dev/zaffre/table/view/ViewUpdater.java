@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -66,7 +67,7 @@ public final class ViewUpdater implements UpdateExtension {
     }
 
     @Override
-    public void extendUpdate(CatalogUpdate update, Runnable releaseLocks) throws IOException {
+    public void extendUpdate(CatalogUpdate update, Consumer<String> beginAggregation) throws IOException {
         try (TableSnapshot before = new TableSnapshot(pins, null)) {
             CatalogState current = before.getTables().getState();
             CatalogState next = update.applyTo(current);
@@ -79,7 +80,7 @@ public final class ViewUpdater implements UpdateExtension {
             }
             List<String> retypedNames;
             try (TableSnapshot after = proposeTables(before, update)) {
-                reviseViews(update, viewNames, before, after, releaseLocks);
+                reviseViews(update, viewNames, before, after, beginAggregation);
                 retypedNames = changedNames.stream()
                         .filter(name -> hasRetypedColumn(before.getTables(), after.getTables(), name))
                         .toList();
@@ -142,7 +143,7 @@ public final class ViewUpdater implements UpdateExtension {
             Set<String> viewNames,
             TableSnapshot before,
             TableSnapshot after,
-            Runnable releaseLocks)
+            Consumer<String> beginAggregation)
             throws IOException {
         Map<ViewCoverage, CompletableFuture<Optional<Revision>>> revisions = new HashMap<>();
         for (String name : viewNames) {
@@ -154,8 +155,9 @@ public final class ViewUpdater implements UpdateExtension {
             update.requireUnchanged(EntryKind.TABLE, name);
             Cause cause = before.getTables().findView(name) == null ? Cause.CREATION : Cause.TABLE_CHANGE;
             ViewReviser reviser = revisersByName.computeIfAbsent(name, _ -> createReviser(name, cause, Request.NONE));
-            Attempt attempt = new Attempt(
-                    before, after, update.getRewrites(view.getDefinition().getFactTableName()), releaseLocks);
+            String factName = view.getDefinition().getFactTableName();
+            Attempt attempt =
+                    new Attempt(before, after, update.getRewrites(factName), () -> beginAggregation.accept(factName));
             if (!reviser.isUnaffected(attempt)) {
                 revisions.put(
                         view,

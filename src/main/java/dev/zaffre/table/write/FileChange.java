@@ -80,6 +80,11 @@ record FileChange(
                 : null;
     }
 
+    @Override
+    public boolean isAppend() {
+        return rewrites.isEmpty();
+    }
+
     long countRemovedRows() {
         return countRemovedRows(rewrites);
     }

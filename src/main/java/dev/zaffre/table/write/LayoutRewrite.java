@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -30,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * methods block. Not thread-safe.
  */
 final class LayoutRewrite {
-    /** The smallest batch, after repeated conflicts, is one file. */
-    private static final int MAX_BATCH_SHIFT = 20;
-
     private final WriteJob job;
     private final WriteServices services;
     private final RevisionCommitter committer;
@@ -47,7 +45,7 @@ final class LayoutRewrite {
     /** The new layout, until the first batch has committed it. */
     private @Nullable TableProperties pendingLayout;
 
-    private int conflictCount;
+    private boolean hasLostBatch;
 
     /** {@code table} is one of {@code tables}. {@code layout} is its own, or one with the next layout id. */
     LayoutRewrite(
@@ -94,11 +92,15 @@ final class LayoutRewrite {
         return sweep.isEmpty() && pendingLayout == null;
     }
 
-    /** Returns false if the batch was discarded. Its remaining inputs are then part of a later, smaller one. */
+    /** Returns false if the batch was discarded. Its remaining inputs are then part of a later one, and each later batch reserves the table's files. */
     boolean rewriteBatch() throws IOException {
         job.checkCancellation();
         try (CatalogChange change = beginChange.get()) {
             change.addPrecondition(job::checkCancellation);
+            change.getReservations().setCancellationCheck(job::checkCancellation);
+            if (hasLostBatch) {
+                change.getReservations().reserveFiles(Set.of(tableName));
+            }
             TableSet tables = change.readLatestTables();
             TableVersion table = getTable(tables);
             WriteTarget target =
@@ -107,8 +109,7 @@ final class LayoutRewrite {
             RowFilter rows = RowFilter.keepAllRows(
                     Manifest.listStoredColumns(table.getManifest().schema().columns()));
             DistributedWrite write = new DistributedWrite(job, new WriteSteps(target, rows, 0), services);
-            List<LayoutSweep.Input<Long>> batch =
-                    sweep.isEmpty() ? List.of() : sweep.takeBatch(reduceLimits(write.getBatchLimits()));
+            List<LayoutSweep.Input<Long>> batch = sweep.isEmpty() ? List.of() : sweep.takeBatch(write.getBatchLimits());
             List<Manifest.Entry> inputs = findFiles(table, batch);
             long completedRowCount = job.getProgress().completedRowCount();
             List<Manifest.Entry> outputs = writeFiles(write, target.properties(), inputs);
@@ -116,13 +117,13 @@ final class LayoutRewrite {
             if (outputs == null || !commitBatch(change, target.properties(), inputs, outputs)) {
                 job.addCompletedRows(completedRowCount - job.getProgress().completedRowCount());
                 batch.forEach(sweep::addInput);
-                conflictCount++;
+                hasLostBatch = true;
                 return false;
             }
             job.addPendingRows(Manifest.countRows(inputs)
                     - batch.stream().mapToLong(LayoutSweep.Input::rowCount).sum());
             batch.forEach(input -> queuedFileIds.remove(input.value().longValue()));
-            conflictCount = 0;
+
             storedLayoutId = target.properties().layoutId();
             pendingLayout = null;
             if (!batch.isEmpty() && target.properties().requiresShuffle()) {
@@ -131,11 +132,6 @@ final class LayoutRewrite {
             }
             return true;
         }
-    }
-
-    private LayoutSweep.BatchLimits reduceLimits(LayoutSweep.BatchLimits limits) {
-        int shift = Math.min(conflictCount / 2, MAX_BATCH_SHIFT);
-        return new LayoutSweep.BatchLimits(limits.minRowCount() >> shift, limits.maxRowCount() >> shift);
     }
 
     /** Returns nothing if the write has failed while another change replaced an input, which may have been deleted. */

@@ -22,6 +22,7 @@ import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestCodec;
 import dev.zaffre.table.metadata.ManifestRevision;
 import dev.zaffre.table.metadata.TableProperties;
+import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.metadata.TableVersion;
 import dev.zaffre.table.transaction.CatalogDraft;
@@ -197,7 +198,25 @@ record RowWriter(
                 () -> 0);
     }
 
-    PreparedWrite updateRows(WritePlan.FilteredUpdate update) {
+    /** {@code change} is a {@link WritePlan.FilteredUpdate} or a {@link WritePlan.RowIdChange}. */
+    RowEffects decideRows(WritePlan.RowChange change) {
+        return change instanceof WritePlan.FilteredUpdate update
+                ? updateRows(update)
+                : changeRows((WritePlan.RowIdChange) change);
+    }
+
+    /** Runs the statement as if the table of {@code latest} had only its {@code files}. All other relations stay those of {@link #tables}. */
+    RowEffects decideFiles(Manifest latest, List<Manifest.Entry> files) {
+        TableSet restricted = new CatalogDraft(tables.getTables(), blobs)
+                .applyOperation((_, update) -> update.moveTable(latest.schema().name(), latest.selectFiles(files)))
+                .getTables();
+        try (TableSnapshot snapshot = new TableSnapshot(services.pins(), restricted)) {
+            return new RowWriter(snapshot, context, services, committer, blobs)
+                    .decideRows((WritePlan.RowChange) context.planStatement(snapshot));
+        }
+    }
+
+    private RowEffects updateRows(WritePlan.FilteredUpdate update) {
         TableIdentity table = TableIdentity.read(tables.getTables(), update.tableName());
         Manifest newRows = writeRows(table, update.rows());
         List<FileRewrites.Rewrite> rewrites = newRows.schema().rowCount() == 0
@@ -209,16 +228,16 @@ record RowWriter(
                 "An UPDATE has removed %s rows, but has written %s",
                 removedCount,
                 newRows.schema().rowCount());
-        return prepareRewrite(table, update.filter(), update.readTableNames(), rewrites, newRows, removedCount);
+        return createEffects(table, update.filter(), update.readTableNames(), rewrites, newRows, removedCount);
     }
 
     /** Runs the query of {@code change} once. Every later step reads the effects that it has stored. */
-    PreparedWrite changeRows(WritePlan.RowIdChange change) {
+    private RowEffects changeRows(WritePlan.RowIdChange change) {
         TableIdentity table = TableIdentity.read(tables.getTables(), change.tableName());
         try (ScratchTable effects = writeScratchTable(table, change.rows())) {
             RowIdRewrite.Result result = new RowIdRewrite(table, effects, change.assignedColumns(), context, services)
                     .applyEffects(rows -> writeRows(table, rows));
-            return prepareRewrite(
+            return createEffects(
                     table,
                     null,
                     change.readTableNames(),
@@ -239,15 +258,14 @@ record RowWriter(
                 blobs);
     }
 
-    /** The operation is valid while the files of {@code table} in which {@code filter} may be true, and {@code readNames}, are unchanged. */
-    private PreparedWrite prepareRewrite(
+    private RowEffects createEffects(
             TableIdentity table,
             PlanNode.@Nullable Scan filter,
             Set<String> readNames,
             List<FileRewrites.Rewrite> rewrites,
             @Nullable Manifest newRows,
             long rowCount) {
-        Manifest target = getVersion(table).getManifest();
+
         Map<TableIdentity, Manifest> readTables = Maps.toMap(
                 readNames.stream()
                         .map(name -> TableIdentity.read(tables.getTables(), name))
@@ -261,12 +279,7 @@ record RowWriter(
                         ? null
                         : newRows.withEntries(InputSlice.inheritLineage(
                                 InputSlice.ofEntries(listInputs(rewrites)), newRows.entries())));
-        Operation operation = (latest, update) -> {
-            table.requireSameRows(target, latest, update, filter);
-            readTables.forEach((read, manifest) -> read.requireSameRows(manifest, latest, update, null));
-            change.applyTo(latest, update);
-        };
-        return new PreparedWrite(operation, table.name(), () -> rowCount);
+        return new RowEffects(change, getVersion(table).getManifest(), filter, readTables, rowCount);
     }
 
     private RowRemoval createRemoval(TableIdentity table, PlanNode.@Nullable Scan filter) {

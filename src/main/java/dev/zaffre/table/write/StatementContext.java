@@ -21,6 +21,9 @@ public interface StatementContext {
     /** Plans the statement for the latest tables, which the caller closes. */
     Attempt planAgain();
 
+    /** Plans the statement for {@code tables}. */
+    WritePlan planStatement(TableSnapshot tables);
+
     /** {@code query} reads versions of {@code tables}. */
     QueryPlan planInternalQuery(TableSnapshot tables, InternalQuery query);
 

@@ -15,10 +15,11 @@ import dev.zaffre.table.transaction.Definitions;
 import dev.zaffre.table.transaction.Operation;
 import dev.zaffre.table.transaction.RevisionCommitter;
 import dev.zaffre.table.transaction.SchemaEntry;
+import dev.zaffre.table.transaction.TableReservations;
 import dev.zaffre.table.transaction.UpdateExtension;
 import dev.zaffre.table.transaction.WriteTransaction;
 import dev.zaffre.table.view.ViewCreator;
-import java.util.concurrent.Semaphore;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class StatementWriter {
     /** A statement that another one invalidates while it runs is repeated, because it has had no effect. */
     private static final int MAX_ATTEMPT_COUNT = 20;
+
+    /** The first attempt, its repetition, and one for the files that arrived meanwhile. Appends wait for every later attempt. */
+    private static final int MAX_CONCURRENT_ATTEMPT_COUNT = 3;
 
     private final WriteServices services;
     private final CoordinatorCatalog catalog;
@@ -76,36 +80,16 @@ public final class StatementWriter {
             return 0;
         }
         transaction.beginChange(ticket);
-        Run run = new Run(context, transaction, ticket, createViewUpdater.apply(job));
+        TableReservations reservations = transaction.getReservations(ticket);
+        reservations.setCancellationCheck(job::checkCancellation);
+        reservations.beginStatement();
         try {
-            return run.runAttempt(first, /* isRepeated= */ false);
-        } catch (ZaffreException e) {
-            if (e.getCode() != ErrorCode.WRITE_CONFLICT || !first.plan().isRepeatable()) {
-                throw e;
-            }
-            first.tables().close();
-            return repeatStatement(run, ticket.commitsStatement() ? first.plan().findRewrittenTable() : null);
-        }
-    }
-
-    /** This coordinator's other commits to {@code lockedTable} wait meanwhile, so that they cannot starve the statement. */
-    private long repeatStatement(Run run, @Nullable String lockedTable) {
-        Semaphore lock = lockedTable == null ? new Semaphore(1) : committer.getLock(lockedTable);
-        lock.acquireUninterruptibly();
-        try {
-            for (int attemptCount = 2; ; attemptCount++) {
-                run.context.getJob().checkCancellation();
-                StatementContext.Attempt attempt = run.context.planAgain();
-                try (var _ = attempt.tables()) {
-                    return run.runAttempt(attempt, /* isRepeated= */ true);
-                } catch (ZaffreException e) {
-                    if (e.getCode() != ErrorCode.WRITE_CONFLICT || attemptCount == MAX_ATTEMPT_COUNT) {
-                        throw e;
-                    }
-                }
-            }
-        } finally {
-            lock.release();
+            long rowCount = new Run(context, transaction, ticket, reservations).runAttempts(first);
+            reservations.endStatement();
+            return rowCount;
+        } catch (RuntimeException | Error e) {
+            reservations.releaseAll();
+            throw e;
         }
     }
 
@@ -128,25 +112,92 @@ public final class StatementWriter {
 
     /** The attempts of one statement. */
     private final class Run {
-        final StatementContext context;
+        private final StatementContext context;
         private final WriteTransaction transaction;
         private final WriteTransaction.Ticket ticket;
+        private final TableReservations reservations;
         private final UpdateExtension viewUpdater;
+
+        /** Those of the last attempt, which the next one keeps if it can. */
+        private @Nullable RowEffects effects;
 
         Run(
                 StatementContext context,
                 WriteTransaction transaction,
                 WriteTransaction.Ticket ticket,
-                UpdateExtension viewUpdater) {
+                TableReservations reservations) {
             this.context = context;
             this.transaction = transaction;
             this.ticket = ticket;
-            this.viewUpdater = viewUpdater;
+            this.reservations = reservations;
+            viewUpdater = createViewUpdater.apply(context.getJob());
         }
 
-        long runAttempt(StatementContext.Attempt attempt, boolean isRepeated) {
+        long runAttempts(StatementContext.Attempt first) {
+            StatementContext.Attempt attempt = first;
+            try {
+                for (int attemptCount = 1; ; attemptCount++) {
+                    try {
+                        return runAttempt(attempt);
+                    } catch (ZaffreException e) {
+                        if (e.getCode() != ErrorCode.WRITE_CONFLICT
+                                || !attempt.plan().isRepeatable()
+                                || attemptCount == MAX_ATTEMPT_COUNT) {
+                            throw e;
+                        }
+                    }
+                    context.getJob().checkCancellation();
+                    reserveTables(attempt.plan(), attemptCount);
+                    effects = attempt.plan().isIncremental() ? completeEffects(attempt.tables()) : null;
+                    if (effects == null) {
+                        attempt.tables().close();
+                        attempt = context.planAgain();
+                    }
+                }
+            } finally {
+                if (!attempt.equals(first)) {
+                    attempt.tables().close();
+                }
+            }
+        }
+
+        /** Makes the commits that would invalidate the next attempt wait for it. Appends to the changed table wait only for a short one. */
+        private void reserveTables(WritePlan plan, int attemptCount) {
+            reservations.reserveFiles(plan.listHeldTables());
+            if (!plan.isIncremental()) {
+                reservations.reserveExclusively(plan.listHeldTables());
+            } else if (effects != null && plan instanceof WritePlan.RowChange change) {
+                reservations.reserveExclusively(change.readTableNames());
+                try (TableSnapshot latest = pinTables()) {
+                    if (attemptCount < MAX_CONCURRENT_ATTEMPT_COUNT && !effects.isNearlyComplete(latest.getTables())) {
+                        reservations.releaseAppends(change.tableName());
+                    } else if (ticket.commitsStatement()) {
+                        reservations.reserveAppends(Set.of(change.tableName()));
+                    } else {
+                        reservations.reserveExclusively(Set.of(change.tableName()));
+                    }
+                }
+            }
+        }
+
+        /** Returns {@link #effects} with those on the files that were added since, or null if they are invalid. They have read {@code planned}. */
+        private @Nullable RowEffects completeEffects(TableSnapshot planned) {
+            try (TableSnapshot latest = pinTables()) {
+                return effects == null ? null : effects.complete(latest.getTables(), createRowWriter(planned));
+            }
+        }
+
+        private TableSnapshot pinTables() {
+            return transaction.addOwnWrites(new TableSnapshot(services.pins(), null));
+        }
+
+        private RowWriter createRowWriter(TableSnapshot tables) {
+            return new RowWriter(tables, context, services, committer, catalog::fetchBlob);
+        }
+
+        private long runAttempt(StatementContext.Attempt attempt) {
             WritePlan plan = attempt.plan();
-            if (isRepeated || !ticket.commitsStatement()) {
+            if (!ticket.commitsStatement()) {
                 for (String name : plan.listHeldTables()) {
                     transaction.holdRewrites(
                             ticket,
@@ -159,8 +210,7 @@ public final class StatementWriter {
                     addTemporarySchema(plan.findNewRelation(), write.operation()),
                     attempt.tables().getTables().getState());
             if (ticket.commitsStatement()) {
-                // A repeated statement has the lock of its table already.
-                transaction.commitOperations(ticket, operation, isRepeated ? null : write.listLockNames(), change -> {
+                transaction.commitOperations(ticket, operation, write.listLockNames(), change -> {
                     context.configureChange(change);
                     change.addPrecondition(context.getJob()::beginCommit);
                     change.addUpdateExtension(viewUpdater);
@@ -177,7 +227,7 @@ public final class StatementWriter {
             if (newKey != null) {
                 refuseLookupTable.accept(newKey);
             }
-            RowWriter rows = new RowWriter(tables, context, services, committer, catalog::fetchBlob);
+            RowWriter rows = createRowWriter(tables);
             return switch (plan) {
                 case WritePlan.TableCreation creation -> rows.createTable(creation);
                 case WritePlan.Insertion insertion -> rows.insertRows(insertion.tableName(), insertion.rows());
@@ -192,7 +242,10 @@ public final class StatementWriter {
                 }
                 case WritePlan.Deletion deletion -> rows.deleteRows(deletion, ticket.commitsStatement());
                 case WritePlan.Truncation truncation -> rows.truncateTables(truncation, ticket.commitsStatement());
-                case WritePlan.FilteredUpdate update -> rows.updateRows(update);
+                case WritePlan.FilteredUpdate _, WritePlan.RowIdChange _ -> {
+                    effects = effects == null ? rows.decideRows((WritePlan.RowChange) plan) : effects;
+                    yield effects.toWrite();
+                }
                 case WritePlan.ColumnAddition addition ->
                     new PreparedWrite(
                             new ColumnAddition(
@@ -204,7 +257,7 @@ public final class StatementWriter {
                 case WritePlan.ColumnRenaming renaming ->
                     new ColumnRenaming(renaming, context.getJob(), services)
                             .prepareWrite(tables.getTables(), catalog::fetchBlob, ticket.commitsStatement());
-                case WritePlan.RowIdChange change -> rows.changeRows(change);
+
                 case WritePlan.ViewCreation creation -> {
                     // Its size is known only at the commit, and counts from then on.
                     context.getStorageQuota().requireSpace(tables.getTables(), context.getUserName(), 1);

@@ -239,6 +239,7 @@ public final class TableChanges {
                         TimeUnit.MILLISECONDS);
         try (CatalogChange change = beginChange(() -> job)) {
             change.setClient(client);
+            change.getReservations().setCancellationCheck(job::checkCancellation);
             change.setAuthor(createAuthor(arguments));
             R result = command.runCommand(change, job);
             job.getLoadReport().sendTo(client);

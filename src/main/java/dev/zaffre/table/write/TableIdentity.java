@@ -60,15 +60,17 @@ record TableIdentity(String name, long id, List<Column> columns) {
                 "Table " + RelationName.formatKey(name) + " " + event + " during the write, which had no effect");
     }
 
-    private static Set<Long> listFileIds(Manifest table, PlanNode.@Nullable Scan filter) {
-        Stream<Manifest.Entry> files;
+    static Set<Long> listFileIds(Manifest table, PlanNode.@Nullable Scan filter) {
+        return streamFiles(table, filter).map(Manifest.Entry::fileId).collect(Collectors.toSet());
+    }
+
+    /** Returns the files in which {@code filter} may be true, or all files. */
+    static Stream<Manifest.Entry> streamFiles(Manifest table, PlanNode.@Nullable Scan filter) {
         if (filter == null) {
-            files = table.entries().stream();
-        } else {
-            MatchingFiles matching = MatchingFiles.find(table, filter);
-            files = Stream.concat(matching.whollyMatching().stream(), matching.undecided().stream());
+            return table.entries().stream();
         }
-        return files.map(Manifest.Entry::fileId).collect(Collectors.toSet());
+        MatchingFiles matching = MatchingFiles.find(table, filter);
+        return Stream.concat(matching.whollyMatching().stream(), matching.undecided().stream());
     }
 
     private static List<Column> listColumns(Manifest table) {

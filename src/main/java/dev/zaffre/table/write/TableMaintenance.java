@@ -24,6 +24,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Runs the {@link Compaction} and the {@link DeltaMerge} of the changed tables in the background. A new version has the same rows as the previous one. */
 public final class TableMaintenance {
@@ -98,10 +99,12 @@ public final class TableMaintenance {
             }
             return inputGroups.isEmpty() && merged.isEmpty() && files.size() == candidates.size();
         } catch (IOException | RuntimeException e) {
-            LOGGER.warn(
-                    "Cannot compact table {} now: {}",
-                    table.getManifest().schema().name(),
-                    e.toString());
+            boolean hasYielded = e instanceof ZaffreException failure && failure.getCode() == ErrorCode.WRITE_CONFLICT;
+            LOGGER.atLevel(hasYielded ? Level.DEBUG : Level.WARN)
+                    .log(
+                            "Cannot compact table {} now: {}",
+                            table.getManifest().schema().name(),
+                            e.toString());
             return false;
         }
     }
@@ -145,6 +148,7 @@ public final class TableMaintenance {
 
     private CatalogChange beginChange(TableVersion table) {
         CatalogChange change = commits.beginChange().get();
+        change.getReservations().yieldToStatements();
         change.addPrecondition(() -> {
             if (isHeld.test(table.getManifest().schema().name())) {
                 throw new ZaffreException(ErrorCode.WRITE_CONFLICT, "a transaction has begun to remove rows");
