@@ -1,15 +1,14 @@
 package dev.zaffre.table.write;
 
+import com.google.common.collect.Lists;
 import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestIndex;
 import dev.zaffre.table.metadata.TableProperties;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -23,6 +22,11 @@ public final class Compaction {
     private static final int MIN_INPUT_COUNT = 4;
 
     private static final int MAX_INPUT_COUNT = 16;
+
+    /** In one round, a worker merges at most this many groups, and starts none after {@link #MAX_ROUND_FILE_COUNT} files' worth of rows. */
+    private static final int MAX_GROUP_COUNT = 64;
+
+    private static final long MAX_ROUND_FILE_COUNT = 4;
     /** The tail of a table with a layout is distributed when it would fill this many files. */
     private static final long TAIL_FILE_COUNT = 4;
 
@@ -84,13 +88,13 @@ public final class Compaction {
                                 && rowCount >= table.schema().rowCount() / MAX_TAIL_DIVISOR));
     }
 
-    /** Returns the inputs of at most one rewrite for each worker: small files, or else a Parquet file to convert. */
+    /** Returns the inputs of the rewrites of one round. For each worker, those are groups of small files, or else a Parquet file to convert. */
     static List<List<Manifest.Entry>> selectInputs(List<Manifest.Entry> files, TableProperties properties) {
         Map<String, List<Manifest.Entry>> candidatesByWorkerId = files.stream()
                 .filter(entry -> entry.isParquet() || isSmall(entry, properties))
                 .collect(Collectors.groupingBy(entry -> entry.workerIds().getFirst()));
         return candidatesByWorkerId.values().stream()
-                .flatMap(candidates -> selectGroup(candidates).stream())
+                .flatMap(candidates -> selectGroups(candidates, properties).stream())
                 .toList();
     }
 
@@ -98,18 +102,29 @@ public final class Compaction {
         return entry.size() < SMALL_FILE_SIZE && entry.countRows() < properties.fileRowCount() / 2;
     }
 
-    private static Optional<List<Manifest.Entry>> selectGroup(List<Manifest.Entry> candidates) {
+    /** Starts with the lowest tier, whose merges remove the most files for their cost. */
+    private static List<List<Manifest.Entry>> selectGroups(
+            List<Manifest.Entry> candidates, TableProperties properties) {
         Map<Integer, List<Manifest.Entry>> filesByTier = candidates.stream()
                 .filter(entry -> !entry.isParquet())
                 .collect(Collectors.groupingBy(Compaction::getTier, TreeMap::new, Collectors.toList()));
-        return filesByTier.values().stream()
-                .filter(files -> files.size() >= MIN_INPUT_COUNT)
-                .max(Comparator.comparingInt(List::size))
-                .map(files -> files.subList(0, Math.min(files.size(), MAX_INPUT_COUNT)))
-                .or(() -> candidates.reversed().stream()
+        List<List<Manifest.Entry>> groups = new ArrayList<>();
+        long remainingRowCount = MAX_ROUND_FILE_COUNT * properties.fileRowCount();
+        for (List<Manifest.Entry> tier : filesByTier.values()) {
+            for (List<Manifest.Entry> group : Lists.partition(tier, MAX_INPUT_COUNT)) {
+                if (group.size() >= MIN_INPUT_COUNT && remainingRowCount > 0 && groups.size() < MAX_GROUP_COUNT) {
+                    groups.add(group);
+                    remainingRowCount -= Manifest.countRows(group);
+                }
+            }
+        }
+        return groups.isEmpty()
+                ? candidates.reversed().stream()
                         .filter(Manifest.Entry::isParquet)
-                        .findFirst()
-                        .map(List::of));
+                        .limit(1)
+                        .map(List::of)
+                        .toList()
+                : groups;
     }
 
     private static int getTier(Manifest.Entry entry) {
