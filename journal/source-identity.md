@@ -36,7 +36,7 @@ appends scan until that is complete. Earlier loads have no hash of their bytes, 
 
 A state directory was opened by `e4b84e15` and by this change in turn, twice each, with appends and synchronizations of a directory, a Delta
 and an Iceberg table. No row was lost or repeated. This change refused changed files that `e4b84e15` had loaded, and synchronized only the new
-files. After this change had loaded a snapshot, `e4b84e15` synchronized the whole table, and refused to append it.
+files. After this change had loaded a snapshot, `e4b84e15` synchronized the whole table, and refused to append it. That trial had no request id, and with one it [stored rows twice](bugs/earlier-release-repeated-snapshot-files.md).
 
 ## Cost
 

@@ -3,6 +3,7 @@ package dev.zaffre.table.load;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -161,7 +162,11 @@ final class AppendPlanner {
         List<BlobTrie.Item> snapshots = source.findSnapshot()
                 .map(snapshot -> LoadedSnapshot.createItems(snapshot, describeSnapshotSource()))
                 .orElse(List.of());
-        return LoadedFiles.replaceFiles(next, next.files().addItems(snapshots, blobs));
+        List<BlobTrie.Item> earlierItems = source.isClusterFinalized()
+                ? List.of()
+                : LoadedFiles.createEarlierItems(plan.files(), history.sourceCount(), source.computeEarlierKeys());
+        return LoadedFiles.replaceFiles(
+                next, next.files().addItems(ImmutableList.copyOf(Iterables.concat(snapshots, earlierItems)), blobs));
     }
 
     private LoadedFiles readHistory(Manifest table) {

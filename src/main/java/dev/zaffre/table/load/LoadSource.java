@@ -10,6 +10,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.external.ExternalFile;
@@ -28,6 +29,7 @@ import dev.zaffre.table.load.SourceScanner.FileList;
 import dev.zaffre.table.load.SourceScanner.ListRequest;
 import dev.zaffre.table.load.TableAdministration.Source;
 import dev.zaffre.table.metadata.Manifest;
+import dev.zaffre.table.migration.ClusterUpgrade;
 import dev.zaffre.table.placement.ReplicaLocations.Worker;
 import dev.zaffre.table.transaction.CatalogState;
 import dev.zaffre.table.write.WorkerCalls;
@@ -65,7 +67,7 @@ public final class LoadSource {
     private final ExternalFiles externalFiles;
     private final Supplier<Optional<SourceSnapshot>> snapshot;
     private List<Column> boundedColumns = List.of();
-    private boolean hashesBytes = true;
+    private boolean isCopy;
 
     /**
      * Reads nothing yet.
@@ -99,9 +101,9 @@ public final class LoadSource {
         boundedColumns = columns;
     }
 
-    /** Spares a load that no history records the additional read of each Parquet object. */
-    void omitByteHashes() {
-        hashesBytes = false;
+    /** Makes a local Parquet file convert like an object, in a session's zone. No history records a COPY, so nothing is hashed. */
+    void prepareCopy() {
+        isCopy = true;
     }
 
     /** Returns the files in table order. Several workers may have a copy of one file. */
@@ -116,6 +118,11 @@ public final class LoadSource {
                 .ifPresent(current -> Streams.forEachPair(
                         listFiles().stream(), SnapshotKeys.listEarlierKeys(current).stream(), keys::put));
         return keys;
+    }
+
+    /** Returns false while the release of cluster version 10 may still read what this load records. */
+    boolean isClusterFinalized() {
+        return ClusterUpgrade.readVersion(state) >= ClusterVersions.SECOND;
     }
 
     /** Returns those {@code files} of a snapshot that have only NULLs in {@code columns}. */
@@ -222,14 +229,14 @@ public final class LoadSource {
             return mapFiles(
                     files,
                     ExternalFiles.DESCRIBE_FILES,
-                    batch -> new ExternalFiles.DescribeRequest(listExternal.apply(batch), List.of(), hashesBytes),
+                    batch -> new ExternalFiles.DescribeRequest(listExternal.apply(batch), List.of(), !isCopy),
                     externalFiles::describeFiles,
                     ExternalFiles.Summaries::files);
         }
         Map<ListedFile, FileSummary> summaries = new HashMap<>();
         Streams.forEachPair(
                 files.stream(),
-                new FileDescriber(workerCalls, state.drainedWorkerIds(), hashesBytes)
+                new FileDescriber(workerCalls, state.drainedWorkerIds(), !isCopy)
                         .describeFiles(listExternal.apply(files), columnsToBound).stream(),
                 summaries::put);
         return summaries;
@@ -289,7 +296,7 @@ public final class LoadSource {
         }
         return Locations.isUrl(source.directory())
                 ? objects.listObjects(Locations.parseLocation(source.directory()), partitionColumns)
-                : objects.addFormats(listLocalFiles(objects.tableName(), partitionColumns));
+                : objects.addFormats(listLocalFiles(objects.tableName(), partitionColumns), isCopy);
     }
 
     private List<ListedFile> listLocalFiles(String tableName, List<String> partitionColumns) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MapDifference;
@@ -19,6 +20,7 @@ import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestCodec.BlobReader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +30,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,9 @@ final class LoadedFiles {
 
     /** By {@link ListedFile#statusHash}. */
     private static final HistoryIndex<UnchangedFile> BY_STATUS = new HistoryIndex<>("status", UnchangedFile.class);
+
+    /** Marks the items of {@link #createEarlierItems}, by their key and number. They count only for the release that has no other keys. */
+    private static final HistoryIndex<Boolean> EARLIER_ITEMS = new HistoryIndex<>("earlier", Boolean.class);
 
     /**
      * One load of one file.
@@ -112,6 +118,28 @@ final class LoadedFiles {
                 history.upgrade());
     }
 
+    /** Returns the items by which the release of cluster version 10 knows {@code files} of a snapshot, numbered from {@code firstNumber}. */
+    static List<BlobTrie.Item> createEarlierItems(
+            FileSelection files, long firstNumber, Map<ListedFile, String> earlierKeys) {
+        List<BlobTrie.Item> items = new ArrayList<>();
+        long number = firstNumber;
+        for (List<DescribedFile> copies : files.copiesByFile()) {
+            DescribedFile file = copies.getFirst();
+            String key = earlierKeys.get(file.file());
+            if (key != null) {
+                items.add(BY_CONTENT.createItem(
+                        getContentKey(file, key),
+                        new LoadedFile(number, file.file().realPath(), null, file.getPartitionValues())));
+                items.add(BY_STATUS.createItem(key, new UnchangedFile(number, file.hashRows())));
+                for (String storedKey : ImmutableSet.of(key, getContentKey(file, key))) {
+                    items.add(EARLIER_ITEMS.createItem(storedKey + '/' + number, true));
+                }
+            }
+            number++;
+        }
+        return items;
+    }
+
     static LoadHistory replaceFiles(LoadHistory history, BlobTrie files) {
         return new LoadHistory(
                 history.sourceCount(),
@@ -136,7 +164,7 @@ final class LoadedFiles {
         Function<ListedFile, Stream<String>> streamKeys =
                 file -> Stream.of(file.statusHash(), earlierKeys.get(file)).filter(Objects::nonNull);
         ListMultimap<String, UnchangedFile> loads =
-                BY_STATUS.findValues(trie, files.stream().flatMap(streamKeys).toList(), blobs);
+                findValues(BY_STATUS, files.stream().flatMap(streamKeys).toList(), UnchangedFile::number);
         Map<ListedFile, Long> hashes = new HashMap<>();
         for (ListedFile file : files) {
             streamKeys
@@ -245,7 +273,7 @@ final class LoadedFiles {
         files.forEach(file -> Stream.of(file.content().hash(), earlierKeys.get(file.file()))
                 .filter(Objects::nonNull)
                 .forEach(hash -> currentKeys.put(getContentKey(file, hash), getContentKey(file))));
-        BY_CONTENT.findValues(trie, currentKeys.keySet(), blobs).forEach((storedKey, load) -> {
+        findValues(BY_CONTENT, currentKeys.keySet(), LoadedFile::number).forEach((storedKey, load) -> {
             for (String key : currentKeys.get(storedKey)) {
                 Stream.of(
                                 load.realPath(),
@@ -255,6 +283,20 @@ final class LoadedFiles {
             }
         });
         return loads;
+    }
+
+    private <T> ListMultimap<String, T> findValues(
+            HistoryIndex<T> index, Collection<String> keys, ToLongFunction<T> getNumber) throws IOException {
+        ListMultimap<String, T> values = index.findValues(trie, keys, blobs);
+        if (!earlierKeys.isEmpty()) {
+            Function<Map.Entry<String, T>, String> createKey =
+                    item -> item.getKey() + '/' + getNumber.applyAsLong(item.getValue());
+            Set<String> markedKeys = EARLIER_ITEMS
+                    .findValues(trie, values.entries().stream().map(createKey).toList(), blobs)
+                    .keySet();
+            values.entries().removeIf(item -> markedKeys.contains(createKey.apply(item)));
+        }
+        return values;
     }
 
     /**

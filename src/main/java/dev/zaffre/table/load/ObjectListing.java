@@ -51,10 +51,10 @@ record ObjectListing(
                 .toList();
     }
 
-    /** Returns local {@code files}, with their format unless the node that has them serves them as Parquet. */
-    List<ListedFile> addFormats(List<ListedFile> files) {
+    /** Returns local {@code files}, with their format unless they are Parquet files of another load than a COPY, which their node serves. */
+    List<ListedFile> addFormats(List<ListedFile> files, boolean isCopy) {
         FileFormat format = chooseFormat(Lists.transform(files, ListedFile::path));
-        return format instanceof FileFormat.Parquet
+        return format instanceof FileFormat.Parquet && !isCopy
                 ? files
                 : files.stream()
                         .map(file -> file.withExternal(new ExternalFile(

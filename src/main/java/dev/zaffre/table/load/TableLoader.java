@@ -122,7 +122,7 @@ public final class TableLoader {
                 List.of(),
                 Lists.transform(requireNonNullElse(request.options().copyColumns(), List.<Column>of()), Column::name));
         if (copyTarget != null) {
-            source.omitByteHashes();
+            source.prepareCopy();
         }
         SyncState sync = null;
         if (source.findSnapshot().isPresent()) {

@@ -22,6 +22,7 @@ import dev.zaffre.table.metadata.TableLayout;
 import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableVersion;
+import dev.zaffre.table.transaction.AccessEntries;
 import dev.zaffre.table.transaction.CatalogChange;
 import dev.zaffre.table.transaction.CatalogUpdate;
 import dev.zaffre.table.transaction.RevisionCommitter;
@@ -169,6 +170,7 @@ public record TableSynchronizer(LoadServices services, SourceWriter writer, Revi
                                     plan.keptFiles(), SyncState.numberFiles(loaded, history.sourceCount()))),
                             services.blobs());
             if (isIncremental) {
+                AccessEntries.retainColumnGrants(update, name, latest.schema());
                 update.putTable(name, next);
             } else {
                 update.createTable(name, next);

@@ -3,6 +3,7 @@ package dev.zaffre.table.metadata;
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.TableSchema;
 import dev.zaffre.storage.file.ContentHash;
 import dev.zaffre.table.load.DurationUnits;
 import java.util.ArrayList;
@@ -92,6 +93,10 @@ public final class ManifestRevision {
                 .replaceAll(files -> files.withEntries(assignWorkers.apply(replaced, files.entries())));
     }
 
+    public TableSchema getBaseSchema() {
+        return base.getManifest().schema();
+    }
+
     public long getRemovedRowCount() {
         return removedRowCount;
     }
@@ -121,7 +126,8 @@ public final class ManifestRevision {
         }
         Manifest previous = base.getManifest();
         MergedSchema merged = new MergedSchema(sources, List.of(" (stored)", " (appended)"));
-        List<Manifest.Entry> appended = MergeNeighbors.of(base)
+        List<Manifest.Entry> appended = new MergeNeighbors(
+                        base, LeadingKey.of(previous.properties(), merged.getColumns()))
                 .classifyFiles(sources.stream()
                         .skip(1)
                         .flatMap(files -> files.entries().stream())

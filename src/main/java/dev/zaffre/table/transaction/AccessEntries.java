@@ -1,8 +1,8 @@
 package dev.zaffre.table.transaction;
 
-import static java.util.Objects.requireNonNullElse;
-
+import com.google.common.collect.Lists;
 import dev.zaffre.plan.RelationName;
+import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.access.Grant;
 import dev.zaffre.plan.access.Securable;
 import java.util.List;
@@ -32,10 +32,11 @@ public final class AccessEntries {
 
     /** Removes the grants to PUBLIC, including the default ones, from a table that no statement has created. */
     public static void makePrivate(CatalogUpdate update, Securable table) {
+        var _ = requireGrants(update.getBase(), table);
         putGrants(
                 update,
                 table,
-                requireNonNullElse(requireGrants(update.getBase(), table), List.<Grant>of()).stream()
+                listUpdatedGrants(update, table).stream()
                         .filter(grant -> !grant.grantee().equals(Grant.PUBLIC))
                         .toList());
     }
@@ -74,6 +75,26 @@ public final class AccessEntries {
                                     : grant)
                             .toList());
         }
+    }
+
+    /** Ends the grants on other columns of a table than those of {@code schema}, so that no later column inherits them. */
+    public static void retainColumnGrants(CatalogUpdate update, String tableName, TableSchema schema) {
+        Securable table = Securable.ofRelation(tableName);
+        List<String> columnNames = Lists.transform(schema.columns(), TableSchema.TableColumn::name);
+        List<Grant> grants = listUpdatedGrants(update, table);
+        List<Grant> retained = grants.stream()
+                .filter(grant -> grant.columnName() == null || columnNames.contains(grant.columnName()))
+                .toList();
+        update.requireUnchanged(EntryKind.GRANTS, createName(table));
+        if (retained.size() < grants.size()) {
+            putGrants(update, table, retained);
+        }
+    }
+
+    /** Returns the grants as {@code update} leaves them, without the default ones. */
+    private static List<Grant> listUpdatedGrants(CatalogUpdate update, Securable object) {
+        GrantsEntry entry = update.findEntry(EntryKind.GRANTS, createName(object));
+        return entry == null ? List.of() : entry.grants();
     }
 
     /** Returns the name of the object that the entry {@code entryName} belongs to. */

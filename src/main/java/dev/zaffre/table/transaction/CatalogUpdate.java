@@ -91,6 +91,7 @@ public final class CatalogUpdate {
         refuseView(base, tableName);
         RowIds.refuseReservedNames(manifest.schema());
         putManifest(tableName, tableId, manifest);
+        AccessEntries.retainColumnGrants(this, tableName, manifest.schema());
         recordCommand(tableName);
     }
 

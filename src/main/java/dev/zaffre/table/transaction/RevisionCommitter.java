@@ -154,6 +154,11 @@ public final class RevisionCommitter {
                 inputs, outputs, base.drainedWorkerIds(), /* changesRows= */ revision.getRemovedRowCount() > 0));
         update.recordRewrites(tableName, revision.listRewrites());
         Manifest manifest = revision.createManifest();
+        if (manifest.schema().columns().size()
+                > revision.getBaseSchema().columns().size()) {
+            // The release of cluster version 10 keeps the grants on a column that a replacement removes.
+            AccessEntries.retainColumnGrants(update, tableName, revision.getBaseSchema());
+        }
         if (manifest.isModified()) {
             update.putTable(tableName, manifest);
         } else {

@@ -44,6 +44,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the files of the statements that add or remove rows. All read {@code tables}. Its methods block. */
@@ -92,7 +93,7 @@ record RowWriter(
         return new PreparedWrite(createChange(table, List.of(), files), tableName, files.schema()::rowCount);
     }
 
-    /** The workers first load {@code file} as it is, or else the files at the URL in the types of the table, and then insert those rows. */
+    /** The workers first load {@code file} or the files at the URL, in the types of the table unless the session has decoded them, and then insert those rows. */
     PreparedWrite copyRows(Upload upload, @Nullable Path file, TableLoader loader) {
         String name = ScratchTable.createName();
         int replicaCount = tables.getTables()
@@ -107,12 +108,12 @@ record RowWriter(
                             ? TableAdministration.Source.ofCopy(
                                     requireNonNull(upload.getUrl()), upload.getColumns(), replicaCount)
                             : new TableAdministration.Source(file.toString(), false, replicaCount),
-                    file == null ? new ImportTarget.CopyTarget(upload.getColumns(), upload.getZone()) : null,
+                    upload.hasRowNumbers() ? null : new ImportTarget.CopyTarget(upload.getColumns(), upload.getZone()),
                     tables.getTables());
         } catch (IOException e) {
             throw CatalogDraft.createManifestError(e);
         } catch (ZaffreException e) {
-            throw file != null && e.getCode() == ErrorCode.DATA_CORRUPT ? translateUploadError(e, name, file) : e;
+            throw file == null ? e : translateUploadError(e, file);
         }
         try (ScratchTable source = ScratchTable.open(tables, loaded, services.pins(), blobs)) {
             Function<InternalQuery, QueryPlan> planQuery = query -> context.planInternalQuery(source.tables(), query);
@@ -131,7 +132,10 @@ record RowWriter(
     }
 
     /** A load reports an unreadable file and an invalid one alike, but only the second is an error of the client. */
-    private static ZaffreException translateUploadError(ZaffreException failure, String tableName, Path file) {
+    private static ZaffreException translateUploadError(ZaffreException failure, Path file) {
+        if (failure.getCode() != ErrorCode.DATA_CORRUPT && failure.getCode() != ErrorCode.INVALID_VALUE) {
+            return failure;
+        }
         try {
             Files.copy(file, OutputStream.nullOutputStream());
         } catch (IOException e) {
@@ -143,7 +147,9 @@ record RowWriter(
         }
         return new ZaffreException(
                 ErrorCode.INVALID_VALUE,
-                String.valueOf(failure.getMessage()).replace(tableName + "/" + file.getFileName(), "the data of COPY"),
+                String.valueOf(failure.getMessage())
+                        .replaceAll(
+                                "(file )?\\S*" + Pattern.quote(String.valueOf(file.getFileName())), "the data of COPY"),
                 failure);
     }
 

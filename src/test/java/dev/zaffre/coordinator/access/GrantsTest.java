@@ -247,6 +247,32 @@ class GrantsTest {
         assertDenied("bob", sql);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theGrantOnAColumnEndsWithTheReplacementThatRemovesIt(boolean isPrivate) throws IOException {
+        String table = "replaced_" + isPrivate;
+        loadTable(TableAdministration.Action.ADD, table, "SELECT 1 AS id, 'a' AS note", true);
+        runAs("root", "GRANT SELECT (id, note) ON " + table + " TO bob");
+
+        loadTable(TableAdministration.Action.REPLACE, table, "SELECT 2 AS id", isPrivate);
+        loadTable(TableAdministration.Action.REPLACE, table, "SELECT 3 AS id, 'b' AS note", isPrivate);
+
+        assertDenied("bob", "SELECT note FROM " + table);
+        assertThat(runAs("bob", "SELECT id FROM " + table)).containsExactly("[3]");
+    }
+
+    private static void loadTable(TableAdministration.Action action, String table, String query, boolean isPrivate)
+            throws IOException {
+        Path file = Files.createTempDirectory(directory, table).resolve("rows.parquet");
+        DuckDb.writeParquet(file, query);
+        new CoordinatorClient(
+                        cluster.getNode(TestCluster.COORDINATOR).getRpcAddress(), null, null, Duration.ofMinutes(1))
+                .requestChange(
+                        TableAdministration.CHANGE_TABLE,
+                        new TableChange(
+                                action, table, new TableAdministration.Source(file.toString(), false, 0), isPrivate));
+    }
+
     @Test
     void aPlainViewReadsAsItsOwnerAndItsGrantsFollowARename() throws IOException {
         runAs(

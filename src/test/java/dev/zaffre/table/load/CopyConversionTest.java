@@ -113,6 +113,32 @@ class CopyConversionTest {
         assertThat(cluster.fetchRows("SELECT a FROM " + table)).contains("[\"2024-01-01T20:34:56.123456Z\"]");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            text        | 'Berlin'::blob               | Berlin
+            numeric     | 1234567890123456::double     | 1234567890123456
+            timestamp   | '2026-01-01 10:00:00+00'     | 2026-01-01 19:00:00
+            timestamptz | TIMESTAMP '2026-01-01 20:00' | 2026-01-01 20:00:00+09
+            """)
+    void anUploadedParquetFileConvertsLikeAnObject(String type, String value, String expectedText)
+            throws IOException, SQLException {
+        cluster.fetchRows("CREATE TABLE %s (v %s)".formatted(table, type));
+        byte[] content = writeParquet("a.parquet", "SELECT " + value + " AS v");
+
+        try (Connection session = SqlSessions.connect(cluster.nodes.getUrl())) {
+            SqlSessions.execute(session, "SET TIME ZONE 'Asia/Tokyo'");
+            SqlSessions.execute(session, "COPY %s FROM '%s'".formatted(table, prefix));
+            session.unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn("COPY " + table + " FROM STDIN (FORMAT parquet)", new ByteArrayInputStream(content));
+            SqlSessions.execute(session, "CREATE TABLE %s_text AS SELECT v::text FROM %1$s".formatted(table));
+        }
+
+        assertThat(cluster.fetchRows("SELECT * FROM " + table + "_text"))
+                .hasSize(2)
+                .containsOnly("[\"" + expectedText + "\"]");
+    }
+
     @Test
     void theBytesOfACsvResultAreNotStoredAsTheirBase64() throws IOException, SQLException {
         cluster.fetchRows("CREATE TABLE " + table + " (v BYTEA)");

@@ -202,6 +202,18 @@ class CsvLoadTest {
                 .containsExactly("[\"A1\",\"1.50\",1]", "[\"17\",\"2.25\",2]");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"distribute_by = 'range(price)'", "partition_by = 'price'"})
+    void anAppendWidensTheKeyOfALayout(String layout) throws IOException {
+        cluster.addTable(table, writeFile("a.csv", "price\n" + "1\n2\n".repeat(1000)));
+        cluster.fetchRows("ALTER TABLE %s SET (%s, file_rows = 1000)".formatted(table, layout));
+
+        cluster.appendFiles(table, writeFile("b.csv", "price\n" + "1.25\n2.25\n".repeat(1000)));
+
+        assertThat(cluster.fetchRows("SELECT count(*) FROM " + table + " WHERE price BETWEEN 1.1 AND 2"))
+                .containsExactly("[2000]");
+    }
+
     @Test
     void anAppendDropsNoLeadingZeroUnlessTheTypeIsDeclared() throws IOException {
         cluster.addTable(table, writeFile("a.csv", "id,zip\n1,10115\n"));

@@ -184,6 +184,22 @@ class SourceScannerTest {
     }
 
     @Test
+    void theEarlierKeyOfANewLoadCountsOnlyForTheEarlierRelease() throws IOException {
+        DescribedFile file = describeFile(listFiles("", Instant.now()).getFirst());
+        Map<ListedFile, String> earlierKeys = Map.of(file.file(), "key");
+        BlobTrie items = BlobTrie.EMPTY.addItems(
+                LoadedFiles.createEarlierItems(FileSelection.of(List.of(file)), 0, earlierKeys), NO_BLOBS);
+        Manifest table = createTable(new LoadHistory(1, Lineage.NONE, items, BlobTrie.EMPTY, List.of(), null));
+        DescribedFile earlier =
+                new DescribedFile(file.file(), new DescribedFile.Content(1, "key", 1, List.of("id"), null, null));
+
+        assertThat(new LoadedFiles(table, Map.of(), NO_BLOBS).classifyFiles(List.of(earlier)))
+                .containsExactly(new FileStatus.Loaded());
+        assertThat(new LoadedFiles(table, earlierKeys, NO_BLOBS).classifyFiles(List.of(file)))
+                .containsExactly(new FileStatus.New());
+    }
+
+    @Test
     void aFileThatChangesAfterItsDescriptionIsRefused() {
         SourceLocation location =
                 describeFile(listFiles("", Instant.now()).getFirst()).toLocation();
