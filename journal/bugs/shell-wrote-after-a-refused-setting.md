@@ -5,7 +5,8 @@ emptied `public.s`.
 
 **Cause.** Only a `SET` that could not be checked ended the script. HTTP refuses every setting but two.
 
-**Fix.** After a refused `SET`, a script ends before its next write. Its queries still run.
+**Fix.** After a refused `SET`, a script ends before its next write. Its queries still run. A later test found the same after
+`set_config` and `\set AUTOCOMMIT off`, so an unsupported query, `USE` and an unknown command count too.
 
 **Cost.** A script that writes must not contain settings that the shell refuses, even harmless ones.
 

@@ -3,6 +3,7 @@ package dev.zaffre.cli.shell;
 import dev.zaffre.client.Query;
 import dev.zaffre.client.QueryRequest;
 import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.sql.ast.SessionStatement;
 import dev.zaffre.sql.ast.SessionStatement.Reset;
@@ -53,6 +54,13 @@ final class SessionSettings {
 
     static boolean isSetting(String sql) {
         return Set.of("set", "reset").contains(StatementBoundary.readFirstWord(sql));
+    }
+
+    /** Returns whether {@code sql}, which has failed with {@code code}, may be meant to affect later statements, as {@code set_config} is. */
+    static boolean mayChangeSession(String sql, ErrorCode code) {
+        return isSetting(sql)
+                || StatementBoundary.readFirstWord(sql).equals("use")
+                || (code == ErrorCode.UNSUPPORTED && !Parser.startsWriteStatement(sql));
     }
 
     private static @Nullable Object tryParseStatement(String sql) {

@@ -37,7 +37,7 @@ public final class Shell {
     /** True from a BEGIN to its COMMIT or ROLLBACK, which an interactive shell reads as scripts of their own. */
     private boolean isInRefusedTransaction;
 
-    /** True after a refused SET of the current script. Without that setting, a write could change other tables or rows. */
+    /** True after a refused SET, unknown command or unsupported query of the current script. Without its effect, a write could change other rows. */
     private boolean hasRefusedSetting;
 
     private volatile boolean isCancelled;
@@ -157,6 +157,7 @@ public final class Shell {
             hasExited = true;
         } else {
             reportError("Unknown command '" + line.strip() + "'; \\? lists the commands");
+            hasRefusedSetting = true;
         }
     }
 
@@ -183,7 +184,7 @@ public final class Shell {
         } catch (ZaffreException e) {
             String hint = e.getCode() == ErrorCode.UNAUTHENTICATED ? " (use --token-file or ZAFFRE_TOKEN)" : "";
             reportError(e.getCode() + ": " + statement.locateError(e.getMessage()) + hint);
-            hasRefusedSetting |= isSetting;
+            hasRefusedSetting |= SessionSettings.mayChangeSession(statement.text(), e.getCode());
             if (isSetting && e.getCode().isRetryable()) {
                 skipAfterSetting();
             }

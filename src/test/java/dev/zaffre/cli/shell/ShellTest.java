@@ -48,6 +48,7 @@ class ShellTest {
         case "empty", "SHOW TABLES", "DESCRIBE \"a b\"" -> new Result(COLUMNS, List.of());
         case "controls" -> new Result(COLUMNS, List.of(List.of(1, "\033[2J\r\n\t\u009b" + (char) 0x202e + "$")));
         case "located here" -> throw new ZaffreException(ErrorCode.INVALID_SQL, "At line 1, column 9: Unknown name");
+        case "SELECT set_config()" -> throw new ZaffreException(ErrorCode.UNSUPPORTED, "There is no session");
         case "private" -> throw new ZaffreException(ErrorCode.UNAUTHENTICATED, "No token");
         default -> throw new ZaffreException(ErrorCode.INVALID_SQL, "Cannot parse " + sql);
     });
@@ -200,9 +201,16 @@ class ShellTest {
         assertThat(output.size()).isZero();
     }
 
-    @Test
-    void aRefusedSettingEndsTheScriptBeforeItsNextWrite() throws IOException {
-        runScript(OutputFormat.TABLE, "SET LOCAL search_path = staging; empty; DELETE FROM sales; rows");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SET LOCAL search_path = staging;",
+                "USE staging;",
+                "SELECT set_config();",
+                "\\set AUTOCOMMIT off\n"
+            })
+    void aRefusedSettingEndsTheScriptBeforeItsNextWrite(String setting) throws IOException {
+        runScript(OutputFormat.TABLE, setting + " empty; DELETE FROM sales; rows");
 
         assertThat(output).hasToString("id | name\n---+-----\n(0 rows)\n");
         assertThat(errorOutput.toString()).contains("it would write without a refused setting");
