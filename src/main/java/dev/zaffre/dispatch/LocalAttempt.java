@@ -128,14 +128,15 @@ public final class LocalAttempt {
         QueryMemory memory = fragment.queryMemory();
         memory.abort(cause);
         if (!memory.isAborted()) {
-            memory.setEvicted(
-                    fragment.spillAccount().hasRoomFor(memory.getContext().getUsedBytes()));
+            memory.setEvicted(memory.isEvicted()
+                    || fragment.spillAccount().hasRoomFor(memory.getContext().getUsedBytes()));
             wakeTasks();
         }
     }
 
     public void endEviction() {
         fragment.queryMemory().setEvicted(false);
+        wakeTasks();
     }
 
     public void cancel() {

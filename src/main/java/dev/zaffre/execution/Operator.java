@@ -58,6 +58,14 @@ public interface Operator {
     default void releaseBuffers() {}
 
     /**
+     * Returns whether the task may swap the operator's memory out while it calls no operator. No other thread may then use that
+     * memory except in {@link OperatorContext#runIo}, and {@link #close} must not read it.
+     */
+    default boolean isSwappable() {
+        return false;
+    }
+
+    /**
      * Returns whether one row may take much time or memory, as in a function of strings. The {@link Pipeline} then sizes the
      * operator's input batches by its measured cost. It is called before the first {@link #addInput}.
      */

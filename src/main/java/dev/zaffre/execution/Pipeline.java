@@ -2,6 +2,7 @@ package dev.zaffre.execution;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.common.Futures;
+import dev.zaffre.execution.spill.SwappedMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -112,6 +113,33 @@ public final class Pipeline {
         }
     }
 
+    /** Starts to swap out the memory that the operators cannot release themselves. Returns false if their I/O is still running. */
+    boolean tryStartSwap() {
+        List<PipelineStage> openStages = stages.subList(firstOpenIndex, stages.size());
+        if (!openStages.stream().allMatch(stage -> stage.context.whenIoIsDone().isDone())) {
+            return false;
+        }
+        openStages.stream()
+                .filter(stage -> stage.operator.isSwappable())
+                .forEach(stage -> stage.swap = new SwappedMemory(stage.context));
+        return true;
+    }
+
+    /** As {@link SwappedMemory#continueTransfer}. Until it returns null, only {@link #close} may be called besides. */
+    @Nullable
+    CompletableFuture<?> continueSwap(boolean isNeeded) {
+        List<CompletableFuture<?>> blockers = new ArrayList<>();
+        for (PipelineStage stage : stages) {
+            CompletableFuture<?> blocker = stage.swap == null ? null : stage.swap.continueTransfer(isNeeded);
+            if (blocker == null) {
+                stage.swap = null;
+            } else {
+                blockers.add(blocker);
+            }
+        }
+        return blockers.isEmpty() ? null : CompletableFuture.anyOf(blockers.toArray(CompletableFuture[]::new));
+    }
+
     /** Closes every operator; the future completes when their memory is freed. */
     public CompletableFuture<?> close() {
         closeOperatorsBefore(stages.size());
@@ -157,8 +185,9 @@ public final class Pipeline {
         for (; firstOpenIndex < endIndex; firstOpenIndex++) {
             Operator operator = stages.get(firstOpenIndex).operator;
             OperatorContext context = stages.get(firstOpenIndex).context;
+            SwappedMemory swap = stages.get(firstOpenIndex).swap;
             closings.add(context.whenIoIsDone().handle((_, _) -> {
-                try {
+                try (swap) {
                     operator.close();
                 } finally {
                     context.close();

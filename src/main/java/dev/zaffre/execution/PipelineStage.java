@@ -3,6 +3,7 @@ package dev.zaffre.execution;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.execution.spill.SwappedMemory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,10 @@ final class PipelineStage {
 
     final Operator operator;
     final OperatorContext context;
+    /** Present while the operator's memory is swapped out, or being transferred. */
+    @Nullable
+    SwappedMemory swap;
+
     private @Nullable SliceSizer sizer;
     private @Nullable Batch input;
     private int nextRow;

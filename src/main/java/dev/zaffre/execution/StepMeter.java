@@ -122,6 +122,11 @@ public final class StepMeter {
         }
 
         @Override
+        public boolean isSwappable() {
+            return operator.isSwappable();
+        }
+
+        @Override
         public boolean hasUnboundedRowCost() {
             return operator.hasUnboundedRowCost();
         }

@@ -37,6 +37,9 @@ public final class Task {
     private final Pipeline pipeline = new Pipeline();
     private boolean operatorsCreated;
     private boolean isBlockedByMemory;
+    /** Whether the task has begun to swap its memory out during the current eviction. */
+    private boolean hasSwapped;
+
     private long backpressureNanos;
     private long blockedSinceNanos;
     /** What the task last waited for in its sink, and since when the sink has been blocked without interruption. */
@@ -160,6 +163,14 @@ public final class Task {
         do {
             CompletableFuture<?> resumption = fragment.queryMemory().getBlocker();
             isBlockedByMemory = resumption != null;
+            if (hasSwapped) {
+                boolean isEvicted = fragment.queryMemory().isEvicted();
+                CompletableFuture<?> transfer = pipeline.continueSwap(/* isNeeded= */ !isEvicted);
+                if (transfer != null) {
+                    return transfer;
+                }
+                hasSwapped = isEvicted;
+            }
             if (resumption != null) {
                 return releaseMemoryUntil(resumption);
             }
@@ -201,6 +212,10 @@ public final class Task {
     /** Does one unit of spilling, and returns the future after which the task should run again. */
     private CompletableFuture<?> releaseMemoryUntil(CompletableFuture<?> blocker) {
         CompletableFuture<?> release = pipeline.releaseMemory();
+        if (release == null && !hasSwapped && fragment.queryMemory().isEvicted() && pipeline.tryStartSwap()) {
+            hasSwapped = true;
+            release = CompletableFuture.completedFuture(null);
+        }
         return release == null ? blocker : CompletableFuture.anyOf(blocker, release);
     }
 

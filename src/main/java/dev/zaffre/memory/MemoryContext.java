@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -139,6 +140,33 @@ public final class MemoryContext implements AutoCloseable {
             externalBytes += byteCount;
             account(byteCount);
         }
+    }
+
+    /** Returns the blocks of this context and its descendants that have at least {@code minSize} bytes. */
+    public List<Buffer> listBlocks(long minSize) {
+        List<Buffer> blocks = new ArrayList<>();
+        List<MemoryContext> openChildren;
+        synchronized (this) {
+            blockSizesByAddress.forEach((address, size) -> blocks.add(new Buffer(address, size)));
+            openChildren = List.copyOf(children);
+        }
+        blocks.removeIf(block -> block.size() < minSize);
+        openChildren.forEach(child -> blocks.addAll(child.listBlocks(minSize)));
+        return blocks;
+    }
+
+    /** Returns the pages of {@code ranges} of those blocks to the system. They keep their addresses, and count no longer. */
+    public void discardContent(List<Buffer> ranges) {
+        for (Buffer range : ranges) {
+            SystemAllocator.releasePages(range.address(), range.size());
+            addExternalBytes(-range.size());
+        }
+    }
+
+    /** Counts the bytes of {@link #discardContent} again, before they are written to. It throws like {@link #allocate}. */
+    public synchronized void reserveDiscardedBytes(long byteCount) {
+        checkLimit(byteCount);
+        addExternalBytes(byteCount);
     }
 
     /** Accounts Java heap that is retained until this context closes. It throws like {@link #allocate}. */

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The coordinator's network threads are blocked, and the lease does not expire. */
 @Tag("slow")
@@ -77,11 +79,13 @@ class SilentCoordinatorTest {
         }
     }
 
-    @Test
-    void aPartlyReadDeferredResultIsSpilledAndContinues() throws IOException {
-        try (Query query = client.submit(
-                QueryRequest.of("SELECT id, token, row_number() OVER (PARTITION BY id % 100)" + FILTER))) {
-            fetchFirstPageAndBlockCoordinator(query);
+    /** A sort holds the rows of the first window, and the second holds its own. The result has about 51 MB. */
+    @ParameterizedTest
+    @ValueSource(strings = {"row_number() OVER (PARTITION BY id % 100)", "count(*) OVER ()"})
+    void aPartlyReadDeferredResultIsSpilledAndContinues(String call) throws IOException {
+        String sql = "SELECT id, repeat(md5((id + n)::text), 8) FROM (SELECT id, " + call + " AS n" + FILTER + ") w";
+        try (Query query = client.submit(QueryRequest.of(sql))) {
+            int retryCount = fetchFirstPageAndBlockCoordinator(query);
 
             Polling.waitUntil(
                     "the workers have spilled",
@@ -89,17 +93,23 @@ class SilentCoordinatorTest {
                             && sumWorkerMetric("zaffre_query_memory_bytes") < 2 << 20);
 
             assertEachRowOnceAfterSilence(query);
-            assertThat(query.fetchStatus().statistics().get("retry_count").asInt())
-                    .isZero();
+            assertThat(fetchRetryCount(query)).isEqualTo(retryCount);
         }
     }
 
-    private void fetchFirstPageAndBlockCoordinator(Query query) throws IOException {
+    private static int fetchRetryCount(Query query) throws IOException {
+        return query.fetchStatus().statistics().get("retry_count").asInt();
+    }
+
+    /** Returns the retries before the silence. */
+    private int fetchFirstPageAndBlockCoordinator(Query query) throws IOException {
         assertThat(QueryRows.appendPage(query, rows, 10)).isFalse();
         assertThat(sumWorkerMetric("zaffre_active_tasks")).isPositive();
+        int retryCount = fetchRetryCount(query);
         Transport transport =
                 EXTRACTION.fieldValue("transport", Transport.class, cluster.getNode(TestCluster.COORDINATOR));
         ((EventLoopGroup) transport.getScheduler()).forEach(eventLoop -> eventLoop.execute(silenceEnd::join));
+        return retryCount;
     }
 
     private long sumWorkerMetric(String name) {

@@ -105,10 +105,15 @@ public final class SpillChannel implements AutoCloseable {
 
     /** Fills {@code frame} from {@code position} on, and verifies that it has {@code checksum}. */
     CompletableFuture<?> startRead(long position, Buffer frame, int checksum) {
+        return startRead(position, frame, () -> BatchDecoder.verifyChecksum(frame, checksum));
+    }
+
+    /** Fills {@code target} from {@code position} on, and runs {@code verifier}, which throws if it is damaged. */
+    CompletableFuture<?> startRead(long position, Buffer target, Runnable verifier) {
         return context.runIo(() -> {
             try {
-                FileChannels.readFully(openChannel(), position, frame.asByteBuffer());
-                BatchDecoder.verifyChecksum(frame, checksum);
+                FileChannels.readFully(openChannel(), position, target.asByteBuffer());
+                verifier.run();
                 return true;
             } catch (IOException | ZaffreException e) {
                 throw new ZaffreException(

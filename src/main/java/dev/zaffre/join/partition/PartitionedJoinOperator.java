@@ -109,6 +109,11 @@ public final class PartitionedJoinOperator implements Operator {
     }
 
     @Override
+    public boolean isSwappable() {
+        return true;
+    }
+
+    @Override
     public void close() {
         join.close();
     }
