@@ -8,7 +8,9 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Restarts the nodes of a local cluster by SIGTERM and with this release, as an operator would for an upgrade. */
 public final class RollingRestart {
@@ -16,25 +18,39 @@ public final class RollingRestart {
 
     /** Restarts a rack at a time, or without racks a worker, once the previous ones serve again. */
     public static void restartWorkers(Path stateDirectory) throws IOException {
-        LocalCluster cluster = new LocalCluster(stateDirectory);
-        cluster.requireSecret();
-        ClusterState state = ClusterState.read(stateDirectory);
+        restartNodes(stateDirectory, RollingRestart::groupWorkers);
+    }
+
+    /** Restarts the workers, and then one coordinator or lookup simulator at a time. */
+    public static void restartAllNodes(Path stateDirectory) throws IOException {
+        restartNodes(stateDirectory, RollingRestart::groupAllNodes);
+    }
+
+    /** Returns the nodes that restart together, in order. */
+    static List<List<NodeEntry>> groupAllNodes(ClusterState state) {
+        return Stream.concat(
+                        groupWorkers(state).stream(),
+                        state.nodes().stream()
+                                .filter(node -> node.role() != Role.WORKER)
+                                .map(List::of))
+                .toList();
+    }
+
+    private static List<List<NodeEntry>> groupWorkers(ClusterState state) {
         ClusterOptions options = state.options();
-        state.getNodes(Role.WORKER).stream()
+        return List.copyOf(state.getNodes(Role.WORKER).stream()
                 .collect(Collectors.groupingBy(
                         worker -> options.rackCount() == 0 ? worker.id() : options.getRack(worker.id()),
                         LinkedHashMap::new,
                         Collectors.toList()))
-                .values()
-                .forEach(workers -> restartTogether(cluster, workers));
+                .values());
     }
 
-    /** Restarts the workers, and then one coordinator at a time. */
-    public static void restartAllNodes(Path stateDirectory) throws IOException {
-        restartWorkers(stateDirectory);
-        for (NodeEntry coordinator : ClusterState.read(stateDirectory).getNodes(Role.COORDINATOR)) {
-            restartTogether(new LocalCluster(stateDirectory), List.of(coordinator));
-        }
+    private static void restartNodes(Path stateDirectory, Function<ClusterState, List<List<NodeEntry>>> groupNodes)
+            throws IOException {
+        LocalCluster cluster = new LocalCluster(stateDirectory);
+        cluster.requireSecret();
+        groupNodes.apply(ClusterState.read(stateDirectory)).forEach(nodes -> restartTogether(cluster, nodes));
     }
 
     private static void restartTogether(LocalCluster cluster, List<NodeEntry> nodes) {

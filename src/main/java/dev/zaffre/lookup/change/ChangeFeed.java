@@ -1,5 +1,6 @@
 package dev.zaffre.lookup.change;
 
+import com.google.common.util.concurrent.RateLimiter;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.Ages;
@@ -65,6 +66,9 @@ public final class ChangeFeed {
 
     private static final int MAX_ATTEMPT_COUNT = 6;
 
+    /** A resharding of the store causes a gap at nearly every barrier. The metric counts them all. */
+    private static final double GAP_WARNINGS_PER_SECOND = 0.1;
+
     /** The requests of one round. */
     private static final class Attempts {
         final List<Upstream> askedUpstreams = new ArrayList<>();
@@ -78,6 +82,7 @@ public final class ChangeFeed {
     private final BarrierRounds rounds;
     private final RecentChanges recentChanges = new RecentChanges();
     private final SubmissionNotices notices = new SubmissionNotices();
+    private final RateLimiter gapWarnings = RateLimiter.create(GAP_WARNINGS_PER_SECOND);
     private final RelayLog log = new RelayLog();
     private final Followers followers = new Followers();
     private final PushedBarriers pushedBarriers = new PushedBarriers(this::requestBarrier);
@@ -481,7 +486,9 @@ public final class ChangeFeed {
     /** A store that answers only after the first round has failed also causes a gap, but no cache has served a query by then. */
     private void applyGap(String reason) {
         if (hasBarrier) {
-            LOGGER.warn("Emptying the caches of lookup table {}: {}", id.tableName(), reason);
+            if (gapWarnings.tryAcquire()) {
+                LOGGER.warn("Emptying the caches of lookup table {}: {}", id.tableName(), reason);
+            }
             services.counters().gaps().increment();
         }
         listener.applyGap();

@@ -96,8 +96,10 @@ final class Upstream {
                 && backlog.stream().noneMatch(entry -> entry.set().isGap());
     }
 
+    /** One gap stands for a backlog that has any. Each follower would otherwise replay the gaps of both its parents to its own. */
     List<ChangeSet> listBacklog() {
-        return backlog.stream().map(Entry::set).toList();
+        List<ChangeSet> sets = backlog.stream().map(Entry::set).toList();
+        return sets.stream().anyMatch(ChangeSet::isGap) ? List.of(ChangeSet.GAP) : sets;
     }
 
     /** A change that arrived before {@code barrierNanos} happened before it, so a barrier of that time has covered it. */
