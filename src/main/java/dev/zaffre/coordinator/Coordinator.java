@@ -8,6 +8,7 @@ import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.NodeSettings;
 import dev.zaffre.coordinator.access.Authenticator;
 import dev.zaffre.coordinator.admission.QueryOwners;
+import dev.zaffre.coordinator.admission.WriteQueue;
 import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.coordinator.history.HistoryStore;
 import dev.zaffre.coordinator.history.SystemTables;
@@ -104,7 +105,8 @@ public final class Coordinator implements Node {
                 new ClusterWriteExecutor(engine, storage, membership, ClusterWriteExecutor.COMMAND_OWNER));
         storage.setAdministratorFlags(authenticator::getAdministratorFlags);
         storage.setViewPlanner(new ClusterViewPlanner(engine));
-        WriteEngine statements = new WriteEngine(engine, storage, membership, new QueryOwners(configuration));
+        WriteEngine statements =
+                new WriteEngine(engine, storage, membership, new QueryOwners(configuration), new WriteQueue());
         storage.setStatementRunner(statements::runCommandStatement);
         peers = new PeerCoordinators(transport, options.coordinators(), membership::hasWorkers);
         spool = new Spool(options.directory().resolve("spool"), configuration, metrics);

@@ -3,6 +3,7 @@ package dev.zaffre.coordinator.write;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.admission.QueryOwners;
+import dev.zaffre.coordinator.admission.WriteQueue;
 import dev.zaffre.coordinator.cluster.Membership;
 import dev.zaffre.coordinator.query.PreparedQuery;
 import dev.zaffre.coordinator.query.QueryCatalog;
@@ -31,7 +32,11 @@ import java.util.function.UnaryOperator;
 
 /** Runs the write statements of SQL, and passes every other statement on to {@code engine}. */
 public record WriteEngine(
-        DistributedEngine engine, CoordinatorStorage storage, Membership membership, QueryOwners owners)
+        DistributedEngine engine,
+        CoordinatorStorage storage,
+        Membership membership,
+        QueryOwners owners,
+        WriteQueue queue)
         implements QueryEngine, QueryCatalog {
     @Override
     public PreparedQuery prepare(User user, SqlStatement statement, QueryOwner owner, Replanner replanner) {

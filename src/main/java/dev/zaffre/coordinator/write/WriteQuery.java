@@ -12,6 +12,7 @@ import dev.zaffre.common.Work;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
+import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.admission.QueryOwners;
 import dev.zaffre.coordinator.query.PreparedQuery;
 import dev.zaffre.coordinator.query.QueryProgress;
@@ -28,6 +29,8 @@ import dev.zaffre.plan.WriteSpec;
 import dev.zaffre.spool.ResultWriter;
 import dev.zaffre.sql.QueryPlanner;
 import dev.zaffre.sql.SqlStatement;
+import dev.zaffre.sql.system.SessionParameter;
+import dev.zaffre.sql.system.TimeoutSettings;
 import dev.zaffre.sql.write.InternalQuery;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.metadata.TableSnapshot;
@@ -39,8 +42,10 @@ import dev.zaffre.table.write.StorageQuota;
 import dev.zaffre.table.write.WriteExecutor;
 import dev.zaffre.table.write.WriteJob;
 import dev.zaffre.table.write.WriteProgress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -80,6 +85,8 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
 
     /** Whoever sets it, the start or an earlier cancellation, releases {@link #tables}. */
     private final AtomicBoolean isClaimed = new AtomicBoolean();
+
+    private final CompletableFuture<Boolean> end = new CompletableFuture<>();
 
     /** Set once a plan has exceeded a memory limit, because a build side may be far larger than its estimate. */
     private volatile boolean avoidsBroadcasts;
@@ -138,9 +145,15 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
 
     @Override
     public void start(String queryId, ResultWriter writer) {
-        if (isClaimed.compareAndSet(false, true)) {
-            BlockingTasks.start(() -> runStatement(queryId, writer));
-        }
+        // The running writes may be waiting for this transaction.
+        CompletableFuture<?> turn = transaction.hasReservations()
+                ? CompletableFuture.allOf()
+                : engine.queue().admitWrite(executor.owner(), createQueueKey(), end);
+        var _ = turn.thenRun(() -> {
+            if (isClaimed.compareAndSet(false, true)) {
+                BlockingTasks.start(() -> runStatement(queryId, writer));
+            }
+        });
     }
 
     @Override
@@ -232,6 +245,12 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
     }
 
     @Override
+    public Duration getLockTimeout() {
+        return TimeoutSettings.getTimeout(
+                SessionParameter.LOCK_TIMEOUT, statement.session().settings());
+    }
+
+    @Override
     public StorageQuota getStorageQuota() {
         QueryOwners owners = engine.owners();
         return new StorageQuota(userName -> owners.getGroup(userName).storageLimit());
@@ -298,7 +317,16 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
         return avoidsBroadcasts ? planner.avoidBroadcasts() : planner;
     }
 
+    /** Equal for the statements of one shape that commit to the same tables. */
+    private Object createQueueKey() {
+        return List.of(
+                QueryOwner.hashStatement(statement.text()),
+                plan instanceof WritePlan.Insertion insertion ? Set.of(insertion.tableName()) : plan.listHeldTables(),
+                transaction.listTableNames());
+    }
+
     private void releaseResources() {
+        end.complete(true);
         tables.close();
         if (statement.transaction() == null) {
             transaction.close();

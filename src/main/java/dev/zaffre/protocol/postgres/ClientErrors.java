@@ -17,6 +17,7 @@ final class ClientErrors {
             Pattern.compile("is NOT NULL, but a new row has NULL in it$"), SqlState.NOT_NULL_VIOLATION,
             Pattern.compile(", but a new row has a longer value$"), SqlState.STRING_TOO_LONG,
             Pattern.compile("^Cannot drop .*CASCADE"), SqlState.DEPENDENT_OBJECTS_EXIST,
+            Pattern.compile("^The wait for another write exceeded lock_timeout="), SqlState.LOCK_NOT_AVAILABLE,
             Pattern.compile("^Schema .* already exists$"), SqlState.DUPLICATE_SCHEMA,
             Pattern.compile("^A table or view named .* already exists$"), SqlState.DUPLICATE_TABLE,
             Pattern.compile("; (remove it with DROP|change it with ALTER) [A-Z ]+$"), SqlState.WRONG_OBJECT_TYPE);
@@ -62,7 +63,7 @@ final class ClientErrors {
             case WRITE_CONFLICT -> SqlState.SERIALIZATION_FAILURE;
             case COMMIT_UNKNOWN -> SqlState.STATEMENT_COMPLETION_UNKNOWN;
             case FORBIDDEN, PERMISSION_DENIED -> SqlState.INSUFFICIENT_PRIVILEGE;
-            case CANCELLED, QUERY_TIMEOUT, QUERY_EXPIRED -> SqlState.QUERY_CANCELED;
+            case CANCELLED, QUERY_TIMEOUT, QUERY_EXPIRED -> refineState(SqlState.QUERY_CANCELED, error);
             case MEMORY_LIMIT_EXCEEDED -> SqlState.OUT_OF_MEMORY;
             case DATA_CORRUPT -> SqlState.DATA_CORRUPTED;
             case BUSY -> SqlState.INSUFFICIENT_RESOURCES;

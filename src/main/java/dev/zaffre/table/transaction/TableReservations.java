@@ -52,6 +52,7 @@ public final class TableReservations {
     private final long changeId;
     private final long token = ThreadLocalRandom.current().nextLong();
     private volatile Runnable checkCancellation = () -> {};
+    private volatile Duration lockTimeout = Duration.ZERO;
     private volatile boolean isBackground;
 
     @GuardedBy("this")
@@ -94,6 +95,15 @@ public final class TableReservations {
     /** {@code check} runs during each wait for another change, and throws to end it. */
     public void setCancellationCheck(Runnable check) {
         checkCancellation = check;
+    }
+
+    /** Makes a wait for another change end with QUERY_TIMEOUT after a positive {@code timeout}. */
+    public void setLockTimeout(Duration timeout) {
+        lockTimeout = timeout;
+    }
+
+    synchronized boolean isEmpty() {
+        return idsByTarget.isEmpty();
     }
 
     /** Makes a wait for another change end with WRITE_CONFLICT after {@link #BACKGROUND_TIMEOUT}. */
@@ -266,6 +276,11 @@ public final class TableReservations {
             boolean isBlocked = publisher.isBlocked(changeId, token, targets);
             if (!isBlocked || stopwatch.elapsed().compareTo(timeout) >= 0) {
                 return !isBlocked;
+            }
+            if (lockTimeout.isPositive() && stopwatch.elapsed().compareTo(lockTimeout) >= 0) {
+                throw new ZaffreException(
+                        ErrorCode.QUERY_TIMEOUT,
+                        "The wait for another write exceeded lock_timeout=" + lockTimeout.toMillis() + "ms");
             }
             publisher.awaitVersion(nextVersion);
         }

@@ -135,6 +135,15 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         return change != null;
     }
 
+    public synchronized boolean hasReservations() {
+        return change != null && !change.getReservations().isEmpty();
+    }
+
+    /** Returns the tables to which the transaction may commit. */
+    public synchronized Set<String> listTableNames() {
+        return Set.copyOf(lockNames);
+    }
+
     /** Returns the name for the session's temporary relations. The first of them creates the schema. */
     public synchronized String reserveTemporarySchema() {
         if (temporarySchema == null) {

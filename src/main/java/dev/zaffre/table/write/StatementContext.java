@@ -5,6 +5,7 @@ import dev.zaffre.sql.write.InternalQuery;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.transaction.CatalogChange;
+import java.time.Duration;
 
 /** What a coordinator supplies to one write statement. */
 public interface StatementContext {
@@ -28,4 +29,7 @@ public interface StatementContext {
     QueryPlan planInternalQuery(TableSnapshot tables, InternalQuery query);
 
     StorageQuota getStorageQuota();
+
+    /** Returns the limit of each wait for another write's reservation; zero if there is none. */
+    Duration getLockTimeout();
 }

@@ -82,6 +82,7 @@ public final class StatementWriter {
         transaction.beginChange(ticket);
         TableReservations reservations = transaction.getReservations(ticket);
         reservations.setCancellationCheck(job::checkCancellation);
+        reservations.setLockTimeout(context.getLockTimeout());
         reservations.beginStatement();
         try {
             long rowCount = new Run(context, transaction, ticket, reservations).runAttempts(first);
@@ -104,6 +105,7 @@ public final class StatementWriter {
         Supplier<CatalogChange> beginChange = () -> {
             CatalogChange change = catalog.beginChange();
             context.configureChange(change);
+            change.getReservations().setLockTimeout(context.getLockTimeout());
             change.addUpdateExtension(createViewUpdater.apply(job));
             return change;
         };

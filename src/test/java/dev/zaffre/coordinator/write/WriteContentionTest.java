@@ -26,7 +26,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one session's writes cost the other sessions. */
 @Tag("slow")
@@ -48,7 +47,6 @@ final class WriteContentionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A write waits for its commit on a thread", withExceptions = AssertionError.class)
     void waitingWritesHoldNoThreads() throws Exception {
         Callable<Long> insertion = () -> {
             cluster.fetchRows("INSERT INTO events VALUES (0)");

@@ -21,6 +21,7 @@ import dev.zaffre.table.transaction.TableReservations;
 import dev.zaffre.testing.DuckDb;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -125,6 +126,18 @@ final class TableReservationsTest {
 
             assertThatThrownBy(() -> waiter.getReservations().reserveFiles(Set.of("t")))
                     .hasMessage("cancelled");
+        }
+    }
+
+    @Test
+    void theLockTimeoutEndsTheWait() {
+        try (CatalogChange holder = other.getCatalog().beginChange();
+                CatalogChange waiter = cluster.getWriter().getCatalog().beginChange()) {
+            holder.getReservations().reserveFiles(Set.of("t"));
+            waiter.getReservations().setLockTimeout(Duration.ofMillis(1));
+
+            assertThatThrownBy(() -> waiter.getReservations().reserveFiles(Set.of("t")))
+                    .hasMessage("The wait for another write exceeded lock_timeout=1ms");
         }
     }
 
