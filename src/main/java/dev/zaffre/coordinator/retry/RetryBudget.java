@@ -29,6 +29,11 @@ public final class RetryBudget {
 
     private static final Duration MIN_OUTAGE_WAIT = Duration.ofSeconds(10);
 
+    /** In units of {@code lookup.timeout}. An outage begins somewhat after the last success, and the whole wait stays below 30 s. */
+    private static final double TIMEOUTS_AFTER_SUCCESS = 1.2;
+
+    private static final double MAX_LOOKUP_TIMEOUT_COUNT = 2.8;
+
     /** Bounds the series of one rule, and separately the attempts that the returns of workers add to a series. */
     private static final int MAX_EXTENSION_COUNT = 8;
 
@@ -59,7 +64,8 @@ public final class RetryBudget {
 
     private final WorkerHealth health;
     private final EventClock clock;
-    private final long lookupDeadlineNanos;
+    private final long submissionNanos;
+    private final long lookupTimeoutNanos;
     private volatile long waitStartNanos;
 
     @GuardedBy("this")
@@ -91,7 +97,8 @@ public final class RetryBudget {
     public RetryBudget(WorkerHealth health, Duration lookupTimeout) {
         this.health = health;
         clock = health.getClock();
-        lookupDeadlineNanos = clock.getNanos() + lookupTimeout.toNanos();
+        submissionNanos = clock.getNanos();
+        lookupTimeoutNanos = lookupTimeout.toNanos();
         waitStartNanos = clock.getNanos();
         waitEndNanos = waitStartNanos;
     }
@@ -108,7 +115,7 @@ public final class RetryBudget {
 
     /** Throws if the query's time for lookups has passed, and the attempts of others show that its own would fail. */
     public void checkStore() {
-        if (clock.getNanos() - lookupDeadlineNanos >= 0 && health.isStoreOutageConfirmed()) {
+        if (clock.getNanos() - computeLookupDeadline() >= 0 && health.isStoreOutageConfirmed()) {
             throw new FinalFailure(
                     ErrorCode.LOOKUP_FAILED,
                     "The lookup store has answered no worker for lookup.timeout, so this query has stopped waiting");
@@ -339,8 +346,18 @@ public final class RetryBudget {
         return switch (rule.window) {
             case NONE -> series.firstFailureNanos();
             case OUTAGE -> series.firstFailureNanos() + OUTAGE_TIMEOUT.toNanos();
-            case LOOKUP_TIMEOUT -> lookupDeadlineNanos;
+            case LOOKUP_TIMEOUT -> computeLookupDeadline();
         };
+    }
+
+    /** A worker may miss a short recovery of the store, and count two outages as one. The query then waits for the second too. */
+    private long computeLookupDeadline() {
+        double timeoutCount = 1;
+        if (health.hasStoreRecoveryAfter(submissionNanos - lookupTimeoutNanos)) {
+            double lastSuccessCount = (double) (health.getLastLookupSuccessNanos() - submissionNanos) / (double) lookupTimeoutNanos;
+            timeoutCount = Math.clamp(lastSuccessCount + TIMEOUTS_AFTER_SUCCESS, 1, MAX_LOOKUP_TIMEOUT_COUNT);
+        }
+        return submissionNanos + (long) (timeoutCount * (double) lookupTimeoutNanos);
     }
 
     private Retry planRetry(FailureRule rule, Series series, long startNanos) {
@@ -351,6 +368,7 @@ public final class RetryBudget {
         long dueNanos = startNanos + rule.computeBackoff(series.count()).toNanos();
         long deadlineNanos = computeDeadline(rule, series);
         Retry backoff = () -> health.hasReturnAfter(failureNanos)
+                || (rule == FailureRule.LOOKUP_TIMEOUT && health.hasStoreRecoveryAfter(failureNanos))
                 || (clock.getNanos() - dueNanos >= 0
                         && (rule != FailureRule.LOOKUP_TIMEOUT || health.tryAcquireLookupRetry()));
         return () -> clock.getNanos() - deadlineNanos >= 0 || (!awaitsCrashReports() && backoff.checkDue());

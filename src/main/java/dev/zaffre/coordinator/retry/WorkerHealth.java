@@ -47,6 +47,7 @@ public final class WorkerHealth {
             .asMap();
     private volatile long lastReturnNanos;
     private volatile long lastLookupSuccessNanos;
+    private volatile long lastStoreRecoveryNanos;
 
     @GuardedBy("this")
     private final Map<String, String> racksByWorkerId = new HashMap<>();
@@ -69,6 +70,7 @@ public final class WorkerHealth {
         this.clock = clock;
         lastReturnNanos = clock.getNanos() - EXPIRY_TIME.toNanos();
         lastLookupSuccessNanos = lastReturnNanos;
+        lastStoreRecoveryNanos = lastReturnNanos;
         lastStoreProbeNanos = lastReturnNanos;
         lastLookupTimeoutNanos = lastReturnNanos;
     }
@@ -99,6 +101,9 @@ public final class WorkerHealth {
 
     /** Records that an attempt with lookups has completed. */
     public void recordLookupSuccess() {
+        if (clock.getTimeSince(lastLookupSuccessNanos).compareTo(STORE_CONFIRMATION_TIME) >= 0 && isStoreDown()) {
+            lastStoreRecoveryNanos = clock.getNanos();
+        }
         lastLookupSuccessNanos = clock.getNanos();
     }
 
@@ -192,6 +197,14 @@ public final class WorkerHealth {
                 .limit(COMMON_CAUSE_COUNT)
                 .count();
         return count == COMMON_CAUSE_COUNT;
+    }
+
+    boolean hasStoreRecoveryAfter(long nanos) {
+        return lastStoreRecoveryNanos - nanos > 0;
+    }
+
+    long getLastLookupSuccessNanos() {
+        return lastLookupSuccessNanos;
     }
 
     /** Returns whether the store is down, and attempts have kept showing that until now. */

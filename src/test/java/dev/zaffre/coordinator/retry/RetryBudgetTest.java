@@ -347,6 +347,41 @@ class RetryBudgetTest {
         budget.checkStore();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 5, 9, 14})
+    void anOutageOfTheStoreThatFollowsAnotherFailsNoQueryInItsFirstTenSeconds(int ageSeconds) {
+        assertThat(measureSecondOutage(ageSeconds, health::recordLookupSuccess)).isBetween(10.0, 30.0 - ageSeconds);
+    }
+
+    @Test
+    @ExpectedToFail("No node can tell two outages from one unless a query completes between them")
+    void anUnnoticedRecoveryOfTheStoreStartsANewOutage() {
+        assertThat(measureSecondOutage(5, () -> {})).isGreaterThanOrEqualTo(10);
+    }
+
+    @Test
+    void aRecoveryOfTheStoreEndsEveryBackoff() {
+        List.of("worker-0", "worker-1", "worker-0").forEach(id -> failAttempt(ErrorCode.LOOKUP_FAILED, id, 0));
+        Retry retry = failAttempt(ErrorCode.LOOKUP_FAILED, "worker-1", 0);
+        clock.advanceTime(Duration.ofSeconds(1));
+        assertThat(retry.checkDue()).isFalse();
+
+        health.recordLookupSuccess();
+
+        assertThat(retry.checkDue()).isTrue();
+    }
+
+    /** Returns when a query fails whose workers miss a recovery of 1.5 s, in seconds from its end. It is {@code ageSeconds} old at its start. */
+    private double measureSecondOutage(int ageSeconds, Runnable completeOtherQuery) {
+        List.of("worker-0", "worker-1").forEach(id -> health.recordFault(id, FailureRule.LOOKUP_TIMEOUT));
+        clock.advanceTime(Duration.ofSeconds(ageSeconds));
+        completeOtherQuery.run();
+        clock.advanceTime(Duration.ofMillis(1500));
+        long outageNanos = clock.getNanos();
+        assertThatThrownBy(() -> repeatFailure(ErrorCode.LOOKUP_FAILED, "worker-0", 0)).hasMessage("LOOKUP_FAILED");
+        return (double) clock.getTimeSince(outageNanos).toMillis() / 1000;
+    }
+
     @Test
     void aRackIsFailingOnceTwoOfItsWorkersAreAbsent() {
         IntStream.range(0, 9).forEach(index -> health.recordJoin("worker-" + index, "rack-" + index % 3));
