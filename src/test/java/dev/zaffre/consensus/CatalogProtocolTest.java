@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scripted faults in simulated time. {@link AppendHistory} checks every read throughout. */
 @ParameterizedClass
@@ -286,6 +287,12 @@ class CatalogProtocolTest {
         assertThat(history.runUntil(
                         RESUMPTION_LIMIT, () -> getCoordinator(1).readVersion().isEmpty()))
                 .isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("A voter answers no lease request while it writes")
+    void statementsContinueAfterALeadersLossDuringACommitIfWritesTakeFourSeconds() {
+        statementsContinueAfterALeadersLossDuringACommitIfWritesTakeSeconds(4_000);
     }
 
     @Test
