@@ -18,6 +18,9 @@ public final class ClassQueues {
     /** A query that has waited this long, for an image or an earlier attempt, does not queue behind newer ones again. */
     private static final Duration PROMOTION_AGE = Duration.ofSeconds(3);
 
+    /** At this age, the wait for one more {@link #BATCH_PERMIT_TIMEOUT} would take a query past 30 s. */
+    private static final Duration OVERDUE_AGE = Duration.ofSeconds(20);
+
     /** A cluster of fewer workers than this runs proportionally more attempts. */
     private static final int LARGE_WORKER_COUNT = 256;
 
@@ -71,6 +74,9 @@ public final class ClassQueues {
     private final RejectionQueues rejections;
     private final AdmissionQueue runs;
 
+    /** The batch queries that a fault or an image has delayed. They neither yield nor wait for the permits of newer ones. */
+    private final AdmissionQueue overdueRuns;
+
     private ClassQueues(
             EventClock clock,
             boolean isInteractive,
@@ -93,6 +99,7 @@ public final class ClassQueues {
         starts.setLimits(MAX_STARTING_COUNT, 2 * MAX_STARTING_COUNT);
         rejections = new RejectionQueues(clock);
         runs = new AdmissionQueue(clock, getPermitTimeout());
+        overdueRuns = new AdmissionQueue(clock, getPermitTimeout());
     }
 
     /** Returns the interactive queues, of which a large cluster runs {@code minRunningCount} attempts. */
@@ -189,8 +196,14 @@ public final class ClassQueues {
 
     /** Requests the permit for an attempt of a query that has waited since {@code waitStartNanos}. */
     public Permit requestPermit(QueryOwner owner, double cost, int workerCount, long waitStartNanos) {
+        Duration age = clock.getTimeSince(waitStartNanos);
+        if (!isInteractive && age.compareTo(OVERDUE_AGE) > 0) {
+            int limit = computeLimit(workerCount, 1);
+            overdueRuns.setLimits(limit, limit);
+            return overdueRuns.requestPermitByAge(owner, cost, waitStartNanos);
+        }
         updateLimits(workerCount);
-        Permit permit = clock.getNanos() - waitStartNanos > PROMOTION_AGE.toNanos()
+        Permit permit = age.compareTo(PROMOTION_AGE) > 0
                 ? runs.requestPermitByAge(owner, cost, waitStartNanos)
                 : runs.requestPermit(owner, cost);
         if (!isInteractive) {

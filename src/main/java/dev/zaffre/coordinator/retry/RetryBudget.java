@@ -354,7 +354,8 @@ public final class RetryBudget {
     private long computeLookupDeadline() {
         double timeoutCount = 1;
         if (health.hasStoreRecoveryAfter(submissionNanos - lookupTimeoutNanos)) {
-            double lastSuccessCount = (double) (health.getLastLookupSuccessNanos() - submissionNanos) / (double) lookupTimeoutNanos;
+            double lastSuccessCount =
+                    (double) (health.getLastLookupSuccessNanos() - submissionNanos) / (double) lookupTimeoutNanos;
             timeoutCount = Math.clamp(lastSuccessCount + TIMEOUTS_AFTER_SUCCESS, 1, MAX_LOOKUP_TIMEOUT_COUNT);
         }
         return submissionNanos + (long) (timeoutCount * (double) lookupTimeoutNanos);

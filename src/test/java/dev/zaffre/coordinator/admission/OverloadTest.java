@@ -158,6 +158,18 @@ class OverloadTest {
     }
 
     @Test
+    void batchQueriesThatAFaultHasDelayedDoNotWaitForThePermitsOfNewerOnes() {
+        long submissionNanos = clock.getNanos();
+        runLoad(25, 5, 0);
+        ClassQueues batchQueues = queues.createBatch(4, Duration.ofMinutes(1));
+
+        assertThat(countPermits(batchQueues, /* workerCount= */ 300, clock.getNanos()))
+                .isEqualTo(4);
+        assertThat(countPermits(batchQueues, /* workerCount= */ 300, submissionNanos))
+                .isEqualTo(12);
+    }
+
+    @Test
     void aSaturatedPlannerKeepsAShortBacklog() {
         PlanningBacklog backlog = new PlanningBacklog(Configuration.DEFAULTS, clock);
         Queue<CompletableFuture<Boolean>> statements = new ArrayDeque<>();
@@ -199,8 +211,11 @@ class OverloadTest {
     }
 
     private long countBatchPermits(int workerCount) {
-        ClassQueues batchQueues = queues.createBatch(4, Duration.ofMinutes(1));
-        return Stream.generate(() -> batchQueues.requestPermit(createOwner("ann", 0), 1, workerCount, clock.getNanos()))
+        return countPermits(queues.createBatch(4, Duration.ofMinutes(1)), workerCount, clock.getNanos());
+    }
+
+    private static long countPermits(ClassQueues batchQueues, int workerCount, long waitStartNanos) {
+        return Stream.generate(() -> batchQueues.requestPermit(createOwner("ann", 0), 1, workerCount, waitStartNanos))
                 .limit(100)
                 .filter(permit -> permit.whenGranted().isDone())
                 .count();

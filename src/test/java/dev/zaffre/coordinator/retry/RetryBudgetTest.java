@@ -378,7 +378,8 @@ class RetryBudgetTest {
         completeOtherQuery.run();
         clock.advanceTime(Duration.ofMillis(1500));
         long outageNanos = clock.getNanos();
-        assertThatThrownBy(() -> repeatFailure(ErrorCode.LOOKUP_FAILED, "worker-0", 0)).hasMessage("LOOKUP_FAILED");
+        assertThatThrownBy(() -> repeatFailure(ErrorCode.LOOKUP_FAILED, "worker-0", 0))
+                .hasMessage("LOOKUP_FAILED");
         return (double) clock.getTimeSince(outageNanos).toMillis() / 1000;
     }
 
