@@ -59,8 +59,8 @@ An execution thread is named after its attempt, and a worker turns an exhausted 
 thread that only found the heap full. A query that moves its fault from worker to worker would outrun the restarts, so after losses in three racks, or of three workers without racks, it waits for them until its 16 s end.
 An innocent query pays that wait only if three unrelated losses hit it without any progress between them.
 
-In the simulation, such a query ends two or three workers, with restarts after 1 and 12 s. `ProcessFaultIT` crashes real workers with SIGSEGV. **If nothing restarts the workers, it still ends up to eight.** A crash outside the execution
-threads, as in the build of an image, names no attempt.
+In the simulation, such a query ends two or three workers, with restarts after 1 and 12 s. `ProcessFaultIT` crashes real workers with SIGSEGV. Without restarts it ended up to eight, and a crash in the build of an image named no attempt.
+[Both are fixed](bugs/crashing-query-ended-eight-workers.md), by the command that this table rejects.
 
 ### Broken links
 

@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.broadcast.cache.SectionCache;
 import dev.zaffre.common.Futures;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.execution.AttemptThreads;
 import dev.zaffre.join.image.Chunks;
 import dev.zaffre.join.image.ColumnWriter;
 import dev.zaffre.join.image.KeyIndex;
@@ -189,7 +190,7 @@ final class ImageBuilder {
 
     /** Applies {@code function} to each name, in parallel unless the build is in the background. It returns or fails after the last call. */
     private <T> Map<String, T> mapNames(BuildRequest request, List<String> names, Function<String, T> function) {
-        Executor selectedExecutor = request.background() ? Runnable::run : executor;
+        Executor selectedExecutor = request.background() ? Runnable::run : AttemptThreads.wrapExecutor(executor);
         Map<String, CompletableFuture<T>> results = Maps.toMap(
                 names, name -> CompletableFuture.completedFuture(name).thenApplyAsync(function, selectedExecutor));
         Futures.getResult(Futures.whenAllEnd(results.values()));

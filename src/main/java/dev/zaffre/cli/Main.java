@@ -37,6 +37,7 @@ public final class Main {
             TableCommand.class,
             NodeCommand.CoordinatorCommand.class,
             NodeCommand.WorkerCommand.class,
+            NodeCommand.ReportCrashCommand.class,
             NodeCommand.SimulatorCommand.class,
             DemoCommand.class,
             SettingsCommand.class);

@@ -12,6 +12,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.Coordinator;
 import dev.zaffre.execution.ThreadPriorities;
 import dev.zaffre.simulator.LookupSimulator;
+import dev.zaffre.worker.CrashLog;
 import dev.zaffre.worker.Worker;
 import java.io.Closeable;
 import java.io.IOException;
@@ -88,7 +89,16 @@ abstract class NodeCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Arguments.requireRange("--http-port", httpPort, 0, Arguments.LAST_PORT);
         Arguments.requireRange("--rpc-port", rpcPort, 0, Arguments.LAST_PORT);
-        NodeOptions options = new NodeOptions(
+        NodeOptions options = createOptions();
+        try (Closeable _ = NodeDirectoryLock.lockDirectory(directory, id)) {
+            runUntilDrained(options);
+        }
+        System.out.println(id + " is drained and exits");
+        return ExitCode.OK;
+    }
+
+    NodeOptions createOptions() throws IOException {
+        return new NodeOptions(
                 id,
                 directory,
                 bindHost,
@@ -98,11 +108,6 @@ abstract class NodeCommand implements Callable<Integer> {
                 secret.readSecret(),
                 coordinators,
                 settings.parseConfiguration());
-        try (Closeable _ = NodeDirectoryLock.lockDirectory(directory, id)) {
-            runUntilDrained(options);
-        }
-        System.out.println(id + " is drained and exits");
-        return ExitCode.OK;
     }
 
     private void runUntilDrained(NodeOptions options) throws IOException, InterruptedException {
@@ -185,7 +190,7 @@ abstract class NodeCommand implements Callable<Integer> {
     }
 
     @Command(name = "worker", description = "Run a worker in the foreground.")
-    static final class WorkerCommand extends NodeCommand {
+    static class WorkerCommand extends NodeCommand {
         @Option(
                 names = "--count",
                 paramLabel = "N",
@@ -237,6 +242,18 @@ abstract class NodeCommand implements Callable<Integer> {
                     duration,
                     () -> startedWorkers.stream().anyMatch(Worker::isServingQueries));
             ThreadPriorities.enableBursts();
+        }
+    }
+
+    /** The JVM of a crashing worker starts it through bin/zaffre, with that worker's arguments. */
+    @Command(name = "report-crash", hidden = true, description = "Report a worker's crash.log to the coordinators.")
+    static final class ReportCrashCommand extends WorkerCommand {
+        @Override
+        public Integer call() throws IOException {
+            // The worker's port must stay free for its restart.
+            rpcPort = 0;
+            CrashLog.reportCrash(createOptions());
+            return ExitCode.OK;
         }
     }
 

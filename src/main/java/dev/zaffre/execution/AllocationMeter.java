@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * names each thread after its attempt, for thread dumps and the JVM's crash report. Thread-safe.
  */
 public final class AllocationMeter {
-    /** Precedes the id of the attempt in a thread's name. */
-    public static final String ATTEMPT_NAME_SEPARATOR = " attempt ";
-
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     /** Data is off-heap, so most slices stay below this, and cost no update of a map. */
@@ -53,7 +50,7 @@ public final class AllocationMeter {
 
     final class ThreadMeter {
         private final long threadId = Thread.currentThread().threadId();
-        private final String namePrefix = Thread.currentThread().getName() + ATTEMPT_NAME_SEPARATOR;
+        private final String namePrefix = Thread.currentThread().getName() + AttemptThreads.NAME_SEPARATOR;
 
         @GuardedBy("this")
         private String namedAttemptId = "";

@@ -65,7 +65,7 @@ public final class OperatorContext {
     public <T> CompletableFuture<T> runIo(Executor executor, Callable<T> operation) {
         CompletableFuture<T> result = new CompletableFuture<>();
         long startNanos = System.nanoTime();
-        executor.execute(() -> {
+        AttemptThreads.wrapExecutor(executor, fragment.queryId()).execute(() -> {
             try {
                 T value = operation.call();
                 fragment.cpuAccount().addDiskNanos(System.nanoTime() - startNanos);

@@ -17,6 +17,7 @@ import dev.zaffre.dispatch.layout.TaskGroup;
 import dev.zaffre.dispatch.layout.TaskLayout;
 import dev.zaffre.exchange.RetainedOutputs;
 import dev.zaffre.exchange.SendMode;
+import dev.zaffre.execution.AttemptThreads;
 import dev.zaffre.lookup.BarrierPrefetcher;
 import dev.zaffre.memory.MemoryArbiter;
 import dev.zaffre.storage.file.MetadataCache;
@@ -59,7 +60,7 @@ final class WorkerAttempt {
         peers = new AttemptPeers(start.attemptId(), coordinator.getConnection(), services.monitor());
         view = coordinator.getView(start.viewId());
         tree = view.thenApply(members -> forwardStart(spec, members));
-        Executor executor = selectExecutor(spec);
+        Executor executor = AttemptThreads.wrapExecutor(selectExecutor(spec), start.attemptId());
         tasks = tree.thenComposeAsync(_ -> startTasks(decodeSpec(spec), view.join(), executor), executor);
         var _ = tasks.exceptionally(failure -> {
             acknowledgement.completeExceptionally(failure);

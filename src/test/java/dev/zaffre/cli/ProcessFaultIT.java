@@ -83,6 +83,13 @@ class ProcessFaultIT {
                 sendSignal("SEGV", waitForRunningExecutionThread(worker));
                 ProcessHandle.of(worker.pid())
                         .ifPresent(process -> process.onExit().join());
+                // The first worker is not restarted until its crash is known.
+                if (worker.equals(workers.getFirst())) {
+                    Path log =
+                            Path.of(state.getNodes(Role.COORDINATOR).getFirst().logFile());
+                    Polling.waitUntil(
+                            "the crash is reported", () -> readFile(log).contains("has crashed in attempt"));
+                }
                 cluster.restartNode(worker);
                 assertThat(Path.of(worker.directory(), "last-crash.log")).exists();
             }
@@ -118,10 +125,14 @@ class ProcessFaultIT {
     }
 
     private static String readStatus(Path thread) {
+        return readFile(thread.resolve("stat"));
+    }
+
+    private static String readFile(Path file) {
         try {
-            return Files.readString(thread.resolve("stat"));
+            return Files.readString(file);
         } catch (IOException _) {
-            // The thread has ended since the listing.
+            // A thread may have ended since its listing.
             return "";
         }
     }

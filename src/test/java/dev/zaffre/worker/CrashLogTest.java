@@ -3,7 +3,7 @@ package dev.zaffre.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.dispatch.CrashReport;
-import dev.zaffre.execution.AllocationMeter;
+import dev.zaffre.execution.AttemptThreads;
 import dev.zaffre.testing.ZaffreCommand;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,12 +23,12 @@ class CrashLogTest {
     @Test
     @Tag("slow")
     void oneAllocationBeyondTheHeapNamesItsAttemptOnce() throws Exception {
-        Path program = Files.writeString(
-                directory.resolve("Allocation.java"), """
+        Path program =
+                Files.writeString(directory.resolve("Allocation.java"), """
                 void main() {
                     Thread.currentThread().setName("execution-0%s1f-7");
                     IO.println(new long[1 << 30].length);
-                }""".formatted(AllocationMeter.ATTEMPT_NAME_SEPARATOR));
+                }""".formatted(AttemptThreads.NAME_SEPARATOR));
         var _ = ZaffreCommand.runProgram(
                 List.of(
                         ProcessHandle.current().info().command().orElseThrow(),

@@ -19,6 +19,8 @@ import dev.zaffre.coordinator.result.CollectingTarget;
 import dev.zaffre.coordinator.retry.WorkerHealth;
 import dev.zaffre.coordinator.scheduling.AttemptPlanner;
 import dev.zaffre.coordinator.scheduling.ViewRegistry;
+import dev.zaffre.dispatch.ControlMessages;
+import dev.zaffre.dispatch.CrashReport;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.lookup.BarrierPrefetcher;
 import dev.zaffre.plan.Fragment;
@@ -74,6 +76,9 @@ final class ControlSimulation implements AutoCloseable {
     private long processCount;
 
     final List<String> crashedAttemptIds = new ArrayList<>();
+
+    /** The time in which the process that a crashing worker starts sends its report, unless a restart takes the file first. */
+    private static final Duration CRASH_REPORT_DELAY = Duration.ofSeconds(5);
 
     /** How long after its crash a worker starts again. */
     Duration restartDelay = Duration.ofSeconds(5);
@@ -139,12 +144,20 @@ final class ControlSimulation implements AutoCloseable {
         workersById.put(id, new SimulatedWorker(this, id, network.addNode(id, ++processCount)));
     }
 
-    /** Returns whether {@code worker} is the one that the attempt ends, and then schedules its restart. */
+    /** Returns whether {@code worker} is the one that the attempt ends, and then schedules its report and its restart. */
     boolean tryCrash(SimulatedWorker worker, String attemptId) {
         int number = Integer.parseInt(worker.id.substring(1));
         if (crashedAttemptIds.contains(attemptId)
                 || !(getRoot(attemptId).isBackup() || number == 501 + 11 * crashedAttemptIds.size())) {
             return false;
+        }
+        if (restartDelay.compareTo(CRASH_REPORT_DELAY) > 0) {
+            clock.schedule(CRASH_REPORT_DELAY, () -> {
+                SimulatedNetwork.Node reporter = network.addNode(worker.id, ++processCount);
+                var _ = reporter.connect(coordinator)
+                        .call(CrashReport.REQUEST, new CrashReport(attemptId), ControlMessages.CALL_TIMEOUT)
+                        .thenRun(reporter::kill);
+            });
         }
         clock.schedule(restartDelay, () -> {
             startWorker(number);

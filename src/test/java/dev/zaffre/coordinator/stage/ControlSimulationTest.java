@@ -21,7 +21,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All times are simulated. {@code -Dsimulation.seed_count} repeats each scenario with further seeds. */
 @Tag("slow")
@@ -129,7 +128,6 @@ class ControlSimulationTest {
     }
 
     @Test
-    @ExpectedToFail("Only a restarted worker can tell a crash from SIGKILL or a power loss")
     void aQueryThatCrashesWorkersEndsAtMostThreeIfNoneRestarts() throws IOException {
         try (ControlSimulation simulation = new ControlSimulation(1)) {
             simulation.restartDelay = Duration.ofHours(1);
