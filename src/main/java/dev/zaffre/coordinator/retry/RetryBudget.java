@@ -30,9 +30,9 @@ public final class RetryBudget {
     private static final Duration MIN_OUTAGE_WAIT = Duration.ofSeconds(10);
 
     /** In units of {@code lookup.timeout}. An outage begins somewhat after the last success, and the whole wait stays below 30 s. */
-    private static final double TIMEOUTS_AFTER_SUCCESS = 1.2;
+    private static final double TIMEOUTS_AFTER_SUCCESS = 1.1;
 
-    private static final double MAX_LOOKUP_TIMEOUT_COUNT = 2.8;
+    private static final double MAX_LOOKUP_TIMEOUT_COUNT = 2.5;
 
     /** Bounds the series of one rule, and separately the attempts that the returns of workers add to a series. */
     private static final int MAX_EXTENSION_COUNT = 8;

@@ -350,7 +350,7 @@ class RetryBudgetTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 5, 9, 14})
     void anOutageOfTheStoreThatFollowsAnotherFailsNoQueryInItsFirstTenSeconds(int ageSeconds) {
-        assertThat(measureSecondOutage(ageSeconds, health::recordLookupSuccess)).isBetween(10.0, 30.0 - ageSeconds);
+        assertThat(measureSecondOutage(ageSeconds, health::recordLookupSuccess)).isBetween(10.0, 28.5 - ageSeconds);
     }
 
     @Test
