@@ -2,6 +2,8 @@ package dev.zaffre.broadcast.cache;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.broadcast.cache.CachedSection.View;
@@ -20,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -106,6 +109,9 @@ public final class SectionCache implements AutoCloseable {
     private final Map<ContentKey, CachedSection> sections = new LinkedHashMap<>(16, 0.75f, true);
 
     @GuardedBy("this")
+    private final SetMultimap<Series, CachedSection> sectionsBySeries = LinkedHashMultimap.create();
+
+    @GuardedBy("this")
     private boolean isClosed;
 
     /** The size of the resident copies of shared sections. */
@@ -176,12 +182,12 @@ public final class SectionCache implements AutoCloseable {
 
     /** Returns the section of {@code series} that queries used last, or else the newest, among those on this worker. */
     public synchronized @Nullable SectionId findBase(Series series) {
-        return listVersions().findBase(series);
+        return listVersions(series).findBase(series);
     }
 
     /** Returns whether a query on this worker has read a section of {@code series} that is still cached. */
     public synchronized boolean isUsed(Series series) {
-        return listVersions().isUsed(series);
+        return listVersions(series).isUsed(series);
     }
 
     private synchronized Reference addReference(
@@ -216,6 +222,7 @@ public final class SectionCache implements AutoCloseable {
         CachedSection section = new CachedSection(id, file);
         section.retainFor(id.shared() ? limits.retention() : limits.leaseTimeout());
         sections.put(section.key, section);
+        sectionsBySeries.put(section.key.series(), section);
     }
 
     /** Records that a section on this worker also belongs to the image of {@code id}. */
@@ -405,7 +412,17 @@ public final class SectionCache implements AutoCloseable {
 
     @GuardedBy("this")
     private SectionVersions listVersions() {
-        return new SectionVersions(sections.values().stream()
+        return listVersions(sections.values());
+    }
+
+    /** The image of a wide table asks for thousands of series. */
+    @GuardedBy("this")
+    private SectionVersions listVersions(Series series) {
+        return listVersions(sectionsBySeries.get(series));
+    }
+
+    private SectionVersions listVersions(Collection<CachedSection> candidates) {
+        return new SectionVersions(candidates.stream()
                 .filter(section -> section.id.shared() && (section.hasIntactFile() || archive.hasCopy(section.key))));
     }
 
@@ -426,6 +443,7 @@ public final class SectionCache implements AutoCloseable {
             remove(cached);
         }
         CachedSection section = sections.computeIfAbsent(key, _ -> new CachedSection(id, null));
+        sectionsBySeries.put(key.series(), section);
         section.addId(id);
         return section;
     }
@@ -433,6 +451,7 @@ public final class SectionCache implements AutoCloseable {
     @GuardedBy("this")
     private void remove(CachedSection section) {
         sections.remove(section.key, section);
+        sectionsBySeries.remove(section.key.series(), section);
         deleteIfUnreachable(section);
     }
 

@@ -17,6 +17,7 @@ import dev.zaffre.plan.Expressions;
 import dev.zaffre.plan.ScalarFunction;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,17 +64,57 @@ final class ApplyEvaluator implements Evaluator {
 
     /** Returns the evaluator of a call of STEP_VALUE. */
     Evaluator createReader(Call call, ScratchVector scratch) {
-        Step step = steps.get(Integer.parseInt(((Literal) call.arguments().getLast()).text()));
+        Step step = steps.get(getStepIndex(call));
         return batch -> step.readValues(batch, scratch);
     }
 
     /** Returns the expression that reads the new step. */
     private Expression addStep(Expression definition, EvaluatorFactory factory) {
-        steps.add(new Step(factory.createSubsetEvaluator(definition), new VectorBuilder(definition.type(), memory)));
+        List<Step> required =
+                findRequiredSteps(definition).stream().mapToObj(steps::get).toList();
+        Evaluator evaluator = factory.createEvaluator(definition);
+        // Otherwise each branch would evaluate them for its own rows, and a chain of CASEs would halve the batch at
+        // each step.
+        Evaluator withRequiredSteps = batch -> {
+            for (Step step : required) {
+                step.evaluateRows(batch);
+            }
+            return evaluator.evaluate(batch);
+        };
+        steps.add(new Step(
+                new SubsetEvaluator(new RowSubset(List.of(definition), memory), withRequiredSteps),
+                new VectorBuilder(definition.type(), memory)));
         return new Call(
                 ScalarFunction.STEP_VALUE,
                 List.of(rowIndexColumn, Literal.of(Type.INTEGER, steps.size() - 1)),
                 definition.type());
+    }
+
+    private static int getStepIndex(Call stepValue) {
+        return Integer.parseInt(((Literal) stepValue.arguments().getLast()).text());
+    }
+
+    /** Returns the indexes of the steps that every row of {@code expression} reads, whichever branches it takes. */
+    private static BitSet findRequiredSteps(Expression expression) {
+        BitSet required = new BitSet();
+        if (!(expression instanceof Call call)) {
+            return required;
+        }
+        List<Expression> arguments = call.arguments();
+        switch (call.function()) {
+            case STEP_VALUE -> required.set(getStepIndex(call));
+            case CATCH_ERROR, APPLY -> {}
+            case AND, OR, COALESCE -> required.or(findRequiredSteps(arguments.getFirst()));
+            case CASE -> {
+                required.or(findRequiredSteps(arguments.getLast()));
+                for (int index = arguments.size() - 3; index >= 0; index -= 2) {
+                    required.and(findRequiredSteps(arguments.get(index + 1)));
+                    required.or(findRequiredSteps(arguments.get(index)));
+                }
+            }
+            default -> arguments.forEach(argument -> required.or(findRequiredSteps(argument)));
+        }
+        return required;
     }
 
     /** The values of one step for the rows of {@link #input} that have needed them. */
@@ -101,18 +142,13 @@ final class ApplyEvaluator implements Evaluator {
 
         /** {@code batch} has some rows of the input, in their order. */
         Vector readValues(Batch batch, ScratchVector scratch) {
+            evaluateRows(batch);
             int rowCount = batch.rowCount();
-            if (rowCount == input.rowCount() && someValues.getRowCount() == 0) {
-                if (allValues == null) {
-                    allValues = definition.evaluator().evaluate(input);
-                }
+            if (allValues != null && rowCount == input.rowCount()) {
                 return allValues;
             }
             Vector indexes = batch.getColumn(rowIndexColumn.index());
             rows = RowIndexes.ensureCapacity(rows, rowCount, memory);
-            if (allValues == null) {
-                evaluateMissingRows(indexes, rowCount);
-            }
             for (int row = 0; row < rowCount; row++) {
                 int inputRow = (int) indexes.getLong(row);
                 rows[row] = allValues == null ? valueIndexes[inputRow] : inputRow;
@@ -120,7 +156,19 @@ final class ApplyEvaluator implements Evaluator {
             return scratch.gather(allValues == null ? someValues.build() : allValues, rows, rowCount);
         }
 
+        void evaluateRows(Batch batch) {
+            if (allValues != null) {
+                return;
+            }
+            if (batch.rowCount() == input.rowCount() && someValues.getRowCount() == 0) {
+                allValues = definition.evaluator().evaluate(input);
+            } else {
+                evaluateMissingRows(batch.getColumn(rowIndexColumn.index()), batch.rowCount());
+            }
+        }
+
         private void evaluateMissingRows(Vector indexes, int rowCount) {
+            rows = RowIndexes.ensureCapacity(rows, rowCount, memory);
             int valueCount = someValues.getRowCount();
             if (valueCount == 0) {
                 valueIndexes = RowIndexes.ensureCapacity(valueIndexes, input.rowCount(), memory);

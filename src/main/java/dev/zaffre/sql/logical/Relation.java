@@ -51,9 +51,9 @@ public sealed interface Relation {
         /** Returns the step that emits {@code outputs} of the rows. */
         public PlanNode.Scan toPlanNode(List<ColumnReference> outputs) {
             BitSet readIds = Relations.findIds(concatenate(outputs, filters));
-            List<ColumnReference> read = columns.keySet().stream()
+            List<ColumnReference> read = IndexedList.copyOf(columns.keySet().stream()
                     .filter(column -> readIds.get(column.index()))
-                    .toList();
+                    .toList());
             Expression filter = combineConjuncts(filters);
             return new PlanNode.Scan(
                     table.name(),
@@ -62,8 +62,8 @@ public sealed interface Relation {
                     filter == null
                             ? null
                             : Expressions.replaceColumns(
-                                    filter, column -> new ColumnReference(read.indexOf(column), column.type())),
-                    outputs.stream().map(read::indexOf).toList());
+                                    filter, column -> new ColumnReference(read.lastIndexOf(column), column.type())),
+                    outputs.stream().map(read::lastIndexOf).toList());
         }
 
         /** Returns the name and type of {@code column} in the table. */
@@ -176,7 +176,11 @@ public sealed interface Relation {
 
     /** Each input row once for each list of projections. */
     record Expand(Relation input, List<ColumnReference> columns, List<List<Expression>> projectionLists)
-            implements Relation {}
+            implements Relation {
+        public Expand {
+            columns = IndexedList.copyOf(columns);
+        }
+    }
 
     /** ORDER BY, OFFSET and LIMIT; any of them may be absent. */
     record Sort(Relation input, List<OrderKey> order, long offset, long limit) implements Relation {

@@ -76,7 +76,7 @@ public record AggregationBelowExpand(ColumnRegistry columns, Estimator estimator
             for (int listIndex = 0; listIndex < projectionLists.size(); listIndex++) {
                 Expression argument = expand.projectionLists()
                         .get(listIndex)
-                        .get(expand.columns().indexOf(aggregation.argument()));
+                        .get(expand.columns().lastIndexOf(aggregation.argument()));
                 projectionLists
                         .get(listIndex)
                         .add(
@@ -106,14 +106,14 @@ public record AggregationBelowExpand(ColumnRegistry columns, Estimator estimator
     private static boolean ignoresRows(Aggregation aggregation, Expand expand, List<List<Literal>> rows) {
         return aggregation.argument() != null
                 && rows.stream()
-                        .allMatch(row -> Scalars.isNull(row.get(expand.columns().indexOf(aggregation.argument()))));
+                        .allMatch(row -> Scalars.isNull(row.get(expand.columns().lastIndexOf(aggregation.argument()))));
     }
 
     /** Returns a mutable list of the values of the group keys for each of {@code rows}. */
     private static <T> List<List<T>> selectKeys(Aggregate aggregate, Expand expand, List<List<T>> rows) {
         return rows.stream()
                 .<List<T>>map(row -> aggregate.keys().stream()
-                        .map(key -> row.get(expand.columns().indexOf(key)))
+                        .map(key -> row.get(expand.columns().lastIndexOf(key)))
                         .collect(Collectors.toCollection(ArrayList::new)))
                 .toList();
     }

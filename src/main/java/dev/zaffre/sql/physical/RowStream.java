@@ -11,6 +11,7 @@ import dev.zaffre.plan.Fragment.Placement;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.ScanProperties;
 import dev.zaffre.plan.SortKey;
+import dev.zaffre.sql.logical.IndexedList;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.OrderKey;
 import java.util.Collections;
@@ -36,6 +37,10 @@ record RowStream(
         List<ColumnReference> partitionKeys,
         List<OrderKey> taskOrder,
         boolean ordered) {
+    RowStream {
+        layout = IndexedList.copyOf(layout);
+    }
+
     /**
      * One unfinished fragment. The placement ROOT is tentative: it becomes SINGLE unless the fragment emits the result.
      *
@@ -84,13 +89,15 @@ record RowStream(
     }
 
     static @Nullable Expression toPositions(List<Expression> conjuncts, List<ColumnReference> layout) {
+        List<ColumnReference> indexed = conjuncts.isEmpty() ? layout : IndexedList.copyOf(layout);
         return combineConjuncts(conjuncts.stream()
-                .map(conjunct -> toPositions(conjunct, layout))
+                .map(conjunct -> toPositions(conjunct, indexed))
                 .toList());
     }
 
     static List<Integer> findPositions(List<ColumnReference> columns, List<ColumnReference> layout) {
-        return columns.stream().map(column -> findPosition(column, layout)).toList();
+        List<ColumnReference> indexed = IndexedList.copyOf(layout);
+        return columns.stream().map(column -> findPosition(column, indexed)).toList();
     }
 
     static int findPosition(ColumnReference column, List<ColumnReference> layout) {

@@ -8,6 +8,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.storage.conversion.ColumnSketch;
 import dev.zaffre.table.metadata.FileDistribution;
+import dev.zaffre.table.metadata.FileSample;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.transport.codec.RecordCodec;
 import java.util.Comparator;
@@ -48,10 +49,22 @@ record WriteResult(List<WrittenFile> files, List<ColumnSketch> sketches, List<Lo
 
     /** Returns the files of all {@code results} in the order of their ranges. */
     static List<Manifest.Entry> listEntries(List<WriteResult> results, IntFunction<FileDistribution> describeRange) {
-        return results.stream()
+        List<WrittenFile> files = results.stream()
                 .flatMap(result -> result.files().stream())
                 .sorted(Comparator.comparingInt(WrittenFile::rangeIndex))
-                .map(file -> file.entry().withDistribution(describeRange.apply(file.rangeIndex())))
                 .toList();
+        long splitCount = files.stream()
+                .mapToLong(file -> file.entry().splitRowCounts().size())
+                .sum();
+        return files.stream()
+                .map(file ->
+                        limitSample(file.entry(), splitCount).withDistribution(describeRange.apply(file.rangeIndex())))
+                .toList();
+    }
+
+    /** The writers' rate comes from an estimate of the rows, but buckets and wide rows make many more splits. A sample stays on the heap. */
+    private static Manifest.Entry limitSample(Manifest.Entry entry, long splitCount) {
+        double maxRate = FileSample.computeRate(splitCount, entry.statistics().size());
+        return entry.withStatistics(entry.statistics(), entry.sample().limitRate(maxRate));
     }
 }
