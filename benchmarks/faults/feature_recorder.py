@@ -82,9 +82,11 @@ class Recorder:
 
     def repeat_attempt(self, name: str, run_attempt: Callable[[Node], None]) -> None:
         """Repeats an idempotent change until a coordinator confirms it."""
+        first_start, tried_nodes = time.monotonic() - self.start_time, []
         while True:
             node = self.choose_node()
-            with self.record_event("attempt", name, node=node.id) as event:
+            tried_nodes.append(node.id)
+            with self.record_event("attempt", name, node=node.id, first_start=first_start, tried_nodes=tried_nodes) as event:
                 run_attempt(node)
             if "error" not in event:
                 return

@@ -12,14 +12,13 @@ from pyarrow import parquet
 from pyiceberg.catalog.sql import SqlCatalog
 
 from cluster import Node
-from feature_history import Event
+from feature_history import UNKNOWN_OUTCOME_ERRORS, Event
 from feature_recorder import ADMIN, RETRY_SECONDS, WRITE_PROTOCOLS, Recorder
 from sql_clients import Rows, StatementError
 
 ACCOUNT_COUNT = 12
 PROFILE_COUNT = 200
 REDIS_PORT = 6379
-UNKNOWN_OUTCOME_ERRORS = ("COMMIT_UNKNOWN", "CONNECTION_FAILED", "CLIENT_TIMEOUT")
 
 
 def convert_rows(rows: Rows) -> Event:

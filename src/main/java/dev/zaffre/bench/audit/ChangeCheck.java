@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -27,6 +28,9 @@ import java.util.stream.Stream;
 record ChangeCheck(History history) {
     /** Changes resume within this time of the loss of a node, and of the end of an outage. */
     private static final Duration RESUMPTION_LIMIT = Duration.ofSeconds(15);
+
+    private static final Set<String> UNKNOWN_OUTCOME_CODES =
+            Set.of(ErrorCode.COMMIT_UNKNOWN.name(), Failure.CONNECTION_FAILED);
 
     Stream<Violation> findViolations(ChangeTrace change) {
         return Stream.of(findWrongResult(change), findForbiddenError(change), findStall(change))
@@ -91,8 +95,7 @@ record ChangeCheck(History history) {
 
     private Optional<Violation> findForbiddenError(ChangeTrace change) {
         return change.attempts().stream()
-                .filter(attempt -> !change.isRedundant(attempt)
-                        && !isPermitted(change.request().operation(), attempt))
+                .filter(attempt -> !change.isRedundant(attempt) && !isPermitted(change, attempt))
                 .findFirst()
                 .map(attempt -> Violation.of(Guarantee.CHANGE_PROGRESS, change, "No fault permits " + attempt));
     }
@@ -105,16 +108,40 @@ record ChangeCheck(History history) {
                         .noneMatch(cause -> failure.message().contains(cause + ":"));
     }
 
-    /** An error must be retryable or leave the change in doubt, and occur during a fault or while changes resume after it. */
-    private boolean isPermitted(Operation operation, Attempt attempt) {
+    /** An error must be a true conflict, or else be retryable or leave the change in doubt, and have a fault as its cause. */
+    private boolean isPermitted(ChangeTrace change, Attempt attempt) {
         Failure failure = attempt.failure();
-        return failure == null
-                // An earlier attempt in doubt may commit meanwhile, and compaction yields only on a best-effort basis.
-                || (failure.code().equals(ErrorCode.WRITE_CONFLICT.name()) && operation == Operation.TRANSACTION)
-                || ((failure.isRetryable() || isInDoubtAfterRetryableError(failure))
-                        && history.faults().stream()
-                                .anyMatch(fault ->
-                                        fault.time().extendBy(RESUMPTION_LIMIT).overlaps(attempt.time())));
+        if (failure == null) {
+            return true;
+        }
+        if (failure.code().equals(ErrorCode.WRITE_CONFLICT.name())) {
+            return change.request().operation() == Operation.TRANSACTION && hasConflictingWriter(change, attempt);
+        }
+        return (failure.isRetryable() || isInDoubtAfterRetryableError(failure))
+                && history.faults().stream().anyMatch(fault -> canCauseFailure(fault, attempt, failure));
+    }
+
+    /**
+     * A table has one source of transactions, so the only conflicting writer is an earlier attempt whose outcome was unknown. If that
+     * has committed, no later attempt changes a row.
+     */
+    private static boolean hasConflictingWriter(ChangeTrace change, Attempt attempt) {
+        return change.attempts().stream()
+                        .takeWhile(other -> !other.equals(attempt))
+                        .map(Attempt::failure)
+                        .filter(Objects::nonNull)
+                        .map(Failure::code)
+                        .anyMatch(UNKNOWN_OUTCOME_CODES::contains)
+                && change.attempts().stream()
+                        .noneMatch(other -> change.expectedResult().equals(other.result()));
+    }
+
+    /** No change reads the lookup store, and the loss of a worker ends no client's connection. */
+    private boolean canCauseFailure(Fault fault, Attempt attempt, Failure failure) {
+        return fault.time().extendBy(RESUMPTION_LIMIT).overlaps(attempt.time())
+                && fault.target() != Target.SIMULATOR
+                && (!failure.code().equals(Failure.CONNECTION_FAILED)
+                        || history.hitsCoordinator(fault, attempt.coordinatorUrl()));
     }
 
     /** Each fault restarts the limit, and only the time counts in which the change could have been confirmed. */

@@ -77,7 +77,7 @@ record FailureCheck(History history) {
         boolean isOutage = hitsCoordinator || fault.target() == Target.OUTAGE;
         return switch (((Failure) request.response()).code()) {
             case Failure.CONNECTION_FAILED ->
-                hitsCoordinator && (request.time().startMs() <= recoveredMs || breaksStream(fault, trace));
+                hitsCoordinator && request.time().startMs() <= recoveredMs + getReaderDelayMs(fault, trace, request);
             case "QUERY_NOT_FOUND" -> hitsCoordinator && fault.kind().endsProcess();
             case "DATA_UNAVAILABLE", "WORKER_LOST" -> canStopExecution && isOutage;
             case "LOOKUP_FAILED" -> canStopExecution && (isOutage || fault.target() == Target.SIMULATOR);
@@ -85,9 +85,24 @@ record FailureCheck(History history) {
         };
     }
 
-    /** A Flight client reads the batches that it has buffered before it sees that its coordinator has crashed. */
-    private static boolean breaksStream(Fault fault, QueryTrace trace) {
-        return trace.protocol() == Protocol.FLIGHT && fault.kind().endsProcess() && fault.kind() != Kind.TERMINATE;
+    /**
+     * A Flight client reads the batches that it has buffered before it sees that its coordinator has crashed. For a stream that
+     * preceded the crash, returns the client's own pauses between the end of {@code fault} and the fetch {@code request}.
+     */
+    private static long getReaderDelayMs(Fault fault, QueryTrace trace, Request request) {
+        boolean isBrokenStream = trace.protocol() == Protocol.FLIGHT
+                && request.operation() == Operation.FETCH
+                && fault.kind().endsProcess()
+                && fault.kind() != Kind.TERMINATE
+                && trace.getLifetime().startMs() <= fault.time().startMs();
+        if (!isBrokenStream || request.time().startMs() <= fault.time().endMs()) {
+            return 0;
+        }
+        Interval delay = new Interval(fault.time().endMs(), request.time().startMs());
+        return delay.getDurationMs()
+                - trace.requests().stream()
+                        .mapToLong(other -> Math.max(0, other.time().getOverlapMs(delay)))
+                        .sum();
     }
 
     /** Earlier faults of the same outage count only for as long as the query of {@code trace} was open in them. */

@@ -162,6 +162,21 @@ class HistoryCheckerTest {
         assertViolation(expected);
     }
 
+    /** The query is submitted at 0 ms, and waits from 9 s until {@code responseMs} for the response before its error. */
+    @ParameterizedTest
+    @CsvSource({"500, 14000, FETCH, ", "500, 14001, FETCH, RECOVERY", "-500, 9001, FETCH, RECOVERY", "500, 9001, STATUS, RECOVERY"
+    })
+    void onlyTheClientsOwnPausesDelayTheErrorOfABrokenStream(
+            long crashMs, long responseMs, Operation operation, @Nullable Guarantee expected) {
+        protocol = Protocol.FLIGHT;
+        faults.add(new Fault(Kind.KILL, Target.COORDINATOR, List.of(COORDINATOR), new Interval(crashMs, 8000), null));
+        addQuery(
+                createFetch(9000, responseMs, new NotReady()),
+                new Request(operation, 0, 10, new Interval(20_000, 20_001), new Failure(Failure.CONNECTION_FAILED, "")));
+
+        assertViolation(expected);
+    }
+
     @ParameterizedTest
     @CsvSource({"HTTP, ", "FLIGHT, ADMISSION"})
     void aRejectedPageFailsOnlyAStream(Protocol queryProtocol, @Nullable Guarantee expected) {

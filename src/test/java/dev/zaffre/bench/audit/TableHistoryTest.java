@@ -138,6 +138,43 @@ class TableHistoryTest {
         assertViolation(expected);
     }
 
+    /** The first attempt fails with {@code firstCode} during a fault, and the second has a conflict. */
+    @ParameterizedTest
+    @CsvSource({
+        "COMMIT_UNKNOWN, true, ",
+        "CONNECTION_FAILED, true, ",
+        "COMMIT_UNKNOWN, false, CHANGE_PROGRESS",
+        "BUSY, true, CHANGE_PROGRESS",
+        "WRITE_CONFLICT, false, CHANGE_PROGRESS"
+    })
+    void aConflictNeedsAnotherAttemptThatHasCommitted(
+            String firstCode, boolean hasFirstCommitted, @Nullable Guarantee expected) {
+        addFault(Target.COORDINATOR, 500, 2000);
+        addChange(
+                Operation.TRANSACTION,
+                15,
+                FIVE_ROWS,
+                createFailure(1000, 1010, firstCode, ""),
+                createFailure(1020, 1030, "WRITE_CONFLICT", ""),
+                createSuccess(1040, 1050, hasFirstCommitted ? ChangeResult.NO_ROWS : FIVE_ROWS));
+
+        assertViolation(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "SIMULATOR, BUSY, CHANGE_PROGRESS",
+        "WORKER, CONNECTION_FAILED, CHANGE_PROGRESS",
+        "COORDINATOR, CONNECTION_FAILED, ",
+        "WORKER, WRITE_CONFLICT, CHANGE_PROGRESS"
+    })
+    void aFaultPermitsOnlyTheErrorsThatItCanCause(Target target, String code, @Nullable Guarantee expected) {
+        addFault(target, 500, 2000);
+        addAppend(createFailure(1000, 1010, code, ""), createSuccess(1020, 1030, FIVE_ROWS));
+
+        assertViolation(expected);
+    }
+
     @ParameterizedTest
     @CsvSource({"0, ", "1, CHANGE_PROGRESS"})
     void onlyARetriedDropMayFindItsTableMissing(int firstAttemptIndex, @Nullable Guarantee expected) {

@@ -177,7 +177,7 @@ final class RoutedQueryTest {
             assertSameRows("SELECT id, tick FROM ranged " + clauses + " LIMIT 10");
             assertThat(cluster.sumMetric(SCANNED_ROWS) - scannedRowCount)
                     .as(clauses)
-                    .isLessThan(6L * FILE_ROW_COUNT);
+                    .isLessThan(4L * FILE_ROW_COUNT);
         }
     }
 
@@ -187,7 +187,7 @@ final class RoutedQueryTest {
         assertThat(QueryRows.fetchAll(client, "SELECT id FROM events LIMIT 10 OFFSET 5"))
                 .hasSize(10)
                 .doesNotHaveDuplicates();
-        assertThat(cluster.sumMetric(SCANNED_ROWS) - scannedRowCount).isLessThan(3L * FILE_ROW_COUNT);
+        assertThat(cluster.sumMetric(SCANNED_ROWS) - scannedRowCount).isLessThan(2L * FILE_ROW_COUNT);
         for (int limit : List.of(5, 30, 100)) {
             assertThat(QueryRows.fetchAll(client, "SELECT id FROM events WHERE id % 1000 < 1 LIMIT " + limit))
                     .hasSize(Math.min(limit, ROW_COUNT / 1000))

@@ -172,6 +172,22 @@ class RedisSourceTest extends RedisSourceFixture {
         }
     }
 
+    /** Once the server refuses the command of a barrier, no poll can deliver a new value. */
+    @Test
+    void onlyATableWithMaxStalenessServesASupersededValue() throws IOException {
+        RedisServer server = startServer();
+        startService("\"endpoints\": [\"" + server.getUri() + "\"]", Map.of("lookup.max_staleness", "cities:1h"));
+        for (long value = 1; value <= 3; value++) {
+            server.runCommands("HSET p:1 age " + value + "\nHSET rome zip " + value);
+
+            assertThat(joinProfiles(List.of(1L), "age")).containsExactly(List.of(value));
+            assertThat(runJoin(configuration.tables().getLast(), Type.VARCHAR, List.of("rome"), "zip"))
+                    .containsExactly(List.of(1L));
+            server.runCommands("ACL SETUSER default -ping");
+            waitUntil("a barrier is refused", () -> server.runCommands("ACL LOG").contains("ping"));
+        }
+    }
+
     @Test
     void tlsTrustsOnlyTheConfiguredAuthority() throws IOException {
         String certificate = directory.resolve("ca.pem").toString();
