@@ -38,6 +38,9 @@ public final class PeerTopology {
     /** A parent sends its whole cache to each child, and each costs it as much as receiving the cache. */
     private static final int COPY_FAN_OUT = 2;
 
+    /** The root of the copies and its substitutes. */
+    private static final int MAX_COPY_ROOT_COUNT = 16;
+
     private final List<Optional<NodeAddress>> parents = new ArrayList<>();
     private final List<NodeAddress> owners;
     private final List<NodeAddress> copyAncestors = new ArrayList<>();
@@ -91,11 +94,11 @@ public final class PeerTopology {
             node = (node - 1) / COPY_FAN_OUT;
             copyAncestors.add(addresses.get(ranking.reversed().get(node)));
         }
-        // Without the root, its first child takes its place.
-        if (ownerCount > 0 && workerCount - 1 - rank > 1) {
-            NodeAddress successor = addresses.get(ranking.reversed().get(1));
-            if (!copyAncestors.contains(successor)) {
-                copyAncestors.add(successor);
+        // Without the root, the first worker of the tree that is not lost takes its place.
+        for (int node = 1; node < Math.min(workerCount - 1 - rank, MAX_COPY_ROOT_COUNT) && ownerCount > 0; node++) {
+            NodeAddress substitute = addresses.get(ranking.reversed().get(node));
+            if (!copyAncestors.contains(substitute)) {
+                copyAncestors.add(substitute);
             }
         }
         long[] ownerHashes =
@@ -117,7 +120,7 @@ public final class PeerTopology {
         return parents;
     }
 
-    /** Returns the path from this worker's parent to the root of the tree along which caches are copied, and then the root's substitute. */
+    /** Returns the path from this worker's parent to the root of the tree along which caches are copied, and then the root's substitutes. */
     List<NodeAddress> listCopyAncestors() {
         return copyAncestors;
     }

@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CacheCopyTest {
     private static final List<Column> COLUMNS =
@@ -302,17 +302,17 @@ class CacheCopyTest {
         }
     }
 
-    /** Worker 6 is the root of the copies. Its children are worker 5, the parent of worker 2, and worker 4, the parent of worker 1. */
+    /** Worker 6 is the root of the copies. Its children are worker 5, the parent of 2 and 3, and worker 4, the parent of 0 and 1. */
     @ParameterizedTest
-    @ValueSource(ints = {5, 6})
-    void rowsPassAroundALostAncestor(int lostIndex) {
+    @CsvSource({"1, 5, 5", "1, 6, 6", "1, 5, 6", "3, 5, 6", "1, 4, 6"})
+    void rowsPassAroundLostAncestors(int readerIndex, int firstLostIndex, int lastLostIndex) {
         try (LookupWorkers workers = new LookupWorkers(store, 7, Map.of("lookup.owner_count", "2"))) {
-            checkJoin(workers.getWorker(1), 0, 5_000);
-            workers.disconnectWorker(lostIndex);
+            checkJoin(workers.getWorker(readerIndex), 0, 5_000);
+            IntStream.rangeClosed(firstLostIndex, lastLostIndex).forEach(workers::disconnectWorker);
 
             checkJoin(workers.getWorker(2), 0, 1);
             startCopy(workers.getWorker(2));
-            startCopy(workers.getWorker(1));
+            startCopy(workers.getWorker(readerIndex));
 
             awaitEntries(workers.getWorker(2), 5_000);
             checkJoin(workers.getWorker(2), 0, 5_000);
