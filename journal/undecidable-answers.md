@@ -1,6 +1,6 @@
 # Answers that no server can get right
 
-Each case here has two situations that need different answers, and in which Zaffre receives the same bytes. Each has a test that is expected to fail.
+Each case here has two situations that need different answers, and in which Zaffre receives the same bytes, though in the last it could [ask for more](#review). Each has a test that is expected to fail.
 
 | case | the other situation | what a refusal would cost |
 | --- | --- | --- |
@@ -18,3 +18,17 @@ cut off is [in doubt](lease-expiry-notice.md) for the same kind of reason, and s
 One more case can be decided, but is not. A table from stored format 3 or 4 has no record of its source files, so a new file counts as a copy only if the table
 has one of its 64 sampled rows. Comparing all rows would find the copy of a file of which almost all rows were deleted. It would also scan the table for every
 append whose bounds overlap the old rows, and refuse each that shares a single row with them by chance.
+
+## Review
+
+A model that wrote none of these arguments checked them against the code and the tests. It ran no new experiment.
+
+| case | verdict |
+| --- | --- |
+| The takeover | Holds for a replica that reaches neither Zaffre nor another node. A replica that is only slow differs from a dead one in the end, so there the timeout is a choice between wrong rows and outages |
+| Microseconds, and a date for a number | Hold: the driver has lost the difference before it encodes the parameter, whichever type Zaffre suggests |
+| 2.5 for a `BIGINT` | Holds for a `BIGINT` parameter. Suggesting `DOUBLE` always, and refusing values from 2^53 on, would give no wrong answer. It would refuse valid lookups by a large key, which work today |
+| `getTimestamp` | Holds. Zaffre can recognize the driver, but not its zone, and sends the right value |
+| The Iceberg file | Holds: both directories have the same files. Only the catalog differs, and the command was not given one |
+| `NULL NOT IN` | **Does not hold.** `SCAN` with the table's prefix decides it, and a small store answers in one page. Never scanning is a policy. The query is refused and not answered wrongly, and a bounded scan would remove the refusal only for small stores |
+| The copy of a file from format 3 or 4 | Decidable, as stated above, and still open |

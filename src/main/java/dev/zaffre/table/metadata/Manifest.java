@@ -219,11 +219,14 @@ public record Manifest(
         return new Manifest(schema, newReplicaCount, properties, isModified, parts, durationUnits, loadHistory);
     }
 
-    /** Returns the hash distribution, unless an append has changed the type, and so the hashes, of one of its columns. */
+    /** Returns the hash distribution, unless an append may have changed the type, and so the hashes, of one of its columns. */
     public TableProperties.@Nullable Distribution findHashDistribution() {
         TableProperties.Distribution distribution = properties.distribution();
         return distribution != null
                         && distribution.usesHash()
+                        && !(isModified
+                                && properties.hasRegainableHashType()
+                                && properties.layoutId() < TableProperties.MIN_STABLE_LAYOUT_ID)
                         && Streams.zip(
                                         distribution.columns().stream(),
                                         distribution.hashedTypes().stream(),

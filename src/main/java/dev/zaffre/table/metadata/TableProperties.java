@@ -3,6 +3,7 @@ package dev.zaffre.table.metadata;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
+import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Type;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -27,6 +28,12 @@ public record TableProperties(
         @Nullable ClusterJoin clusterJoin,
         int layoutId) {
     public static final int DEFAULT_FILE_ROW_COUNT = 1 << 20;
+    /**
+     * The lowest {@code layoutId} that this release gives a layout with {@link #hasRegainableHashType}. The release of cluster
+     * version 10 counts from 0, and refuses a manifest with a further component.
+     */
+    public static final int MIN_STABLE_LAYOUT_ID = 1 << 20;
+
     public static final TableProperties NONE =
             new TableProperties(null, null, List.of(), DEFAULT_FILE_ROW_COUNT, List.of(), null, null, 0);
 
@@ -65,6 +72,24 @@ public record TableProperties(
 
     /** A column of the dimension if {@code isJoined}, and otherwise of the table itself. */
     public record OrderColumn(String name, boolean isJoined) {}
+
+    /**
+     * Returns whether the release of cluster version 10 could give a hash column a narrower type with other hashes, and widen it again.
+     * It kept the types of a table with an owner.
+     */
+    public boolean hasRegainableHashType() {
+        return owner == null
+                && distribution != null
+                && distribution.hashedTypes().stream()
+                        .anyMatch(type -> type.equals(Type.DOUBLE)
+                                || (type.isExactNumeric() && (type.scale() != 0 || type.getLayout() != Layout.LONG))
+                                || type.equals(Type.NUMERIC));
+    }
+
+    /** Returns these properties for files that this release writes; see {@link #MIN_STABLE_LAYOUT_ID}. */
+    public TableProperties withStableLayoutId() {
+        return hasRegainableHashType() ? withLayoutId(Math.max(layoutId, MIN_STABLE_LAYOUT_ID)) : this;
+    }
 
     /** Returns whether rows must move between workers to reach their files. */
     public boolean requiresShuffle() {

@@ -59,26 +59,29 @@ record LayoutProperties(String tableName, List<Column> columns, TableSet tables,
         List<TableProperties.OrderColumn> order = clustering.parseOrder(values.get(CLUSTER_BY), join);
         clustering.authorizeOrder(join, order);
         return new TableProperties(
-                partitionText != null
-                        ? parsePartitioning(partitionText.strip())
-                        : inheritPartitioning(inherited.partitioning()),
-                parseDistribution(values, inherited.distribution(), Math.max(1, workerCount)),
-                join == null
-                        ? order.stream().map(TableProperties.OrderColumn::name).toList()
-                        : List.of(),
-                values.containsKey(FILE_ROWS)
-                        ? parseNumber(values, FILE_ROWS, MIN_FILE_ROW_COUNT, MAX_FILE_ROW_COUNT)
-                                .orElse(TableProperties.DEFAULT_FILE_ROW_COUNT)
-                        : inherited.fileRowCount(),
-                inherited.constraints().stream()
-                        .filter(constraint -> ColumnNames.findColumn(columns, constraint.column())
-                                .isPresent())
-                        .toList(),
-                inherited.owner(),
-                join == null
-                        ? null
-                        : new TableProperties.ClusterJoin(join.tableName(), join.keys(), order, join.version()),
-                inherited.layoutId());
+                        partitionText != null
+                                ? parsePartitioning(partitionText.strip())
+                                : inheritPartitioning(inherited.partitioning()),
+                        parseDistribution(values, inherited.distribution(), Math.max(1, workerCount)),
+                        join == null
+                                ? order.stream()
+                                        .map(TableProperties.OrderColumn::name)
+                                        .toList()
+                                : List.of(),
+                        values.containsKey(FILE_ROWS)
+                                ? parseNumber(values, FILE_ROWS, MIN_FILE_ROW_COUNT, MAX_FILE_ROW_COUNT)
+                                        .orElse(TableProperties.DEFAULT_FILE_ROW_COUNT)
+                                : inherited.fileRowCount(),
+                        inherited.constraints().stream()
+                                .filter(constraint -> ColumnNames.findColumn(columns, constraint.column())
+                                        .isPresent())
+                                .toList(),
+                        inherited.owner(),
+                        join == null
+                                ? null
+                                : new TableProperties.ClusterJoin(join.tableName(), join.keys(), order, join.version()),
+                        inherited.layoutId())
+                .withStableLayoutId();
     }
 
     /** Throws unless {@code values} only repeats what {@code current} has. */

@@ -35,7 +35,7 @@ record TableAlteration(WriteJob job, WriteServices services, TableCommits commit
                 .parseProperties(statement.propertyValues(), current, workerCount);
         TableProperties layout = parsed.equals(current.withBucketWorkers(List.of()))
                 ? current
-                : parsed.withLayoutId(current.layoutId() + 1);
+                : parsed.withLayoutId(parsed.layoutId() + 1);
         LayoutRewrite rewrite = new LayoutRewrite(job, services, commits, tables, table, layout);
         Predicate<FileDistribution> isOutdated = file -> file.layoutId() != layout.layoutId();
         rewrite.addFiles(isOutdated.or(file -> layout.requiresShuffle() && file.isTail()));

@@ -164,7 +164,11 @@ class HistoryCheckerTest {
 
     /** The query is submitted at 0 ms, and waits from 9 s until {@code responseMs} for the response before its error. */
     @ParameterizedTest
-    @CsvSource({"500, 14000, FETCH, ", "500, 14001, FETCH, RECOVERY", "-500, 9001, FETCH, RECOVERY", "500, 9001, STATUS, RECOVERY"
+    @CsvSource({
+        "500, 14000, FETCH, ",
+        "500, 14001, FETCH, RECOVERY",
+        "-500, 9001, FETCH, RECOVERY",
+        "500, 9001, STATUS, RECOVERY"
     })
     void onlyTheClientsOwnPausesDelayTheErrorOfABrokenStream(
             long crashMs, long responseMs, Operation operation, @Nullable Guarantee expected) {
@@ -172,7 +176,8 @@ class HistoryCheckerTest {
         faults.add(new Fault(Kind.KILL, Target.COORDINATOR, List.of(COORDINATOR), new Interval(crashMs, 8000), null));
         addQuery(
                 createFetch(9000, responseMs, new NotReady()),
-                new Request(operation, 0, 10, new Interval(20_000, 20_001), new Failure(Failure.CONNECTION_FAILED, "")));
+                new Request(
+                        operation, 0, 10, new Interval(20_000, 20_001), new Failure(Failure.CONNECTION_FAILED, "")));
 
         assertViolation(expected);
     }

@@ -184,7 +184,8 @@ class RedisSourceTest extends RedisSourceFixture {
             assertThat(runJoin(configuration.tables().getLast(), Type.VARCHAR, List.of("rome"), "zip"))
                     .containsExactly(List.of(1L));
             server.runCommands("ACL SETUSER default -ping");
-            waitUntil("a barrier is refused", () -> server.runCommands("ACL LOG").contains("ping"));
+            waitUntil(
+                    "a barrier is refused", () -> server.runCommands("ACL LOG").contains("ping"));
         }
     }
 

@@ -121,6 +121,18 @@ class ColumnTypeResolverTest {
     }
 
     @Test
+    void aNewTableKeepsTheBucketsOfADecimalKeyAfterAnAppend() {
+        String keys = "SELECT range::DECIMAL(12,2) AS id FROM range(%d)";
+        Map<String, String> layout = Map.of("distribute_by", "hash(id)", "file_rows", "2000");
+        loadTable(Action.ADD, writeParquet(keys.formatted(40_000)), layout, Map.of());
+
+        cluster.appendFiles(table, writeParquet(keys.formatted(10)));
+
+        assertThat(cluster.fetchRows("EXPLAIN SELECT id, count(*) FROM " + table + " GROUP BY id"))
+                .anyMatch(line -> line.contains("bucket_local"));
+    }
+
+    @Test
     void aDoubleWidensARealColumnBeforeItIsRounded() {
         cluster.addTable(table, writeParquet("SELECT 1.5::REAL AS price"));
 

@@ -100,10 +100,12 @@ class ManifestRevisionTest {
         Manifest.Entry file = TestManifests.createManifest(1, _ -> List.of("worker-0"))
                 .entries()
                 .getFirst()
-                .withDistribution(new FileDistribution(false, null, 3));
+                .withDistribution(
+                        new FileDistribution(false, null, 3).withLayoutId(TableProperties.MIN_STABLE_LAYOUT_ID));
         TableProperties.Distribution hash =
                 new TableProperties.Distribution(List.of("x"), 8, List.of(Type.DOUBLE), List.of());
-        Manifest narrowed = createManifest(List.of(file)).withProperties(TestManifests.createLayout(null, hash, 1_000));
+        Manifest narrowed = createManifest(List.of(file))
+                .withProperties(TestManifests.createLayout(null, hash, 1_000).withStableLayoutId());
         Manifest.Entry fraction = new Manifest.Entry(
                 1,
                 "t/1",
@@ -120,6 +122,30 @@ class ManifestRevisionTest {
         assertThat(widened.findHashDistribution()).isEqualTo(hash);
         assertThat(widened.properties().getBucket(widened.entries().getFirst().distribution()))
                 .isEqualTo(FileDistribution.NO_BUCKET);
+    }
+
+    /** That release could also widen the key again, and a compaction then left no sign of it. */
+    @Test
+    void bucketsOfTheEarlierReleaseAreIgnoredIfTheirKeyMayHaveHadAnotherType() {
+        List.of(Type.DOUBLE, Type.decimal(12, 2), Type.decimal(38, 0), Type.NUMERIC)
+                .forEach(type -> checkBuckets(type, /* isTrusted= */ false));
+        List.of(Type.decimal(18, 0), Type.BIGINT, Type.REAL, Type.VARCHAR)
+                .forEach(type -> checkBuckets(type, /* isTrusted= */ true));
+    }
+
+    private static void checkBuckets(Type type, boolean isTrusted) {
+        TableProperties earlier = TestManifests.createLayout(
+                null, new TableProperties.Distribution(List.of("x"), 8, List.of(type), List.of()), 1_000);
+        TableSchema schema = new TableSchema("t", "", List.of(new TableColumn("x", type, 1, 8, null, null)), 0, null);
+        Manifest modified = new Manifest(schema, 1, List.of(), /* isModified= */ true, List.of());
+
+        assertThat(modified.withProperties(earlier).findHashDistribution() != null)
+                .isEqualTo(isTrusted);
+        assertThat(List.of(
+                        modified.withProperties(earlier.withStableLayoutId()),
+                        modified.withProperties(earlier.withOwner("user")),
+                        Manifest.of(schema, 1, List.of()).withProperties(earlier)))
+                .allMatch(manifest -> manifest.findHashDistribution() != null);
     }
 
     /** Keeps only the new blobs, so that reading another one fails. */
