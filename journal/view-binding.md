@@ -23,6 +23,22 @@ but would break `EXISTS (SELECT * ...)` over a column that nothing uses.
 
 **Types** follow the tables. The commit that widens a column also stores the new column types of the plain views above it.
 
+## One list for all views of a table
+
+At first each view had its own copy of its sources' columns, [180 KB for a table of 1,000](bugs/views-copied-wide-tables.md).
+
+| option | why not, or why |
+| --- | --- |
+| Keep only the columns that the text names | `*`, `NATURAL`, lists of aliases and whole rows need the others, so `WITH s AS (SELECT * FROM wide) SELECT a FROM s` would still cost everything. A restore has no binder to tell which |
+| Keep only the number of columns | Enough while columns are only appended. Every replacement would have to rewrite the views, at the old cost, and one path that missed it would give wrong rows |
+| Compress the list | Still several KB for each view, and each binding would inflate it |
+| **An entry named by its content** | `ColumnLists`. No construct needs a rule, and a list ends with its last view |
+
+Only the last was built. A list costs about 200 bytes for each column, against the table's own 120. So a catalog of version 10 that has over
+400 MB of tables, all with different columns and each with a view, can still exceed the limit at `finalize`.
+
+A materialized view has a definition to compare with. It keeps only the columns that it reads, if its text then gives the same definition.
+
 ## Migration
 
 Cluster version 10 cannot read the new fields, so `cluster finalize` and a restore add the current columns to each plain view. Until

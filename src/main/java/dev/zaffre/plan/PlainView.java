@@ -1,5 +1,8 @@
 package dev.zaffre.plan;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Type;
@@ -10,12 +13,14 @@ import java.util.Map;
  * A view that is not materialized, as the catalog stores it. Each use binds {@code queryText} against {@code binding}.
  *
  * @param owner the user with whose privileges the query reads its relations
+ * @param columnListsByName the catalog entries that stand for {@link ViewBinding#columnsByName}; a {@link Catalog} fills that from them
  */
 public record PlainView(
         String owner,
         String queryText,
         List<ViewColumn> columns,
-        @JsonUnwrapped ViewBinding binding) {
+        @JsonUnwrapped ViewBinding binding,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> columnListsByName) {
     /** {@code sourceName} is the name that the query gives the column. */
     public record ViewColumn(String name, String sourceName, Type type) {}
 
@@ -23,6 +28,14 @@ public record PlainView(
     public static final PlainView UNAVAILABLE = new PlainView("anonymous", "", List.of(), new ViewBinding(Map.of()));
 
     private static final String VERSION = "view";
+
+    public PlainView {
+        columnListsByName = Map.copyOf(requireNonNullElse(columnListsByName, Map.of()));
+    }
+
+    public PlainView(String owner, String queryText, List<ViewColumn> columns, ViewBinding binding) {
+        this(owner, queryText, columns, binding, Map.of());
+    }
 
     /** Returns whether {@code table} is a result of {@link #createSchema}. */
     public static boolean isView(TableSchema table) {
@@ -61,10 +74,15 @@ public record PlainView(
                                 types.stream(),
                                 (column, type) -> new ViewColumn(column.name(), column.sourceName(), type))
                         .toList(),
-                binding);
+                binding,
+                columnListsByName);
     }
 
     public PlainView withBinding(ViewBinding newBinding) {
-        return new PlainView(owner, queryText, columns, newBinding);
+        return new PlainView(owner, queryText, columns, newBinding, columnListsByName);
+    }
+
+    public PlainView withColumnLists(Map<String, String> newColumnListsByName) {
+        return new PlainView(owner, queryText, columns, binding, newColumnListsByName);
     }
 }

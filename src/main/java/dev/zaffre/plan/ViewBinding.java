@@ -38,6 +38,10 @@ public record ViewBinding(
                 .toList();
     }
 
+    public ViewBinding withColumns(Map<String, List<Column>> newColumnsByName) {
+        return new ViewBinding(keysByName, newColumnsByName, literalZone);
+    }
+
     ViewBinding renameRelation(String oldKey, String newKey) {
         return new ViewBinding(
                 Maps.transformValues(keysByName, key -> key.equals(oldKey) ? newKey : key), columnsByName, literalZone);

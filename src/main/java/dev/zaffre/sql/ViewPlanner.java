@@ -9,6 +9,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression;
@@ -29,6 +30,7 @@ import dev.zaffre.sql.binder.BoundQuery;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.logical.Repeatability;
+import dev.zaffre.sql.view.Version10Expressions;
 import dev.zaffre.sql.view.ViewAnalyzer;
 import dev.zaffre.sql.view.ViewRelations;
 import dev.zaffre.storage.file.ColumnNames;
@@ -40,6 +42,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -69,13 +72,40 @@ public record ViewPlanner(QueryPlanner planner) {
         if (!statement.parameters().isEmpty()) {
             throw ViewAnalyzer.createRefusal("it has a parameter");
         }
-        return analyzeQuery(
+        return removeUnreadColumns(analyzeQuery(
                 create.query(),
                 create.queryText(),
                 create.columnNames().stream().map(Identifier::text).toList(),
                 null,
                 statement.session().settings(),
-                UnaryOperator.identity());
+                UnaryOperator.identity()));
+    }
+
+    /** Returns {@code definition} with only the columns that it reads in its binding, unless its text then gives another one. */
+    private ViewDefinition removeUnreadColumns(ViewDefinition definition) {
+        ViewBinding binding = requireNonNull(definition.binding());
+        Map<String, Set<Column>> readColumnsByKey = definition.getColumnsByTable();
+        ViewBinding reduced = binding.withColumns(Maps.transformEntries(
+                binding.columnsByName(),
+                (name, columns) -> columns.stream()
+                        .filter(readColumnsByKey.getOrDefault(
+                                binding.keysByName().get(name), Set.of())::contains)
+                        .toList()));
+        return bindEquivalentQuery(definition, planner.getCatalog(), reduced).isPresent()
+                ? definition.withBinding(reduced)
+                : definition;
+    }
+
+    /** Returns the result of binding the text of {@code definition} again, if it differs only in its binding. */
+    private Optional<ViewDefinition> bindEquivalentQuery(
+            ViewDefinition definition, Catalog sources, @Nullable ViewBinding binding) {
+        try {
+            return Optional.of(analyzeStoredQuery(definition, sources, binding))
+                    .filter(candidate -> candidate.withBinding(null).equals(definition.withBinding(null)));
+        } catch (ZaffreException _) {
+            // An added column has made a name ambiguous, or the query names a column that it does not read.
+            return Optional.empty();
+        }
     }
 
     /**
@@ -124,13 +154,9 @@ public record ViewPlanner(QueryPlanner planner) {
                     .map(table -> restoreTypes(
                             table, requireNonNull(definition.getColumnsByTable().get(table.name())), hasUnreadColumns))
                     .toList());
-            try {
-                ViewDefinition candidate = analyzeStoredQuery(definition, sources, null);
-                if (candidate.withBinding(null).equals(definition)) {
-                    return requireNonNull(candidate.binding());
-                }
-            } catch (ZaffreException _) {
-                // An added column has made a name ambiguous, or the query names a column that it does not read.
+            Optional<ViewDefinition> candidate = bindEquivalentQuery(definition, sources, null);
+            if (candidate.isPresent()) {
+                return requireNonNull(candidate.get().binding());
             }
         }
         throw createInvalidError("The view's query no longer means what it did at its creation. Create the view again");
@@ -237,7 +263,11 @@ public record ViewPlanner(QueryPlanner planner) {
         if (definitions.size() > 1) {
             throw ViewAnalyzer.createZoneRefusal();
         }
-        return definitions.iterator().next();
+        ViewDefinition definition = definitions.iterator().next();
+        if (!planner.getCatalog().supportsVersion(ClusterVersions.SECOND)) {
+            Version10Expressions.requireSupported(definition);
+        }
+        return definition;
     }
 
     private static List<ZoneId> chooseProbeZones(String queryText) {

@@ -2,9 +2,10 @@ package dev.zaffre.transport;
 
 import dev.zaffre.common.NodeAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Asks a worker whether it can reach another one. */
+/** Tests whether a peer responds, to this node or to a worker. */
 public final class LinkProbe {
     public static final RequestType<NodeAddress, Result> PROBE_LINK =
             new RequestType<>("link.probe", NodeAddress.class, Result.class);
@@ -28,6 +29,23 @@ public final class LinkProbe {
                 return Response.of(new Result(failure == null));
             });
         });
+    }
+
+    /** Closes those of {@code connections} on which nothing arrives within {@code timeout} of a request. Blocks. */
+    public static void closeSilentConnections(List<Connection> connections, Duration timeout) {
+        connections.stream()
+                .map(connection -> {
+                    long messageCount = connection.getReceivedMessageCount();
+                    // A peer without the handler responds with an error.
+                    return connection.call(PING, Empty.INSTANCE, timeout).handle((_, _) -> {
+                        if (connection.getReceivedMessageCount() == messageCount) {
+                            connection.close("its peer has been silent for " + timeout.toMillis() + " ms");
+                        }
+                        return connection;
+                    });
+                })
+                .toList()
+                .forEach(CompletableFuture::join);
     }
 
     /** Returns whether {@code worker} reaches {@code peer}. The future fails if {@code worker} does not respond. */

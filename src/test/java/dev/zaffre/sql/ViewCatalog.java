@@ -1,5 +1,6 @@
 package dev.zaffre.sql;
 
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.MaterializedView;
@@ -26,6 +27,7 @@ final class ViewCatalog implements Catalog {
     final QueryPlanner planner = new QueryPlanner(this, Configuration.DEFAULTS);
     final Set<String> hiddenNames = new HashSet<>();
     boolean hasOverflows;
+    int clusterVersion = ClusterVersions.SUPPORTED.newest();
     boolean hasCandidateUncoveredRows = true;
 
     private final Map<String, MaterializedView> viewsByName = new LinkedHashMap<>();
@@ -75,6 +77,11 @@ final class ViewCatalog implements Catalog {
         SqlStatement explain = new SqlStatement("EXPLAIN " + statement.text()).withSession(statement.session());
         return ((PlanNode.Values) planner.plan(explain).getRoot().root())
                 .rows().stream().map(row -> row.getFirst().text()).collect(Collectors.joining("\n"));
+    }
+
+    @Override
+    public boolean supportsVersion(int version) {
+        return clusterVersion >= version;
     }
 
     @Override

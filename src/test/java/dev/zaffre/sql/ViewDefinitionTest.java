@@ -1,17 +1,21 @@
 package dev.zaffre.sql;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.MaterializedView;
+import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.ViewDefinition;
@@ -107,6 +111,67 @@ class ViewDefinitionTest {
         assertThat(rebound.binding()).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "string_to_array(channel, ',')::int[]",
+                "to_char(amount::double precision, '990.9')",
+                "regexp_replace(channel, '[[:punct:]]', '')",
+                "CASE WHEN channel ~ '[[:punct:]]' THEN 1 END"
+            })
+    void clusterVersion10RefusesAnExpressionThatItsReleaseCannotEvaluate(String key) {
+        String view = "v AS SELECT " + key + " AS k, count(*) FROM sales GROUP BY 1";
+        assertThat(catalog.defineView(view).keys()).hasSize(1);
+        catalog.clusterVersion = ClusterVersions.FIRST;
+
+        assertThatThrownBy(() -> catalog.defineView(view)).hasMessageContaining("zaffre cluster finalize");
+    }
+
+    @Test
+    void clusterVersion10RefusesSuchAnExpressionAfterAColumnIsWidened() {
+        catalog.clusterVersion = ClusterVersions.FIRST;
+        ViewDefinition stored =
+                catalog.defineView("v AS SELECT to_char(quantity, '990') AS k, count(*) FROM sales GROUP BY 1");
+        TableSchema sales = catalog.findTables("sales").getFirst();
+        List<TableSchema> widened = List.of(setColumn(sales, "quantity", Type.DOUBLE));
+        Catalog sources = new Version10Catalog(widened);
+
+        assertThatThrownBy(() -> new ViewPlanner(new QueryPlanner(sources, Configuration.DEFAULTS))
+                        .rebindView(stored.withBinding(null), List.of(sales)))
+                .hasMessageContaining("zaffre cluster finalize");
+    }
+
+    @Test
+    void aBindingHasOnlyTheColumnsThatItsQueryNeeds() {
+        assertThat(listBoundNames("SELECT channel, sum(quantity) FROM (SELECT * FROM sales) s GROUP BY 1"))
+                .containsExactlyInAnyOrder("channel", "quantity");
+        assertThat(listBoundNames("SELECT b, count(*) FROM sales s (a, b) GROUP BY 1"))
+                .hasSameSizeAs(catalog.findTables("sales").getFirst().columns());
+    }
+
+    private Stream<String> listBoundNames(String query) {
+        return requireNonNull(catalog.defineView("v AS " + query).binding()).columnsByName().values().stream()
+                .flatMap(List::stream)
+                .map(Column::name);
+    }
+
+    private record Version10Catalog(List<TableSchema> listTables) implements Catalog {
+        @Override
+        public boolean supportsVersion(int clusterVersion) {
+            return clusterVersion <= ClusterVersions.FIRST;
+        }
+
+        @Override
+        public long countCandidateRows(PlanNode.Scan scan) {
+            return 1;
+        }
+
+        @Override
+        public boolean isUniqueKey(TableSchema table, List<String> columnNames) {
+            return false;
+        }
+    }
+
     private static TableSchema setColumn(TableSchema table, String name, Type type) {
         Map<String, TableSchema.TableColumn> columns =
                 new LinkedHashMap<>(Maps.uniqueIndex(table.columns(), TableSchema.TableColumn::name));
@@ -120,6 +185,11 @@ class ViewDefinitionTest {
         String stored = Files.readString(Path.of("src/test/resources/views/definition.json"));
         assertThat(Json.parseText(stored, ViewDefinition.class))
                 .isEqualTo(catalog.defineView("v AS " + MONTHLY_QUERY).withBinding(null));
+        // The release of cluster version 10 refuses any further component.
+        catalog.clusterVersion = ClusterVersions.FIRST;
+        assertThat(Json.TEXT.readTree(Json.formatText(
+                        catalog.defineView("v AS " + MONTHLY_QUERY).withBinding(null))))
+                .isEqualTo(Json.TEXT.readTree(stored));
     }
 
     @Test

@@ -24,6 +24,7 @@ import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.migration.ClusterUpgrade;
 import dev.zaffre.table.placement.ReplicaLocations;
 import dev.zaffre.table.transaction.CatalogState;
+import dev.zaffre.table.transaction.ColumnLists;
 import dev.zaffre.table.transaction.EntryKind;
 import dev.zaffre.table.transaction.ImportEntry;
 import dev.zaffre.table.view.ViewCoverage;
@@ -120,7 +121,8 @@ final class ClusterCatalog implements Catalog {
 
     @Override
     public @Nullable PlainView findPlainView(String key) {
-        return getState().findEntry(EntryKind.VIEW, key);
+        PlainView view = getState().findEntry(EntryKind.VIEW, key);
+        return view == null ? null : ColumnLists.resolveColumns(getState(), view);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.zaffre.table.backup;
 
 import com.google.common.collect.Iterables;
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.table.backup.BackupMessages.FileBatch;
@@ -10,6 +11,7 @@ import dev.zaffre.table.metadata.AssignedFile;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableVersion;
+import dev.zaffre.table.migration.AddedColumns;
 import dev.zaffre.table.migration.ClusterUpgrade;
 import dev.zaffre.table.migration.ViewMigration;
 import dev.zaffre.table.placement.CopySets;
@@ -82,7 +84,14 @@ final class BackupRestorer {
             CatalogState base = change.readLatestTables().getState();
             requireEmptyCluster(root, base);
             transfers.copyFiles(placement);
-            update = createUpdate(base, content, placement.createManifests(base.workerIds()));
+            update = createUpdate(
+                    base,
+                    content,
+                    placement.createManifests(base.workerIds()).stream()
+                            .map(table -> root.clusterVersion() < ClusterVersions.SECOND
+                                    ? AddedColumns.declareTypes(table)
+                                    : table)
+                            .toList());
         } while (!change.commitUpdate(update));
         return new RestoreResult(root.summary(), workers.size(), warnings);
     }

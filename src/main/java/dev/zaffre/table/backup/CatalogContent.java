@@ -67,7 +67,7 @@ final class CatalogContent {
     }
 
     private static boolean isTemporary(EntryKind<?> kind, String name) {
-        if (kind.equals(EntryKind.TABLE) || kind.equals(EntryKind.VIEW)) {
+        if (kind.hasRelationKeys()) {
             return RelationName.isTemporarySchema(RelationName.parseKey(name).schemaName());
         }
         return kind.equals(EntryKind.SCHEMA) && RelationName.isTemporarySchema(name);

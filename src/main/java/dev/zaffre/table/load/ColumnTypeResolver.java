@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.conversion.ExactCasts;
@@ -15,6 +16,7 @@ import dev.zaffre.table.metadata.Lineage;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestPart;
 import dev.zaffre.table.metadata.TableProperties;
+import dev.zaffre.table.migration.AddedColumns;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,13 +45,14 @@ public final class ColumnTypeResolver {
     private final List<Column> tableColumns;
 
     /** @param hasExactCasts whether every worker refuses a value that its conversion would change */
-    public ColumnTypeResolver(ImportTarget target, boolean hasExactCasts) {
+    public ColumnTypeResolver(ImportTarget target, boolean hasExactCasts, int clusterVersion) {
         this.target = target;
         this.hasExactCasts = hasExactCasts;
         optionTypes = target.options().resolveColumnTypes();
-        table = target.table() == null || (!target.isAppend() && target.fields() != null)
+        Manifest stored = target.table() == null || (!target.isAppend() && target.fields() != null)
                 ? null
                 : target.table().getManifest();
+        table = stored != null && clusterVersion < ClusterVersions.SECOND ? AddedColumns.declareTypes(stored) : stored;
         tableColumns = table == null
                 ? List.of()
                 : Manifest.listStoredColumns(table.schema().columns());
@@ -98,7 +101,7 @@ public final class ColumnTypeResolver {
     }
 
     /**
-     * Returns {@code properties} with those of {@code columns} as declared that {@code --column} names, or in which decimal numbers
+     * Returns {@code properties} with those of {@code columns} as declared that are so in the table, that {@code --column} names, or in which decimal numbers
      * of {@code files} become REALs: 19.99 would read as 19.989999771118164 if the column later widened to DOUBLE.
      */
     public TableProperties declareTypes(
@@ -107,6 +110,7 @@ public final class ColumnTypeResolver {
         sourcesByName.putAll(SchemaMerger.groupColumns(files));
         return properties.withDeclaredTypes(columns.stream()
                 .filter(column -> hasOption(column.name())
+                        || (table != null && table.properties().isTypeDeclared(column.name()))
                         || (column.type().equals(Type.REAL)
                                 && findDeclaredType(column.name()) == null
                                 && sourcesByName.getOrDefault(column.name(), List.of()).stream()

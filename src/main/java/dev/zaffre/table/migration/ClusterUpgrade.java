@@ -1,5 +1,7 @@
 package dev.zaffre.table.migration;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -9,9 +11,11 @@ import dev.zaffre.table.transaction.CatalogState;
 import dev.zaffre.table.transaction.CatalogUpdate;
 import dev.zaffre.table.transaction.EntryKind;
 import dev.zaffre.transport.Connection;
+import dev.zaffre.transport.LinkProbe;
 import dev.zaffre.transport.RequestType;
 import dev.zaffre.transport.Transport;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,13 +31,16 @@ public final class ClusterUpgrade {
     static final String ENTRY_NAME = "version";
     private static final int MAX_LISTED_NODE_COUNT = 20;
 
+    /** A node that has lost power leaves its connections open. After this much silence, it counts as absent. */
+    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
+
     /** The only entry of {@link EntryKind#CLUSTER}. Every release must read it, so it may not change. */
     public record VersionEntry(int version) {}
 
     /** With {@code isDryRun}, the coordinator only checks that it could finalize. */
     public record Request(int version, boolean isDryRun) {}
 
-    /** {@code absentWorkerIds} were not connected, so their releases are unknown. */
+    /** {@code absentWorkerIds}, which include coordinators, were not connected, so their releases are unknown. */
     public record Result(int previousVersion, List<String> absentWorkerIds) {}
 
     private ClusterUpgrade() {}
@@ -76,22 +83,38 @@ public final class ClusterUpgrade {
         transport.setClusterVersion(version);
     }
 
-    /** Raises the version, unless a connected node runs an earlier release. An absent one is refused when it returns. */
-    public static Result finalizeCluster(Request request, Transport transport, Supplier<CatalogChange> beginChange)
+    /**
+     * Raises the version, unless a connected node runs an earlier release. An absent one is refused when it returns.
+     *
+     * @param participantIds the other voters and lease holders of the catalog
+     */
+    public static Result finalizeCluster(
+            Request request, Transport transport, Set<String> participantIds, Supplier<CatalogChange> beginChange)
             throws IOException {
+        LinkProbe.closeSilentConnections(
+                transport.listConnections().stream()
+                        .filter(connection -> connection.getProtocolVersion()
+                                < Math.min(request.version(), ClusterVersions.SUPPORTED.newest()))
+                        .toList(),
+                SILENCE_TIMEOUT);
         while (true) {
             try (CatalogChange change = beginChange.get()) {
                 TableSet tables = change.readLatestTables();
                 CatalogState state = tables.getState();
-                Result result = new Result(readVersion(state), checkNodes(request.version(), transport, state));
+                Result result = new Result(
+                        readVersion(state),
+                        checkNodes(request.version(), transport, Iterables.concat(state.workerIds(), participantIds)));
+                if (result.previousVersion() >= request.version()) {
+                    return result;
+                }
                 CatalogUpdate update = new CatalogUpdate(state);
                 update.putEntry(EntryKind.CLUSTER, ENTRY_NAME, new VersionEntry(request.version()));
-                if (request.version() >= ClusterVersions.SECOND) {
-                    ViewMigration.bindColumns(tables, update);
+                ViewMigration.bindColumns(tables, update);
+                AddedColumns.declareTypes(tables, update);
+                if (request.isDryRun()) {
+                    change.requireEntryCapacity(update);
                 }
-                if (request.isDryRun()
-                        || result.previousVersion() >= request.version()
-                        || change.commitUpdate(update)) {
+                if (request.isDryRun() || change.commitUpdate(update)) {
                     return result;
                 }
             }
@@ -103,12 +126,12 @@ public final class ClusterUpgrade {
                 && state.getEntries(EntryKind.TABLE).isEmpty();
     }
 
-    /** Returns the absent workers. */
-    private static List<String> checkNodes(int version, Transport transport, CatalogState state) {
+    /** Returns the absent ones of {@code nodeIds}. */
+    private static List<String> checkNodes(int version, Transport transport, Iterable<String> nodeIds) {
         if (version > ClusterVersions.SUPPORTED.newest()) {
             throw createRefusal(version, Set.of(transport.getSelf().nodeId()));
         }
-        Set<String> absentIds = new TreeSet<>(state.workerIds());
+        Set<String> absentIds = Sets.newTreeSet(nodeIds);
         Set<String> earlierIds = new TreeSet<>();
         for (Connection connection : transport.listConnections()) {
             absentIds.remove(connection.getPeer().nodeId());

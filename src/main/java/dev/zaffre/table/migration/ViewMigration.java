@@ -3,10 +3,12 @@ package dev.zaffre.table.migration;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.plan.PlainView;
+import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.ViewBinding;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.transaction.CatalogUpdate;
+import dev.zaffre.table.transaction.ColumnLists;
 import dev.zaffre.table.transaction.Definitions;
 import dev.zaffre.table.transaction.EntryKind;
 import dev.zaffre.table.view.ViewCoverage;
@@ -31,19 +33,21 @@ public final class ViewMigration {
     /** Makes {@code update} bind each plain view of {@code tables} that has no columns in its binding to the current ones. */
     public static void bindColumns(TableSet tables, CatalogUpdate update) {
         new Definitions(update).requireSameViews();
+        Map<List<String>, Optional<String>> listsBySchemaAndSource = new HashMap<>();
         tables.getState().getEntries(EntryKind.VIEW).forEach((key, view) -> {
-            Map<String, List<Column>> columnsByName = new HashMap<>();
-            if (view.binding().columnsByName().isEmpty()) {
+            Map<String, String> listsByName = new HashMap<>();
+            if (view.columnListsByName().isEmpty()
+                    && view.binding().columnsByName().isEmpty()) {
                 view.keysByName()
-                        .forEach((name, sourceKey) ->
-                                findColumns(tables, sourceKey).ifPresent(columns -> columnsByName.put(name, columns)));
+                        .forEach((name, sourceKey) -> listsBySchemaAndSource
+                                .computeIfAbsent(
+                                        List.of(RelationName.parseKey(key).schemaName(), sourceKey),
+                                        _ -> findColumns(tables, sourceKey)
+                                                .map(columns -> ColumnLists.putList(update, key, columns)))
+                                .ifPresent(list -> listsByName.put(name, list)));
             }
-            if (!columnsByName.isEmpty()) {
-                update.copyEntry(
-                        EntryKind.VIEW,
-                        key,
-                        view.withBinding(new ViewBinding(
-                                view.keysByName(), columnsByName, view.binding().literalZone())));
+            if (!listsByName.isEmpty()) {
+                update.copyEntry(EntryKind.VIEW, key, view.withColumnLists(listsByName));
             }
         });
     }

@@ -106,7 +106,7 @@ public record CatalogUsage(
             rootLength += length;
             inlineBulkLength += entry.isInlineBulk() ? length : 0;
             if (!FREE_KINDS.contains(kind)) {
-                objectCount += kind.equals(EntryKind.GRANTS) ? 0 : 1;
+                objectCount += kind.equals(EntryKind.GRANTS) || kind.equals(EntryKind.COLUMN_LIST) ? 0 : 1;
                 long textLength = entry.isInlineBulk()
                         ? StoredEntry.REFERENCE_LENGTH
                         : entry.text().length();
@@ -125,7 +125,7 @@ public record CatalogUsage(
         }
 
         private static @Nullable String findSchemaName(EntryKind<?> kind, String name) {
-            if (kind.equals(EntryKind.TABLE) || kind.equals(EntryKind.VIEW)) {
+            if (kind.hasRelationKeys()) {
                 return RelationName.parseKey(name).schemaName();
             }
             if (kind.equals(EntryKind.GRANTS)) {

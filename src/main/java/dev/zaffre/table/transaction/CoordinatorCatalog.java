@@ -110,7 +110,8 @@ public final class CoordinatorCatalog implements AutoCloseable {
         handlers.register(CatalogAdministration.ABANDON_VOTERS, (_, request) -> recoverCluster(request.voterIds()));
         handlers.register(
                 ClusterUpgrade.FINALIZE_CLUSTER,
-                (_, request) -> ClusterUpgrade.finalizeCluster(request, handlers.transport(), this::beginChange));
+                (_, request) -> ClusterUpgrade.finalizeCluster(
+                        request, handlers.transport(), getNode().listParticipantIds(), this::beginChange));
 
         temporarySchemas = new TemporarySchemas(self, client, pins);
         client.start();

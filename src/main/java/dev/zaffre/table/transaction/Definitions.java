@@ -131,14 +131,15 @@ public record Definitions(CatalogUpdate update) {
             update.requireUnchanged(EntryKind.VIEW, sourceKey);
         }
         advanceRevision(VIEW_GRAPH);
-        update.putEntry(
-                EntryKind.VIEW,
-                key,
-                new PlainView(
-                        previous == null ? view.owner() : previous.owner(),
-                        view.queryText(),
-                        view.columns(),
-                        ViewMigration.canStoreBinding(update) ? view.binding() : new ViewBinding(view.keysByName())));
+        PlainView next = new PlainView(
+                previous == null ? view.owner() : previous.owner(),
+                view.queryText(),
+                view.columns(),
+                ViewMigration.canStoreBinding(update) ? view.binding() : new ViewBinding(view.keysByName()));
+        update.putEntry(EntryKind.VIEW, key, ColumnLists.storeColumns(update, key, next));
+        if (previous != null) {
+            ColumnLists.removeUnusedLists(update);
+        }
     }
 
     /** Makes the update conflict with the creation, the replacement and the rename of any plain view or its sources. */
@@ -167,6 +168,7 @@ public record Definitions(CatalogUpdate update) {
         requireKnownReaders(
                 Sets.filter(droppedKeys, key -> !state.getUnavailableKeys().contains(EntryKind.VIEW.createKey(key))));
         requireSameViews();
+        ColumnLists.removeUnusedLists(update);
         droppedKeys.stream()
                 .filter(key -> state.findEntry(EntryKind.TABLE, key) != null)
                 .sorted(Comparator.comparing(key -> !state.isView(key)))

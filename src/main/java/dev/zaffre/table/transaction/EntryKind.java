@@ -34,6 +34,10 @@ public record EntryKind<T extends Record>(
     /** By relation key, the views that are not materialized. They share their names with the tables. */
     public static final EntryKind<PlainView> VIEW = new EntryKind<>("view", PlainView.class, PlainView.UNAVAILABLE);
 
+    /** From cluster version 11; see {@link ColumnLists}. Each name has the form of a relation key. */
+    public static final EntryKind<ColumnLists.Entry> COLUMN_LIST =
+            new EntryKind<>("column_list", ColumnLists.Entry.class, new ColumnLists.Entry(List.of()));
+
     /** By the kind and the name of an object; see {@link AccessEntries}. */
     public static final EntryKind<GrantsEntry> GRANTS =
             new EntryKind<>("grants", GrantsEntry.class, new GrantsEntry(List.of()));
@@ -48,7 +52,7 @@ public record EntryKind<T extends Record>(
             new EntryKind<>("cluster", ClusterUpgrade.VersionEntry.class);
 
     public static final List<EntryKind<?>> ALL =
-            List.of(TABLE, WORKER, IMPORT, NON_VOTER, CLUSTER, SCHEMA, VIEW, REVISION, GRANTS, ROLE);
+            List.of(TABLE, WORKER, IMPORT, NON_VOTER, CLUSTER, SCHEMA, VIEW, REVISION, GRANTS, ROLE, COLUMN_LIST);
 
     private static final char SEPARATOR = '/';
 
@@ -64,6 +68,11 @@ public record EntryKind<T extends Record>(
                 .orElseThrow(() -> new ZaffreException(
                         ErrorCode.INVALID_CONFIGURATION,
                         "The catalog entry " + key + " was written by a later release of Zaffre"));
+    }
+
+    /** Returns whether the names of the entries are relation keys, and so have a schema. */
+    public boolean hasRelationKeys() {
+        return equals(TABLE) || equals(VIEW) || equals(COLUMN_LIST);
     }
 
     public String createKey(String entryName) {
@@ -92,7 +101,7 @@ public record EntryKind<T extends Record>(
                             + ". Start a node that has it, or "
                             + (equals(GRANTS)
                                     ? "discard those grants with REVOKE ALL ON ... FROM PUBLIC CASCADE"
-                                    : "drop the object"));
+                                    : equals(COLUMN_LIST) ? "drop the views that cannot be read" : "drop the object"));
         }
     }
 

@@ -21,6 +21,10 @@ record StoredEntry(String text, Record value, long bulkByteCount) {
     static final int REFERENCE_LENGTH = 33;
 
     private static final int MAX_INLINE_LENGTH = 256;
+
+    /** Text in the log counts far more than text in a blob, and there may be many more views than lists of grants. */
+    private static final int MAX_INLINE_VIEW_LENGTH = 128;
+
     private static final String REFERENCE_PREFIX = "@";
     private static final int BYTES_PER_STRING = 32;
     private static final CharMatcher LATIN_1 = CharMatcher.inRange('\0', '\u00ff');
@@ -69,7 +73,8 @@ record StoredEntry(String text, Record value, long bulkByteCount) {
     }
 
     private static long estimateBulkBytes(EntryKind<?> kind, String json) {
-        if (kind.placeholder() == null || json.length() <= MAX_INLINE_LENGTH) {
+        if (kind.placeholder() == null
+                || json.length() <= (kind.equals(EntryKind.VIEW) ? MAX_INLINE_VIEW_LENGTH : MAX_INLINE_LENGTH)) {
             return 0;
         }
         long quoteCount = 0;

@@ -27,6 +27,7 @@ import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.MergedSchema;
 import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableVersion;
+import dev.zaffre.table.migration.ClusterUpgrade;
 import dev.zaffre.table.placement.ReplicaLocations.Worker;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -50,7 +51,10 @@ record SourceLoader(WriteJob job, WriteServices services) implements SourceWrite
                 workers.stream().allMatch(worker -> worker.connection().getProtocolVersion() >= ClusterVersions.SECOND);
         // Without them, the files of a COPY keep their types until the casts of its INSERT.
         ImportTarget request = hasExactCasts ? requested : requested.withCopyTarget(null);
-        ColumnTypeResolver resolver = new ColumnTypeResolver(request, hasExactCasts);
+        ColumnTypeResolver resolver = new ColumnTypeResolver(
+                request,
+                hasExactCasts,
+                ClusterUpgrade.readVersion(services.pins().getCurrent().getState()));
         List<Column> knownColumns = listKnownColumns(request, files);
         List<OpenSource> sources = new ArrayList<>();
         try {

@@ -37,8 +37,12 @@ final class LoadCluster implements AutoCloseable {
     private volatile List<String> report = List.of();
 
     LoadCluster(Path root, Map<String, String> settings) throws IOException {
+        this(root, 3, settings);
+    }
+
+    LoadCluster(Path root, int workerCount, Map<String, String> settings) throws IOException {
         nodes = TestCluster.start(
-                Files.createDirectories(root.resolve("data")), root.resolve("state"), 3, List.of(), settings);
+                Files.createDirectories(root.resolve("data")), root.resolve("state"), workerCount, List.of(), settings);
         client = nodes.createClient();
         commands.registerSyncHandler(LoadReport.REPORT_LOAD, (_, load) -> {
             report = load.sentences();

@@ -112,8 +112,7 @@ class CatalogSizeTest {
         assertThat(getTables()
                         .getState()
                         .findEntry(EntryKind.VIEW, "v17")
-                        .binding()
-                        .columnsByName()
+                        .columnListsByName()
                         .keySet())
                 .containsExactly("wide");
         assertThat(measureLoggedLength()).isLessThan(10_000);

@@ -5,17 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.Json;
 import dev.zaffre.plan.PlainView;
+import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.ViewBinding;
+import dev.zaffre.table.metadata.Manifest;
+import dev.zaffre.table.migration.ClusterUpgrade;
 import dev.zaffre.table.migration.ViewMigration;
 import dev.zaffre.table.transaction.CatalogState;
 import dev.zaffre.table.transaction.CatalogUpdate;
+import dev.zaffre.table.transaction.ColumnLists;
 import dev.zaffre.table.transaction.Definitions;
 import dev.zaffre.table.transaction.EntryKind;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The catalog has cluster version 10. */
@@ -46,7 +52,8 @@ final class ViewMigrationTest {
         ViewMigration.bindColumns(catalog.getTables(), migration);
         catalog.commitUpdate(migration);
 
-        sourcesByView.forEach((name, source) -> assertThat(getView(name).binding())
+        sourcesByView.forEach((name, source) -> assertThat(
+                        ColumnLists.resolveColumns(getState(), getView(name)).binding())
                 .isEqualTo(new ViewBinding(Map.of("\"source\"", source), Map.of("\"source\"", COLUMNS), null)));
     }
 
@@ -60,9 +67,88 @@ final class ViewMigrationTest {
         assertThat(migration.conflictsWith(getState())).isTrue();
     }
 
-    private CatalogUpdate createView(String name, String sourceKey) {
+    @Test
+    void theViewsOfAWideTableShareOneListOfItsColumns() throws IOException {
+        List<Column> columns = IntStream.range(0, 1_000)
+                .mapToObj(index -> new Column("measurement_" + index, Type.BIGINT))
+                .toList();
+        List<TableSchema.TableColumn> tableColumns = columns.stream()
+                .map(column -> new TableSchema.TableColumn(column.name(), column.type(), 0, 0, null, null))
+                .toList();
+        CatalogUpdate creation = new CatalogUpdate(getState());
+        creation.createTable(
+                "wide", Manifest.of(new TableSchema("wide", "first", tableColumns, 0, null), 1, List.of()));
+        catalog.commitUpdate(creation);
+        long initialBytes = catalog.getTables().getUsage().byteCount();
+        for (int index = 0; index < 200; index++) {
+            catalog.commitUpdate(createView("earlier_" + index, "wide", columns));
+        }
+
+        finalizeCatalog();
+        for (int index = 0; index < 200; index++) {
+            catalog.commitUpdate(createView("later_" + index, "wide", columns));
+        }
+
+        assertThat(catalog.getTables().getUsage().byteCount() - initialBytes)
+                .isLessThan(400 * 2_100 + 200L * columns.size());
+        for (String name : List.of("earlier_7", "later_7")) {
+            assertThat(ColumnLists.resolveColumns(getState(), getView(name))
+                            .binding()
+                            .columnsByName())
+                    .isEqualTo(Map.of("\"source\"", columns));
+        }
+    }
+
+    @Test
+    void aListEndsWithItsLastViewAndThatConflictsWithANewOne() throws IOException {
+        finalizeCatalog();
+        catalog.commitUpdate(createView("first", "t"));
+        catalog.commitUpdate(createView("second", "t"));
+        catalog.commitUpdate(dropView("first"));
+        assertThat(getState().getEntries(EntryKind.COLUMN_LIST)).hasSize(1);
+        CatalogUpdate creation = createView("third", "t");
+        CatalogUpdate removal = dropView("second");
+
+        assertThat(removal.conflictsWith(creation.applyTo(getState()))).isTrue();
+        catalog.commitUpdate(removal);
+
+        assertThat(getState().getEntries(EntryKind.COLUMN_LIST)).isEmpty();
+        assertThat(creation.conflictsWith(getState())).isTrue();
+    }
+
+    @Test
+    void aViewWhoseListHasNoCopyIsUnavailable() throws IOException {
+        finalizeCatalog();
+        catalog.commitUpdate(createView("plain", "t"));
+        String listName =
+                getView("plain").columnListsByName().values().iterator().next();
+
+        CatalogState damaged = getState().applyValues(Map.of(EntryKind.COLUMN_LIST.createKey(listName), "@lost"));
+
+        assertThat(ColumnLists.resolveColumns(damaged, getView("plain"))).isEqualTo(PlainView.UNAVAILABLE);
+    }
+
+    private void finalizeCatalog() throws IOException {
         CatalogUpdate update = new CatalogUpdate(getState());
-        ViewBinding binding = new ViewBinding(Map.of("\"source\"", sourceKey), Map.of("\"source\"", COLUMNS), "UTC");
+        update.putEntry(EntryKind.CLUSTER, "version", new ClusterUpgrade.VersionEntry(ClusterVersions.SECOND));
+        ViewMigration.bindColumns(catalog.getTables(), update);
+        catalog.commitUpdate(update);
+    }
+
+    private CatalogUpdate dropView(String name) {
+        CatalogUpdate update = new CatalogUpdate(getState());
+        new Definitions(update).dropRelations(List.of(name), /* isCascade= */ false);
+        return update;
+    }
+
+    private CatalogUpdate createView(String name, String sourceKey) {
+        return createView(name, sourceKey, COLUMNS);
+    }
+
+    private CatalogUpdate createView(String name, String sourceKey, List<Column> sourceColumns) {
+        CatalogUpdate update = new CatalogUpdate(getState());
+        ViewBinding binding =
+                new ViewBinding(Map.of("\"source\"", sourceKey), Map.of("\"source\"", sourceColumns), "UTC");
         PlainView view = new PlainView(
                 "ann", "TABLE source", List.of(new PlainView.ViewColumn("day", "day", Type.BIGINT)), binding);
         new Definitions(update).createView(name, view, List.of(sourceKey), /* orReplace= */ false);

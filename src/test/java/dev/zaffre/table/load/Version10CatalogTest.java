@@ -1,0 +1,103 @@
+package dev.zaffre.table.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.common.ClusterVersions;
+import dev.zaffre.common.StoredObject;
+import dev.zaffre.plan.external.CsvLayout;
+import dev.zaffre.storage.external.CsvSummary;
+import dev.zaffre.storage.external.ExternalFiles;
+import dev.zaffre.storage.external.FileSummary;
+import dev.zaffre.table.StorageCluster;
+import dev.zaffre.table.backup.BackupMessages;
+import dev.zaffre.table.migration.ClusterUpgrade;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The fixture has the disks and a backup of e4b84e15. It loaded {@code added} and {@code inserted} with an empty column {@code refund}, and
+ * {@code rewritten} without it. It added {@code code text} and {@code ratio double precision} to each, inserted a row into the second, and
+ * deleted one from the third. The views {@code first_ids} and {@code all_ids} read {@code added}.
+ */
+@Tag("slow")
+class Version10CatalogTest {
+    private static final Path FIXTURE =
+            Path.of("src/test/resources/added-columns-version-10").toAbsolutePath();
+    private static final String CREATE_VIEW =
+            "CREATE MATERIALIZED VIEW totals AS SELECT to_char(ratio, '990.9') AS label, count(*) FROM added GROUP BY 1";
+
+    @TempDir
+    Path root;
+
+    @Test
+    void addedColumnsAreDeclaredBeforeAndAfterFinalizing() throws IOException {
+        StorageCluster disks = new StorageCluster(root.resolve("state"));
+        for (String nodeId : List.of("coordinator-0", "worker-0")) {
+            disks.copyDisk(FIXTURE.resolve(nodeId).toString(), nodeId);
+        }
+        try (LoadCluster cluster = startCluster()) {
+            assertKeepsAddedTypes(cluster, "inserted");
+            assertThatThrownBy(() -> cluster.fetchRows(CREATE_VIEW)).hasMessageContaining("zaffre cluster finalize");
+
+            cluster.runCommand(
+                    ClusterUpgrade.FINALIZE_CLUSTER, new ClusterUpgrade.Request(ClusterVersions.SECOND, false));
+
+            cluster.fetchRows(CREATE_VIEW);
+            assertKeepsAddedTypes(cluster, "added");
+            assertKeepsAddedTypes(cluster, "rewritten");
+        }
+    }
+
+    @Test
+    void addedColumnsAreDeclaredAfterARestore() throws IOException {
+        try (LoadCluster cluster = startCluster()) {
+            cluster.runCommand(
+                    BackupMessages.RESTORE_BACKUP,
+                    new BackupMessages.RestoreRequest(FIXTURE.resolve("backup").toString(), null, 0));
+
+            for (String table : List.of("added", "inserted", "rewritten")) {
+                assertKeepsAddedTypes(cluster, table);
+            }
+            assertThat(cluster.fetchRows("TABLE all_ids ORDER BY 1")).containsExactly("[1]", "[7]", "[8]");
+        }
+    }
+
+    @Test
+    void aWorkerTellsAnEarlierCoordinatorWhyItCannotLoadARepeatedHeader() {
+        List<String> names = List.of("id");
+        CsvLayout layout = new CsvLayout("UTF-8", ',', '"', "", false, false, names, /* skipsRepeatedHeaders= */ true);
+        ExternalFiles.Summaries summaries = new ExternalFiles.Summaries(List.of(new FileSummary(
+                new StoredObject("s3://bucket/a.csv", 9, "1"),
+                "hash",
+                new FileSummary.StoredColumns(names, List.of(), Map.of()),
+                List.of(),
+                List.of(),
+                new CsvSummary(layout, List.of(), 9, true, List.of()))));
+
+        assertThat(summaries.requireReadable(ClusterVersions.SECOND)).isEqualTo(summaries);
+        assertThatThrownBy(() -> summaries.requireReadable(ClusterVersions.FIRST))
+                .hasMessageContaining("a.csv repeats its header");
+    }
+
+    private void assertKeepsAddedTypes(LoadCluster cluster, String table) throws IOException {
+        cluster.appendFiles(
+                table, Files.writeString(root.resolve(table + ".csv"), "id,refund,code,ratio\n7,1,123,5\n"));
+        cluster.fetchRows("INSERT INTO " + table + " (id, code, ratio) VALUES (8, '007', 0.5)");
+
+        assertThat(cluster.describeTable(table))
+                .containsExactlyInAnyOrder("id BIGINT", "refund BIGINT", "code VARCHAR", "ratio DOUBLE");
+        assertThat(cluster.fetchRows("SELECT code, ratio FROM " + table + " WHERE id = 8"))
+                .containsExactly("[\"007\",0.5]");
+    }
+
+    private LoadCluster startCluster() throws IOException {
+        return new LoadCluster(root, 1, Map.of("storage.compaction_interval", "1h"));
+    }
+}
