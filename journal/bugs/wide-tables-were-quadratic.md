@@ -1,6 +1,6 @@
 # A join with a wide table took minutes, and its writes kept every sample
 
-**Found by** running about 45 statements at ten times their usual width, depth and count, 24 at a time, with the default heaps (model-run). No node ended.
+**Found by** running about 45 statements at ten times their usual width, depth and count, 24 at a time, with the default heaps (model-run).
 
 **How it showed.** After many joins of a table with 2,000 columns, a `MERGE` of one row took 97 s. A write of 256 such files sampled every split, which doubled its statistics on the coordinator.
 Planning 256 grouping sets over 1,440 columns took 1.6 s.
@@ -16,4 +16,4 @@ The same run showed that a chain of 300 `CASE`s took 25 s, because each branch e
 
 **Test.** `WriteResultTest.sampleOfManyWideFilesIsReduced`. The other three changes affect only speed, and have no test of their own.
 
-**Not fixed.** The cache visits all sections a few times a second, which took about a third of a core for 28,000, and only their disk space limits their number.
+A longer run of the same joins [ended a worker](wide-images-ended-a-worker.md).

@@ -117,6 +117,17 @@ class LargeStatementTest {
     }
 
     @Test
+    void wideBuildSideIsNotBroadcast() {
+        String sql =
+                "SELECT t.* FROM store JOIN (SELECT store_id, %s FROM store GROUP BY 1) t ON t.store_id = store.store_id + 1";
+
+        assertThat(Plans.describeShape(sql.replace("%s", repeatTerm("max(store_id + #) AS c#", ", ", 300))))
+                .anyMatch(fragment -> fragment.contains("PartitionedJoin"));
+        assertThat(Plans.describeShape(sql.replace("%s", repeatTerm("max(store_id + #) AS c#", ", ", 30))))
+                .noneMatch(fragment -> fragment.contains("PartitionedJoin"));
+    }
+
+    @Test
     void smallExpressionsAndComparisonsStayVisibleToRewrites() {
         String value = "quantity";
         for (int depth = 0; depth < 20; depth++) {

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +51,12 @@ public final class SectionCache implements AutoCloseable {
 
     /** Unused sections are deleted while all take more than the free disk space divided by this. */
     private static final int FREE_DISK_DIVISOR = 4;
+
+    /** Each section takes heap and up to two memory mappings, however small it is. Unused ones beyond this number are deleted. */
+    static final int MAX_SECTION_COUNT = 8_192;
+
+    /** A wide image has thousands of sections. No load waits for another, because a relay downloads what its children ask for. */
+    static final int MAX_THREAD_COUNT = 128;
 
     /** Why a section is loaded. */
     public enum Purpose {
@@ -102,6 +109,9 @@ public final class SectionCache implements AutoCloseable {
     private final SectionFormat format;
     private final SectionArchive archive;
     private final PayloadCache payloads;
+    private final Executor urgentLoads = BlockingTasks.createBoundedExecutor("section-load", MAX_THREAD_COUNT);
+    private final Executor throttledLoads = BlockingTasks.createBoundedExecutor("section-prefetch", MAX_THREAD_COUNT);
+    private final Executor deletions = BlockingTasks.createBoundedExecutor("section-deletion", 2);
     private final MemoryPool sharedPool = new MemoryPool("worker.cache_limit", Long.MAX_VALUE);
 
     /** In order of last use. */
@@ -203,7 +213,7 @@ public final class SectionCache implements AutoCloseable {
                     new View(new CompletableFuture<>(), pool.createContext(), isResident ? new ResidentCopy() : null);
             section.view = view;
             residentBytes += section.getResidentBytes();
-            BlockingTasks.start(() -> load(section, origin, view));
+            (section.isUrgent ? urgentLoads : throttledLoads).execute(() -> load(section, origin, view));
         }
         return new Reference(section, section.view.future());
     }
@@ -276,8 +286,9 @@ public final class SectionCache implements AutoCloseable {
                 var _ = unload(section);
             }
             // Spill files need the disk more than the late queries of an outdated version, which can build it again.
-            boolean endsRetention =
-                    diskBytes > diskShareBytes && section.id.shared() && !currentSections.contains(section);
+            boolean isSurplus = sections.size() > MAX_SECTION_COUNT;
+            boolean endsRetention = section.id.shared()
+                    && (isSurplus || (diskBytes > diskShareBytes && !currentSections.contains(section)));
             if (!section.isIdle(
                     endsRetention
                             ? nowNanos
@@ -290,7 +301,9 @@ public final class SectionCache implements AutoCloseable {
                 continue;
             }
             long sectionBytes = section.getLoadedBytes();
-            if (!currentSections.contains(section) || diskBytes > Math.min(limits.diskBytes(), diskShareBytes)) {
+            if (isSurplus
+                    || !currentSections.contains(section)
+                    || diskBytes > Math.min(limits.diskBytes(), diskShareBytes)) {
                 remove(section);
                 diskBytes -= computeDiskBytes(section);
                 loadedBytes -= sectionBytes;
@@ -468,7 +481,7 @@ public final class SectionCache implements AutoCloseable {
                     closeView(section);
                     section.closeFile();
                 },
-                BlockingTasks::start);
+                deletions);
     }
 
     @GuardedBy("this")

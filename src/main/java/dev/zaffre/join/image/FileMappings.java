@@ -13,6 +13,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
 
 /**
  * Writable file mappings through the C library. The JDK cannot allocate a file's blocks, and a store to a mapped page
@@ -27,6 +28,9 @@ public final class FileMappings {
     private static final int MADV_DONTNEED = 4;
     private static final int EINTR = 4;
     private static final int ENOSPC = 28;
+
+    /** Linux allows a process 65,530 mappings by default, and the JVM exits if it cannot create one. */
+    private static final Semaphore MAPPING_PERMITS = new Semaphore(40_000);
 
     private static final MethodHandle OPEN =
             CLibrary.linkFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
@@ -79,12 +83,16 @@ public final class FileMappings {
     public static void unmapFile(MemorySegment mapping) {
         try {
             MUNMAP.invokeExact(mapping, mapping.byteSize());
+            MAPPING_PERMITS.release();
         } catch (Throwable e) {
             throw new IllegalStateException("munmap failed", e);
         }
     }
 
     private static MemorySegment mapMemory(long size, int flags, int descriptor) throws IOException {
+        if (!MAPPING_PERMITS.tryAcquire()) {
+            throw new IOException("the columns of the images in use have too many memory mappings");
+        }
         long address;
         try {
             address = (long) MMAP.invokeExact(0L, size, PROT_READ_WRITE, flags, descriptor, 0L);
@@ -92,6 +100,7 @@ public final class FileMappings {
             throw new IllegalStateException("mmap failed", e);
         }
         if (address == MAP_FAILED) {
+            MAPPING_PERMITS.release();
             throw new IOException("cannot map " + Units.formatSize(size));
         }
         return NativeMemory.ALL.asSlice(address, size);

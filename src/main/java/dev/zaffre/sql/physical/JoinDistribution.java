@@ -44,13 +44,21 @@ record JoinDistribution(Fragmenter fragmenter, Join join, List<ColumnReference> 
 
     private static final int MAX_DOUBLING_COUNT = 3;
 
+    /** Each column of an image is a file, which every worker downloads and maps. */
+    private static final int MAX_IMAGE_COLUMN_COUNT = 200;
+
+    /** Exchanging this many probe rows takes longer than distributing an image with more columns. */
+    private static final double MIN_WIDE_IMAGE_PROBE_ROW_COUNT = 10_000_000;
+
     boolean shouldPartition() {
         if (!PARTITIONABLE_KINDS.contains(join.kind())
                 || JoinKey.list(join).isEmpty()
                 || Relations.hasRecursiveReference(join.left())) {
             return false;
         }
-        if (repeatsLeftTooOften(join)) {
+        if (repeatsLeftTooOften(join)
+                || (buildColumns.size() > MAX_IMAGE_COLUMN_COUNT
+                        && fragmenter.estimator.estimateRowCount(join.left()) < MIN_WIDE_IMAGE_PROBE_ROW_COUNT)) {
             return true;
         }
         Fragmenter.Options options = fragmenter.options;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.join.image.ColumnSection;
 import dev.zaffre.join.image.SectionFile;
+import dev.zaffre.join.image.SectionId;
+import dev.zaffre.join.image.SectionId.IndexSummary;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
@@ -13,6 +15,11 @@ import dev.zaffre.testing.MappedFiles;
 import dev.zaffre.testing.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +55,43 @@ class LoadedSectionTest {
                 return node.cache.getBorrowedBytes() == 0;
             });
         }
+    }
+
+    @Test
+    void unusedSectionsBeyondTheMaximumCountAreDeletedDespiteTheirRetention() {
+        try (CacheNode node = new CacheNode(directory, SIZE, Duration.ofHours(1))) {
+            for (int index = 0; index < SectionCache.MAX_SECTION_COUNT + 100; index++) {
+                node.cache.addId(createId(index));
+            }
+
+            Polling.waitUntil("the surplus is deleted", () -> {
+                node.cache.evictIdleSections(Long.MAX_VALUE);
+                return node.cache.getDiskBytes() == SectionCache.MAX_SECTION_COUNT;
+            });
+        }
+    }
+
+    /** Each load fails, because its section is nowhere, and then waits for the lock of the cache. */
+    @Test
+    void loadsOfManySectionsShareThreads() {
+        Set<Thread> threads = ConcurrentHashMap.newKeySet();
+        List<CompletableFuture<?>> loads = new ArrayList<>();
+        try (CacheNode node = new CacheNode(directory)) {
+            synchronized (node.cache) {
+                for (int index = 0; index < 2 * SectionCache.MAX_THREAD_COUNT; index++) {
+                    loads.add(node.cache
+                            .loadSection(createId(index), null, SectionCache.Purpose.PREREQUISITE)
+                            .handle((_, _) -> threads.add(Thread.currentThread())));
+                }
+            }
+            Polling.waitUntil("the loads end", () -> loads.stream().allMatch(CompletableFuture::isDone));
+        }
+
+        assertThat(threads).hasSizeBetween(1, SectionCache.MAX_THREAD_COUNT);
+    }
+
+    private static SectionId createId(int index) {
+        return new SectionId("image", true, new IndexSummary(0, 0, true, true), "c" + index, null, 0, 1, null);
     }
 
     @Test
