@@ -7,12 +7,12 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Futures;
+import dev.zaffre.common.Timeouts;
 import dev.zaffre.common.Units;
 import dev.zaffre.common.Work;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
-import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.admission.QueryOwners;
 import dev.zaffre.coordinator.query.PreparedQuery;
 import dev.zaffre.coordinator.query.QueryProgress;
@@ -32,9 +32,11 @@ import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.system.SessionParameter;
 import dev.zaffre.sql.system.TimeoutSettings;
 import dev.zaffre.sql.write.InternalQuery;
+import dev.zaffre.sql.write.Upload;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.transaction.CatalogChange;
+import dev.zaffre.table.transaction.TableReservations;
 import dev.zaffre.table.transaction.WriteTransaction;
 import dev.zaffre.table.write.StatementContext;
 import dev.zaffre.table.write.StatementWriter;
@@ -43,6 +45,7 @@ import dev.zaffre.table.write.WriteExecutor;
 import dev.zaffre.table.write.WriteJob;
 import dev.zaffre.table.write.WriteProgress;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,6 +60,8 @@ import org.slf4j.LoggerFactory;
 /** A write statement as a query, whose one row exists once the write is confirmed. It pins the table versions that it reads. */
 final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext {
     private static final Logger LOGGER = LoggerFactory.getLogger(WriteQuery.class);
+
+    private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(100);
 
     private static final Fragment NO_ROWS = new Fragment(
             0, new PlanNode.Values(List.of(), List.of()), Fragment.Placement.ROOT, new Output.Gather(null), 0, null);
@@ -145,13 +150,36 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
 
     @Override
     public void start(String queryId, ResultWriter writer) {
+        Object key = createQueueKey();
         // The running writes may be waiting for this transaction.
         CompletableFuture<?> turn = transaction.hasReservations()
                 ? CompletableFuture.allOf()
-                : engine.queue().admitWrite(executor.owner(), createQueueKey(), end);
-        var _ = turn.thenRun(() -> {
-            if (isClaimed.compareAndSet(false, true)) {
-                BlockingTasks.start(() -> runStatement(queryId, writer));
+                : engine.queue().admitWrite(executor.owner(), key, transaction::isAwaitingReservation, end);
+        if (getLockTimeout().isPositive()) {
+            scheduleLockTimeout(turn, key, getLockTimeout());
+        }
+        var _ = turn.whenComplete((_, failure) -> {
+            if (!isClaimed.compareAndSet(false, true)) {
+                return;
+            }
+            BlockingTasks.start(() -> {
+                if (failure == null) {
+                    runStatement(queryId, writer);
+                } else {
+                    releaseResources();
+                    writer.fail(ZaffreException.from(failure));
+                }
+            });
+        });
+    }
+
+    /** Fails {@code turn} once it is delayed by a reservation, and not merely by other writes, after {@code delay}. */
+    private void scheduleLockTimeout(CompletableFuture<?> turn, Object key, Duration delay) {
+        Timeouts.runOnTimeout(CompletableFuture.anyOf(turn, end), delay, () -> {
+            if (engine.queue().isBehindReservation(key)) {
+                turn.completeExceptionally(TableReservations.createTimeoutError(getLockTimeout()));
+            } else {
+                scheduleLockTimeout(turn, key, LOCK_POLL_INTERVAL);
             }
         });
     }
@@ -317,12 +345,21 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
         return avoidsBroadcasts ? planner.avoidBroadcasts() : planner;
     }
 
-    /** Equal for the statements of one shape that commit to the same tables. */
+    /** Long queries do not delay the small writes to their table. */
     private Object createQueueKey() {
+        Set<String> tableNames = new HashSet<>(transaction.listTableNames());
+        tableNames.addAll(
+                switch (plan) {
+                    case WritePlan.Insertion insertion -> Set.of(insertion.tableName());
+                    case Upload upload -> Set.of(upload.getTableName());
+                    case WritePlan.TableCreation creation -> Set.of(creation.tableName());
+                    case WritePlan.LayoutChange layout -> Set.of(layout.tableName());
+                    case WritePlan.RowChange change -> Set.of(change.tableName());
+                    default -> plan.listHeldTables();
+                });
         return List.of(
-                QueryOwner.hashStatement(statement.text()),
-                plan instanceof WritePlan.Insertion insertion ? Set.of(insertion.tableName()) : plan.listHeldTables(),
-                transaction.listTableNames());
+                tableNames.isEmpty() ? plan.getClass() : tableNames,
+                getWorkload().interactive());
     }
 
     private void releaseResources() {

@@ -54,6 +54,7 @@ public final class TableReservations {
     private volatile Runnable checkCancellation = () -> {};
     private volatile Duration lockTimeout = Duration.ZERO;
     private volatile boolean isBackground;
+    private volatile boolean isWaiting;
 
     @GuardedBy("this")
     private final Map<Target, Long> idsByTarget = new HashMap<>();
@@ -100,6 +101,16 @@ public final class TableReservations {
     /** Makes a wait for another change end with QUERY_TIMEOUT after a positive {@code timeout}. */
     public void setLockTimeout(Duration timeout) {
         lockTimeout = timeout;
+    }
+
+    public static ZaffreException createTimeoutError(Duration lockTimeout) {
+        return new ZaffreException(
+                ErrorCode.QUERY_TIMEOUT,
+                "The wait for another write exceeded lock_timeout=" + lockTimeout.toMillis() + "ms");
+    }
+
+    boolean isWaiting() {
+        return isWaiting;
     }
 
     synchronized boolean isEmpty() {
@@ -270,19 +281,22 @@ public final class TableReservations {
     /** Every wait for another change is here. Returns false after {@code timeout}. */
     private boolean awaitTargets(Set<Target> targets, Duration timeout) {
         Stopwatch stopwatch = Stopwatch.createStarted();
-        while (true) {
-            CompletableFuture<Boolean> nextVersion = publisher.whenNextVersionLoaded();
-            checkCancellation.run();
-            boolean isBlocked = publisher.isBlocked(changeId, token, targets);
-            if (!isBlocked || stopwatch.elapsed().compareTo(timeout) >= 0) {
-                return !isBlocked;
+        try {
+            while (true) {
+                CompletableFuture<Boolean> nextVersion = publisher.whenNextVersionLoaded();
+                checkCancellation.run();
+                boolean isBlocked = publisher.isBlocked(changeId, token, targets);
+                if (!isBlocked || stopwatch.elapsed().compareTo(timeout) >= 0) {
+                    return !isBlocked;
+                }
+                if (lockTimeout.isPositive() && stopwatch.elapsed().compareTo(lockTimeout) >= 0) {
+                    throw createTimeoutError(lockTimeout);
+                }
+                isWaiting = true;
+                publisher.awaitVersion(nextVersion);
             }
-            if (lockTimeout.isPositive() && stopwatch.elapsed().compareTo(lockTimeout) >= 0) {
-                throw new ZaffreException(
-                        ErrorCode.QUERY_TIMEOUT,
-                        "The wait for another write exceeded lock_timeout=" + lockTimeout.toMillis() + "ms");
-            }
-            publisher.awaitVersion(nextVersion);
+        } finally {
+            isWaiting = false;
         }
     }
 

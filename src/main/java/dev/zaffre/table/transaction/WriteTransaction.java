@@ -70,6 +70,9 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     @GuardedBy("this")
     private @Nullable CatalogChange change;
 
+    /** Those of the latest {@link #change}, for a reader that must not wait for a replay. */
+    private volatile @Nullable TableReservations latestReservations;
+
     /** The ids of {@link #change} and of the holds. */
     @GuardedBy("this")
     private final List<Long> changeIds = new ArrayList<>();
@@ -137,6 +140,12 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
 
     public synchronized boolean hasReservations() {
         return change != null && !change.getReservations().isEmpty();
+    }
+
+    /** Returns whether a statement waits for another write's reservation. It does not block. */
+    public boolean isAwaitingReservation() {
+        TableReservations reservations = latestReservations;
+        return reservations != null && reservations.isWaiting();
     }
 
     /** Returns the tables to which the transaction may commit. */
@@ -224,6 +233,7 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         synchronized (this) {
             if (change == null && ticket.rollbackCount() == rollbackCount) {
                 change = opened;
+                latestReservations = opened.getReservations();
                 changeIds.add(changeId);
                 opened.getSnapshot().setDrainListener(this::startEvacuation);
                 return;

@@ -14,7 +14,7 @@ final class WriteQueueTest {
     private final WriteQueue queue = new WriteQueue();
 
     @Test
-    void similarWritesWaitForEachOtherAndDelayNoOther() {
+    void writesToOneTableWaitForEachOtherAndDelayNoOther() {
         List<Write> writes = submitWrites(100, "ann", _ -> "events");
         assertThat(countStarted(writes)).isEqualTo(8);
         assertThat(countStarted(submitWrites(1, "ann", _ -> "orders"))).isEqualTo(1);
@@ -32,12 +32,25 @@ final class WriteQueueTest {
         assertThat(countStarted(submitWrites(10, "bob", index -> index))).isEqualTo(10);
     }
 
+    @Test
+    void manyUsersOfOneReservedTableLeavePermitsToOtherTables() {
+        List<Write> writes = IntStream.range(0, 50)
+                .mapToObj(user -> submitWrites(8, "user" + user, _ -> "events"))
+                .flatMap(List::stream)
+                .toList();
+
+        assertThat(countStarted(writes)).isLessThanOrEqualTo(16);
+        assertThat(queue.isBehindReservation("events")).isTrue();
+        assertThat(queue.isBehindReservation("orders")).isFalse();
+        assertThat(countStarted(submitWrites(1, "user0", _ -> "orders"))).isEqualTo(1);
+    }
+
     private List<Write> submitWrites(int count, String user, IntFunction<Object> createKey) {
         QueryOwner owner = new QueryOwner(user, ResourceGroup.DEFAULT, 0, 0, 0);
         return IntStream.range(0, count)
                 .mapToObj(index -> {
                     CompletableFuture<Boolean> end = new CompletableFuture<>();
-                    return new Write(queue.admitWrite(owner, createKey.apply(index), end), end);
+                    return new Write(queue.admitWrite(owner, createKey.apply(index), () -> index == 0, end), end);
                 })
                 .toList();
     }
