@@ -144,10 +144,14 @@ A write now abandons its copy to a suspected receiver if another worker can stor
 
 ## What is inherent
 
-- **A slow query with faults on several workers takes more than 30 s to fail.** Only an attempt shows whether a worker has a fault. Failing without it would also fail the queries that the replica can answer. The promise is therefore 30 s of waiting plus bounded attempts; `RetryBudgetTest` has the case.
+- **A slow query with faults on several workers takes more than 30 s to fail.** Take attempts of 25 s and three replicas, of which the first two have failed. In one world the third works, and `RECOVERY` requires
+  the answer, 50 s after the first failure. In another it fails at the end of its attempt. The coordinator has seen the same events in both until then, so it cannot fail the second within 30 s without failing the first.
+  Probing does not help, because damage and the space that a query needs show only while it runs. Running on all replicas at once fails for attempts of over 30 s. The promise is therefore 30 s of waiting plus bounded
+  attempts; `RetryBudgetTest` keeps the case as an expected failure.
 - **A writer that is cut off within 250 ms of its commit leaves the change in doubt,** if another coordinator has not acknowledged it and the partition lasts 12 s. To the voters it looks like a writer that died before the commit, after which
   the other coordinators must keep their leases. `CutOffWriterTest` has the earlier test as an expected failure, and requires the confirmation after shorter partitions.
-- **A queued query with a subquery does not fail in an outage until it starts.** The subquery may exclude the missing files, and running it is what the query queues for. `RecoveryTest` has both cases.
+- **A queued query with a subquery cannot fail as early as others in an outage.** The subquery may exclude the missing files, and running it is what the query queues for. It
+  [fails after 28 s](bugs/queued-subquery-outlasted-an-outage.md) instead of 16 s.
 
 This list once said that partly read deferred results must be able to fail each other. That was [wrong](results-above-the-spool.md).
 

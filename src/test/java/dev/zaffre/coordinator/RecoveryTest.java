@@ -37,7 +37,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loses workers at known points of a query's life. A small spool keeps the query running until the client reads on. */
 @Tag("slow")
@@ -315,13 +314,21 @@ class RecoveryTest {
     void aQueuedQueryFailsInAnOutageWithoutWaitingForItsPermit() throws IOException {
         startClusterWithOnePermit();
         try (Query running = client.submit(QueryRequest.of("SELECT random() FROM generate_series(1, 10000000)"));
-                Query queued = client.submit(QueryRequest.of("SELECT sum(amount) FROM sales"))) {
+                Query queued = client.submit(QueryRequest.of("SELECT sum(amount) FROM sales"));
+                Query withSubquery = client.submit(
+                        QueryRequest.of(
+                                "SELECT count(*) FROM sales WHERE sale_id > (SELECT max(-i) FROM generate_series(1, 9) g(i))"))) {
             cluster.stopNode("worker-0");
             cluster.stopNode("worker-1");
 
-            assertThatThrownBy(() -> QueryRows.appendRemainingPages(queued, new ArrayList<>()))
-                    .isInstanceOfSatisfying(
-                            ZaffreException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DATA_UNAVAILABLE));
+            for (Query query : List.of(queued, withSubquery)) {
+                assertThatThrownBy(() -> QueryRows.appendRemainingPages(query, new ArrayList<>()))
+                        .isInstanceOfSatisfying(
+                                ZaffreException.class,
+                                e -> assertThat(e.getCode()).isEqualTo(ErrorCode.DATA_UNAVAILABLE));
+                assertThat(query.fetchStatus().statistics().path("retry_count").asInt())
+                        .isZero();
+            }
             assertThat(running.fetchStatus().state()).hasToString("RUNNING");
         }
     }
@@ -334,19 +341,6 @@ class RecoveryTest {
             List<String> rows = new ArrayList<>();
             QueryRows.appendRemainingPages(query, rows);
             assertThat(rows).hasSize(1);
-        }
-    }
-
-    @Test
-    @ExpectedToFail("The files that a plan needs are unknown until its subqueries have run")
-    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void aQueuedQueryWithASubqueryFailsInAnOutageWithoutWaitingForItsPermit() throws Exception {
-        try (Query query = queueDuringOutage(
-                "SELECT count(*) FROM sales WHERE sale_id > (SELECT max(-i) FROM generate_series(1, 9) g(i))")) {
-            assertThatThrownBy(() -> QueryRows.appendRemainingPages(query, new ArrayList<>()))
-                    .isInstanceOf(ZaffreException.class);
-            assertThat(query.fetchStatus().statistics().path("retry_count").asInt())
-                    .isZero();
         }
     }
 

@@ -170,12 +170,17 @@ class ShutdownTest {
         try (Query export = client.submit(QueryRequest.of(deferred))) {
             List<String> rows = new ArrayList<>();
             QueryRows.appendPage(export, rows, 100);
+            // An attempt before the first page ends if its buffered output exceeds the spill limit.
+            int retryCount =
+                    export.fetchStatus().statistics().get("retry_count").asInt();
             CompletableFuture<?> shutdown = cluster.getNode("worker-0").beginShutdown();
 
             assertThatThrownBy(() -> shutdown.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
 
             QueryRows.appendRemainingPages(export, rows);
-            assertCompletedWithoutRetry(export);
+            assertThat(export.fetchStatus().rowCount()).isEqualTo(SALE_COUNT);
+            assertThat(export.fetchStatus().statistics().get("retry_count").asInt())
+                    .isEqualTo(retryCount);
             assertThat(shutdown).succeedsWithin(TIMEOUT);
         }
     }

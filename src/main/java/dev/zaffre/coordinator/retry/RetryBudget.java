@@ -1,19 +1,17 @@
 package dev.zaffre.coordinator.retry;
 
-import com.google.common.collect.EvictingQueue;
+import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.EventClock;
 import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class RetryBudget {
     /** With {@code cluster.lease_timeout} before it, or the detection of a broken link before and after it, it stays below 30 s. */
     public static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(16);
+
+    /** Applies while subqueries may still exclude the missing files. With the interval of the checks, it stays below 30 s. */
+    private static final Duration POSSIBLE_OUTAGE_TIMEOUT = Duration.ofMillis(27_500);
 
     /** What a query waits for all its faults together, unless a worker has become absent within {@link #MIN_OUTAGE_WAIT}. */
     private static final Duration MAX_TOTAL_WAIT = Duration.ofSeconds(30);
@@ -43,16 +44,6 @@ public final class RetryBudget {
     /** A worker's report of an exhausted heap explains a loss that begins within this time. */
     private static final Duration HEAP_REPORT_VALIDITY = Duration.ofSeconds(5);
 
-    /** One crash report may name an attempt that only found the heap full, or met a hardware fault. */
-    private static final int BLAMING_CRASH_COUNT = 2;
-
-    /** After losses in this many failure domains, the query waits for the crash reports of the restarted workers. */
-    private static final int SUSPICIOUS_LOSS_COUNT = 3;
-
-    /** A JVM takes longer to write its crash report, so losses within this time have a common cause. */
-    private static final Duration MIN_CRASH_INTERVAL = Duration.ofMillis(100);
-
-    private static final int MAX_RECORDED_ATTEMPT_COUNT = 64;
     private static final Duration PLACEMENT_INTERVAL = Duration.ofMillis(200);
     private static final Duration RESCHEDULING_BACKOFF = Duration.ofMillis(500);
 
@@ -64,6 +55,7 @@ public final class RetryBudget {
 
     private final WorkerHealth health;
     private final EventClock clock;
+    private final CrashEvidence crashes;
     private final long submissionNanos;
     private final long lookupTimeoutNanos;
     private volatile long waitStartNanos;
@@ -75,14 +67,11 @@ public final class RetryBudget {
     private final Map<String, Long> heapReportTimesByWorkerId = new HashMap<>();
 
     @GuardedBy("this")
-    private final Queue<String> attemptIds = EvictingQueue.create(MAX_RECORDED_ATTEMPT_COUNT);
-
-    /** When each failure domain first lost a worker of this query, since its last progress. */
-    @GuardedBy("this")
-    private final Map<String, Long> lossTimesByDomain = new HashMap<>();
-
-    @GuardedBy("this")
     private @Nullable Blockage blockage;
+
+    /** Of a queued plan before its subqueries have narrowed it. It starts with the fault, and not with its detection. */
+    @GuardedBy("this")
+    private @Nullable Blockage possibleBlockage;
 
     @GuardedBy("this")
     private int reschedulingCount;
@@ -95,7 +84,17 @@ public final class RetryBudget {
     private long waitEndNanos;
 
     public RetryBudget(WorkerHealth health, Duration lookupTimeout) {
+        this(health, lookupTimeout, new CrashEvidence(health));
+    }
+
+    /** Creates the budget of one build of a table's image. The builds of equal {@code input} share their crash reports. */
+    public static RetryBudget createForSharedBuild(WorkerHealth health, Duration lookupTimeout, Object input) {
+        return new RetryBudget(health, lookupTimeout, health.getBuildEvidence(input));
+    }
+
+    private RetryBudget(WorkerHealth health, Duration lookupTimeout, CrashEvidence crashes) {
         this.health = health;
+        this.crashes = crashes;
         clock = health.getClock();
         submissionNanos = clock.getNanos();
         lookupTimeoutNanos = lookupTimeout.toNanos();
@@ -130,7 +129,7 @@ public final class RetryBudget {
         FailureRule rule = FailureRule.classifyFailure(failure, workerId != null);
         checkCrash(rule == FailureRule.LOST_WORKER ? workerId : null);
         if (rule == FailureRule.LOST_WORKER && workerId != null) {
-            recordLoss(workerId);
+            crashes.recordLoss(workerId);
         }
         return switch (rule.action) {
             case FAIL -> throw failure;
@@ -146,7 +145,7 @@ public final class RetryBudget {
         FailureRule rule = FailureRule.classifyFailure(failure, /* hasWorker= */ true);
         Series series = findOpenSeries(rule);
         return !heapReportTimesByWorkerId.containsKey(workerId)
-                && lossTimesByDomain.size() + 1 < SUSPICIOUS_LOSS_COUNT
+                && crashes.toleratesLoss()
                 && (series == null || series.count() + 1 < rule.minAttemptCount)
                 && !(rule == FailureRule.LOOKUP_TIMEOUT && health.isStoreDown());
     }
@@ -156,7 +155,7 @@ public final class RetryBudget {
         FailureRule rule = FailureRule.classifyFailure(failure, /* hasWorker= */ true);
         if (rule != FailureRule.REJECTION) {
             if (rule == FailureRule.LOST_WORKER) {
-                recordLoss(workerId);
+                crashes.recordLoss(workerId);
             }
             Series series = countFailure(rule, failure, workerId, startNanos);
             // The backup's own failure is reported with the same startNanos, and must count too.
@@ -181,12 +180,18 @@ public final class RetryBudget {
 
     /** Records that an attempt has found its workers and files. Throws if earlier ones have ended workers. */
     public synchronized void recordPlacement() {
-        checkCrashReports();
+        crashes.checkReports();
         blockage = null;
+        possibleBlockage = null;
     }
 
-    public synchronized void recordAttempt(String attemptId) {
-        attemptIds.add(attemptId);
+    /** Returns whether a build may start, or waits for the reports of builders that earlier ones may have ended. Throws if those blame it. */
+    public boolean allowsBuild() {
+        return !crashes.awaitsReports(OUTAGE_TIMEOUT);
+    }
+
+    public void recordAttempt(String attemptId) {
+        crashes.recordAttempt(attemptId);
     }
 
     /** Records that an attempt has completed, or added rows that the next one keeps. That refills the budget. */
@@ -196,7 +201,7 @@ public final class RetryBudget {
         seriesByRule.replaceAll((_, last) -> new Series(0, 0, nowNanos, last.lastFailureNanos(), last.failure()));
         reschedulingCount = 0;
         totalWaitNanos = 0;
-        lossTimesByDomain.clear();
+        crashes.recordProgress();
     }
 
     /** Records that no placement exists now, for the reason {@code failure}, and throws if that has lasted too long. */
@@ -206,10 +211,41 @@ public final class RetryBudget {
         if (nowNanos - blockage.startNanos() > OUTAGE_TIMEOUT.toNanos()) {
             throw new FinalFailure(failure.getCode(), failure.getMessage());
         }
+        if (isPossiblyBlocked()) {
+            recordPossibleBlockage(failure);
+        }
+    }
+
+    /** Like {@link #recordBlockage}, for a plan that its subqueries may still make runnable. It waits as long as any query may. */
+    public synchronized void recordPossibleBlockage(ZaffreException failure) {
+        long nowNanos = clock.getNanos();
+        long startNanos;
+        if (possibleBlockage != null && isPossiblyBlocked()) {
+            startNanos = possibleBlockage.startNanos();
+        } else {
+            long absenceNanos = nowNanos - health.findLastAbsence().orElse(nowNanos);
+            startNanos = nowNanos
+                    - Longs.min(
+                            absenceNanos,
+                            nowNanos - submissionNanos,
+                            POSSIBLE_OUTAGE_TIMEOUT.minus(OUTAGE_TIMEOUT).toNanos());
+        }
+        possibleBlockage = new Blockage(startNanos, nowNanos);
+        if (nowNanos - startNanos > POSSIBLE_OUTAGE_TIMEOUT.toNanos()) {
+            throw new FinalFailure(failure.getCode(), failure.getMessage());
+        }
     }
 
     public synchronized boolean isBlocked() {
-        return blockage != null && clock.getTimeSince(blockage.lastNanos()).compareTo(MAX_OBSERVATION_GAP) <= 0;
+        return isCurrent(blockage);
+    }
+
+    public synchronized boolean isPossiblyBlocked() {
+        return isCurrent(possibleBlockage);
+    }
+
+    private boolean isCurrent(@Nullable Blockage observed) {
+        return observed != null && clock.getTimeSince(observed.lastNanos()).compareTo(MAX_OBSERVATION_GAP) <= 0;
     }
 
     /** Records that {@code workerId} is running out of heap, and that an attempt of this query allocates most of it. */
@@ -248,7 +284,7 @@ public final class RetryBudget {
     /** A loss looks the same to every query on a worker, so only the worker's own report blames one. */
     @GuardedBy("this")
     private void checkCrash(@Nullable String unreachableWorkerId) {
-        checkCrashReports();
+        crashes.checkReports();
         heapReportTimesByWorkerId.forEach((workerId, reportNanos) -> {
             OptionalLong lossNanos = workerId.equals(unreachableWorkerId)
                     ? OptionalLong.of(clock.getNanos())
@@ -261,32 +297,6 @@ public final class RetryBudget {
                                 .formatted(workerId));
             }
         });
-    }
-
-    @GuardedBy("this")
-    private void checkCrashReports() {
-        List<String> workerIds = new ArrayList<>();
-        attemptIds.forEach(attemptId -> workerIds.addAll(health.listCrashedWorkers(attemptId)));
-        if (workerIds.size() >= BLAMING_CRASH_COUNT) {
-            throw new FinalFailure(
-                    ErrorCode.WORKER_LOST,
-                    "Workers %s and %s have crashed in tasks of this query, so it is not retried; see their last-crash.log"
-                            .formatted(workerIds.getFirst(), workerIds.getLast()));
-        }
-    }
-
-    @GuardedBy("this")
-    private void recordLoss(String workerId) {
-        if (lossTimesByDomain.values().stream()
-                .allMatch(nanos -> clock.getTimeSince(nanos).compareTo(MIN_CRASH_INTERVAL) >= 0)) {
-            lossTimesByDomain.putIfAbsent(health.getFailureDomain(workerId), clock.getNanos());
-        }
-    }
-
-    /** Returns whether workers that the query may have ended have yet to restart. Throws once their reports blame it. */
-    private synchronized boolean awaitsCrashReports() {
-        checkCrashReports();
-        return lossTimesByDomain.size() >= SUSPICIOUS_LOSS_COUNT && health.hasAbsentWorker();
     }
 
     @GuardedBy("this")
@@ -372,7 +382,7 @@ public final class RetryBudget {
                 || (rule == FailureRule.LOOKUP_TIMEOUT && health.hasStoreRecoveryAfter(failureNanos))
                 || (clock.getNanos() - dueNanos >= 0
                         && (rule != FailureRule.LOOKUP_TIMEOUT || health.tryAcquireLookupRetry()));
-        return () -> clock.getNanos() - deadlineNanos >= 0 || (!awaitsCrashReports() && backoff.checkDue());
+        return () -> clock.getNanos() - deadlineNanos >= 0 || (!crashes.awaitsReports() && backoff.checkDue());
     }
 
     /** A faulty worker gets the files of a replica that is paused or restarting, so a worker's return permits one more attempt. */

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -35,6 +36,9 @@ public final class WorkerHealth {
 
     private static final int MAX_CRASHED_ATTEMPT_COUNT = 1000;
 
+    /** For this time after its first build, an image whose builds crash workers is not built again. */
+    private static final Duration BUILD_EVIDENCE_LIFETIME = Duration.ofMinutes(5);
+
     private record Absence(long startNanos, long lastReportNanos) {}
 
     private record Fault(String workerId, FailureRule rule) {}
@@ -44,6 +48,11 @@ public final class WorkerHealth {
     private final Map<String, Set<String>> crashedWorkerIdsByAttemptId = CacheBuilder.newBuilder()
             .maximumSize(MAX_CRASHED_ATTEMPT_COUNT)
             .<String, Set<String>>build()
+            .asMap();
+    private final Map<Object, CrashEvidence> evidenceByBuildInput = CacheBuilder.newBuilder()
+            .maximumSize(MAX_CRASHED_ATTEMPT_COUNT)
+            .expireAfterWrite(BUILD_EVIDENCE_LIFETIME)
+            .<Object, CrashEvidence>build()
             .asMap();
     private volatile long lastReturnNanos;
     private volatile long lastLookupSuccessNanos;
@@ -131,6 +140,11 @@ public final class WorkerHealth {
 
     EventClock getClock() {
         return clock;
+    }
+
+    CrashEvidence getBuildEvidence(Object input) {
+        CrashEvidence created = new CrashEvidence(this);
+        return Objects.requireNonNullElse(evidenceByBuildInput.putIfAbsent(input, created), created);
     }
 
     Set<String> listCrashedWorkers(String attemptId) {

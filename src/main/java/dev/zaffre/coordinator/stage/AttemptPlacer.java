@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -125,22 +126,35 @@ final class AttemptPlacer {
      * queue or for a large image, must not fail it.
      */
     void checkOutage() {
-        // The subqueries of a build may still exclude the missing files, and its caller checks for itself.
-        if (!stage.kind().hasRequiredWorker()
-                && (!wasChecked || retries.isBlocked() || services.health().hasAbsentWorker())) {
-            wasChecked = true;
-            try {
-                var _ = predictPlacement(remainingWork, services.views().getView(true), Set.of());
-            } catch (ZaffreException failure) {
-                retries.recordBlockage(failure);
-            }
-        }
+        checkPlacement(retries::recordBlockage);
         checkPartition();
         checkStore();
     }
 
+    /** Like {@link #checkOutage}, for a queued plan whose subqueries may still exclude the missing files. */
+    void checkPossibleOutage() {
+        checkPlacement(retries::recordPossibleBlockage);
+        checkStore();
+    }
+
+    private void checkPlacement(Consumer<ZaffreException> blockageRecorder) {
+        // The subqueries of a build may still exclude the missing files, and its caller checks for itself.
+        if (!stage.kind().hasRequiredWorker()
+                && (!wasChecked
+                        || retries.isBlocked()
+                        || retries.isPossiblyBlocked()
+                        || services.health().hasAbsentWorker())) {
+            wasChecked = true;
+            try {
+                var _ = predictPlacement(remainingWork, services.views().getView(true), Set.of());
+            } catch (ZaffreException failure) {
+                blockageRecorder.accept(failure);
+            }
+        }
+    }
+
     /** Throws if the plan needs the lookup store, which has been down for as long as the query would wait for it. */
-    void checkStore() {
+    private void checkStore() {
         if (stage.plan().fragments().stream().anyMatch(Fragment::hasLookups)) {
             retries.checkStore();
         }

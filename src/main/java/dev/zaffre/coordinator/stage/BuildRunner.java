@@ -13,7 +13,7 @@ import dev.zaffre.table.metadata.TableSnapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
  * Runs the plan of an image build, which may outlive the query that asked for it. Its result has one column.
@@ -25,27 +25,26 @@ record BuildRunner(
         QueryOwner owner,
         PlanMonitor monitor,
         Map<Integer, ImageDescriptor> inheritedImages,
-        Supplier<RetryBudget> retryBudgets)
+        Function<QueryPlan, RetryBudget> retryBudgets)
         implements PlanRunner {
     BuildRunner(ExecutionServices services, QueryOwner owner, PlanMonitor monitor) {
-        this(services, owner, monitor, Map.of(), services::createRetryBudget);
+        this(services, owner, monitor, Map.of(), services::createSharedBuildBudget);
     }
 
     @Override
     public CompletableFuture<List<List<Object>>> run(QueryPlan plan) {
         CompletableFuture<List<List<Object>>> rows = new CompletableFuture<>();
-        QueryScope scope = new QueryScope(owner, services.clock(), retryBudgets.get());
+        QueryScope scope = new QueryScope(owner, services.clock(), retryBudgets.apply(plan));
         var _ = rows.whenComplete((_, _) -> scope.cancel());
         TableSnapshot tables = services.buildTables().get();
         CollectingTarget target = new CollectingTarget(plan.getRoot().root().getOutputTypes());
         var _ = CompletableFuture.completedFuture(plan)
-                .thenComposeAsync(
-                        _ -> {
-                            Stage stage = Stage.createStage(plan, /* isWrite= */ false, tables, services, scope);
-                            PlanExecution execution = new PlanExecution(stage, monitor, inheritedImages);
-                            return execution.runAfter(execution.requestBuildStartPermit(), target);
-                        },
-                        scope.getEvents())
+                .thenComposeAsync(_ -> scope.waitUntil(scope.getRetries()::allowsBuild), scope.getEvents())
+                .thenCompose(_ -> {
+                    Stage stage = Stage.createStage(plan, /* isWrite= */ false, tables, services, scope);
+                    PlanExecution execution = new PlanExecution(stage, monitor, inheritedImages);
+                    return execution.runAfter(execution.requestBuildStartPermit(), target);
+                })
                 .whenCompleteAsync((_, _) -> tables.close(), services.clock())
                 .thenApply(_ -> rows.complete(target.getRows().stream()
                         .map(row -> List.of(requireNonNull(row.getFirst())))

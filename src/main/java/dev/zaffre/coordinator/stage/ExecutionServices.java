@@ -10,6 +10,7 @@ import dev.zaffre.coordinator.retry.RetryBudget;
 import dev.zaffre.coordinator.retry.WorkerHealth;
 import dev.zaffre.coordinator.scheduling.AttemptPlanner;
 import dev.zaffre.coordinator.scheduling.ViewRegistry;
+import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.placement.ReplicaLocations;
 import java.time.Duration;
@@ -36,10 +37,12 @@ public record ExecutionServices(
         BandwidthBudget rangeBudget) {
     /** Creates the scope of a query or build with a retry budget of its own. */
     QueryScope createScope(QueryOwner owner) {
-        return new QueryScope(owner, clock, createRetryBudget());
+        return new QueryScope(owner, clock, new RetryBudget(health, lookupTimeout));
     }
 
-    RetryBudget createRetryBudget() {
-        return new RetryBudget(health, lookupTimeout);
+    /** {@code plan} builds the image of a table. */
+    RetryBudget createSharedBuildBudget(QueryPlan plan) {
+        return RetryBudget.createForSharedBuild(
+                health, lookupTimeout, plan.fragments().getFirst().root());
     }
 }

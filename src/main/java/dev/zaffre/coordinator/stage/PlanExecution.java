@@ -155,10 +155,11 @@ final class PlanExecution {
     /** Throws if the plan, which has not started, has been unable to run for too long. */
     void checkQueuedOutage() {
         // The files that a plan needs are unknown until its subqueries have run.
-        if (!SubqueryBounds.mayNarrowScans(plan)) {
+        if (SubqueryBounds.mayNarrowScans(plan)) {
+            placer.checkPossibleOutage();
+        } else {
             placer.checkOutage();
         }
-        placer.checkStore();
     }
 
     /** Like {@link #run}, once {@code startPermit} is granted. It closes that permit. */

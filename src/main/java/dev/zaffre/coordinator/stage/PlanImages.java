@@ -151,7 +151,7 @@ final class PlanImages {
                                 scope.getOwner(),
                                 monitor.getSubqueryMonitor(imageId),
                                 snapshots,
-                                scope::getRetries));
+                                _ -> scope.getRetries()));
         return scope.await(acquisition, outageCheck).whenComplete((lease, failure) -> {
             if (failure == null) {
                 leases.add(lease);

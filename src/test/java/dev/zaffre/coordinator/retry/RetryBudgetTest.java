@@ -9,6 +9,7 @@ import dev.zaffre.common.SimulatedClock;
 import dev.zaffre.common.ZaffreException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -308,6 +309,53 @@ class RetryBudgetTest {
                 .hasMessage("DISK_FULL");
 
         assertThat(clock.getTimeSince(0).toSeconds() - 25).isLessThanOrEqualTo(30);
+    }
+
+    /** The loss is detected at once or after a lease, and the query may leave its queue meanwhile. */
+    @ParameterizedTest
+    @CsvSource({"0, 60", "10, 60", "0, 24"})
+    void aQueuedQueryWithASubqueryFailsWithinThirtySecondsOfAnOutage(int detectionSeconds, int startSeconds) {
+        ZaffreException failure = createFailure(ErrorCode.DATA_UNAVAILABLE);
+        health.recordState("worker-0", false);
+        clock.advanceTime(Duration.ofSeconds(detectionSeconds));
+
+        assertThatThrownBy(() -> {
+                    for (int second = detectionSeconds; second < 60; second += 2) {
+                        if (second < startSeconds) {
+                            budget.recordPossibleBlockage(failure);
+                        } else {
+                            budget.recordBlockage(failure);
+                        }
+                        clock.advanceTime(Duration.ofSeconds(2));
+                    }
+                })
+                .hasMessage("DATA_UNAVAILABLE");
+
+        assertThat(clock.getTimeSince(0).toSeconds()).isEqualTo(28);
+    }
+
+    @Test
+    void theBuildsOfOneImageShareTheirLossesAndCrashReports() {
+        Supplier<RetryBudget> builds = () -> RetryBudget.createForSharedBuild(health, LOOKUP_TIMEOUT, "product");
+        for (int index = 0; index < 3; index++) {
+            RetryBudget build = builds.get();
+            assertThat(build.allowsBuild()).isTrue();
+            build.recordAttempt("attempt-" + index);
+            clock.advanceTime(Duration.ofSeconds(1));
+            health.recordState("worker-" + index, false);
+            var _ = build.recordFailure(createFailure(ErrorCode.WORKER_LOST), "worker-" + index, 0);
+        }
+        assertThat(builds.get().allowsBuild()).isFalse();
+        clock.advanceTime(RetryBudget.OUTAGE_TIMEOUT);
+        assertThat(builds.get().allowsBuild()).isTrue();
+
+        health.recordCrash("worker-0", "attempt-0");
+        health.recordCrash("worker-1", "attempt-1");
+
+        assertThatThrownBy(builds.get()::allowsBuild).hasMessageContaining("have crashed");
+        assertThat(RetryBudget.createForSharedBuild(health, LOOKUP_TIMEOUT, "store")
+                        .allowsBuild())
+                .isTrue();
     }
 
     @Test
