@@ -91,17 +91,20 @@ public record ViewPlanner(QueryPlanner planner) {
                         .filter(readColumnsByKey.getOrDefault(
                                 binding.keysByName().get(name), Set.of())::contains)
                         .toList()));
-        return bindEquivalentQuery(definition, planner.getCatalog(), reduced).isPresent()
-                ? definition.withBinding(reduced)
-                : definition;
+        return tryAnalyzeQuery(definition, planner.getCatalog(), reduced)
+                .filter(candidate -> haveSameMeaning(candidate, definition))
+                .map(_ -> definition.withBinding(reduced))
+                .orElse(definition);
     }
 
-    /** Returns the result of binding the text of {@code definition} again, if it differs only in its binding. */
-    private Optional<ViewDefinition> bindEquivalentQuery(
+    private static boolean haveSameMeaning(ViewDefinition left, ViewDefinition right) {
+        return left.withBinding(null).equals(right.withBinding(null));
+    }
+
+    private Optional<ViewDefinition> tryAnalyzeQuery(
             ViewDefinition definition, Catalog sources, @Nullable ViewBinding binding) {
         try {
-            return Optional.of(analyzeStoredQuery(definition, sources, binding))
-                    .filter(candidate -> candidate.withBinding(null).equals(definition.withBinding(null)));
+            return Optional.of(analyzeStoredQuery(definition, sources, binding));
         } catch (ZaffreException _) {
             // An added column has made a name ambiguous, or the query names a column that it does not read.
             return Optional.empty();
@@ -145,18 +148,25 @@ public record ViewPlanner(QueryPlanner planner) {
 
     /**
      * Returns a binding under which the text gives exactly {@code definition}, which has none. Its tables then had either all their
-     * columns, or the query depends only on those that it reads.
+     * columns, or the query depends only on those that it reads. This release may bind a function to another expression than the one
+     * that stored {@code definition}; then both cases must give the same, and read the same columns as before.
      */
     private ViewBinding recoverBinding(ViewDefinition definition, List<TableSchema> tables) {
+        List<ViewDefinition> candidates = new ArrayList<>();
         for (boolean hasUnreadColumns : List.of(true, false)) {
             Catalog sources = new SourceCatalog(tables.stream()
                     .distinct()
                     .map(table -> restoreTypes(
                             table, requireNonNull(definition.getColumnsByTable().get(table.name())), hasUnreadColumns))
                     .toList());
-            Optional<ViewDefinition> candidate = bindEquivalentQuery(definition, sources, null);
-            if (candidate.isPresent()) {
-                return requireNonNull(candidate.get().binding());
+            tryAnalyzeQuery(definition, sources, null).ifPresent(candidates::add);
+        }
+        boolean ignoresUnreadColumns = candidates.size() == 2
+                && haveSameMeaning(candidates.getFirst(), candidates.getLast())
+                && candidates.getFirst().getColumnsByTable().equals(definition.getColumnsByTable());
+        for (ViewDefinition candidate : candidates) {
+            if (ignoresUnreadColumns || haveSameMeaning(candidate, definition)) {
+                return requireNonNull(candidate.binding());
             }
         }
         throw createInvalidError("The view's query no longer means what it did at its creation. Create the view again");

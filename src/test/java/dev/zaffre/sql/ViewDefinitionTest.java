@@ -142,6 +142,23 @@ class ViewDefinitionTest {
     }
 
     @Test
+    void anEarlierFormOfAFunctionIsBoundAgainWhenAColumnIsWidened() {
+        ViewDefinition current = catalog.defineView(
+                        "v AS SELECT channel ~ '[[:punct:]]' AS k, sum(quantity) FROM sales GROUP BY 1")
+                .withBinding(null);
+        ViewDefinition stored = Json.parseText(Json.formatText(current).replace("(?u)", ""), ViewDefinition.class);
+        assertThat(stored).isNotEqualTo(current);
+        List<TableSchema> widened =
+                List.of(setColumn(catalog.findTables("sales").getFirst(), "quantity", Type.DOUBLE));
+        QueryPlanner planner = new QueryPlanner(new ViewPlanner.SourceCatalog(widened), Configuration.DEFAULTS);
+
+        ViewDefinition rebound = new ViewPlanner(planner).rebindView(stored, widened);
+
+        assertThat(rebound.keys()).isEqualTo(current.keys());
+        assertThat(rebound.listOutputColumns().getLast().type()).isEqualTo(Type.DOUBLE);
+    }
+
+    @Test
     void aBindingHasOnlyTheColumnsThatItsQueryNeeds() {
         assertThat(listBoundNames("SELECT channel, sum(quantity) FROM (SELECT * FROM sales) s GROUP BY 1"))
                 .containsExactlyInAnyOrder("channel", "quantity");

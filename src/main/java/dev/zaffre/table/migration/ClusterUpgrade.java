@@ -109,8 +109,10 @@ public final class ClusterUpgrade {
                 }
                 CatalogUpdate update = new CatalogUpdate(state);
                 update.putEntry(EntryKind.CLUSTER, ENTRY_NAME, new VersionEntry(request.version()));
-                ViewMigration.bindColumns(tables, update);
-                AddedColumns.declareTypes(tables, update);
+                if (result.previousVersion() < ClusterVersions.SECOND) {
+                    ViewMigration.bindColumns(tables, update);
+                    AddedColumns.declareTypes(tables, update);
+                }
                 if (request.isDryRun()) {
                     change.requireEntryCapacity(update);
                 }
