@@ -56,3 +56,42 @@ builder had deleted an index, which another worker could still hold. It now wait
 
 A new case of `RecoveryTest`, a limit with a subquery, was removed again without a stated reason. It passed 11 of 11 runs, but stays out:
 whether such a limit resumes depends on the hash of a rebuilt image, which was not shown to be independent of timing.
+
+## A second review
+
+A model that wrote none of these changes reviewed those since `64e145e1`.
+
+| check | outcome |
+| --- | --- |
+| Any `WRITE_CONFLICT` of a transaction passed (`1b24479c`) | Restored. It needs an earlier attempt in doubt that has committed, and a fault no longer excuses it |
+| A Flight error had no time limit after a crash (`d4d74124`) | Restored to 5 s. A client does read its buffered batches first, so its own pauses do not count, but only in a stream that preceded the crash |
+| Any retryable error of a change passed near any fault | Narrowed: the lookup store permits none, and a failed connection needs a fault of that coordinator |
+| `COMMIT_UNKNOWN` near a fault (`dd93baa8`) | It stays. It renamed errors that were permitted before, and its cause is checked |
+| An ambiguous repeat after any delete in the table (`26c21a1c`) | It stays. The history cannot show which files a compaction has merged, and the append still takes effect once |
+| `feature_history.py` (`4cd8f566`) | It has the limits of 15 s for a write and 30 s in an outage, and a conflict needs a writer that may have committed. CI does not run its unit tests |
+| The scan bounds of `RoutedQueryTest` (`5cbccbe0`) | Again 4 and 2 files; 4 of 4 runs passed. Hedging stays off, because a backup scans the counted rows again |
+| `CacheCopyTest` lost only one ancestor (`b83f0973`) | Restored. [The product was wrong](bugs/cache-copy-stopped-without-two-ancestors.md) |
+| `RedisSourceTest` saw no superseded value (`af8053f7`) | The old test raced with a poll. A new one has its assertions, on a server that refuses barriers |
+| No compaction in `ProcessFaultIT` (`5752853e`) | It stays. The test needs files on every worker, and asserts nothing about compaction |
+| `CoordinatorLimitsTest` waits for `RUNNING` (`bd6051dc`) | It stays. A submission is answered while the query may be queued, and all ten must still run together |
+| The partition of the lease test (`cf3f9bd7`) | The original timing is in `CutOffWriterTest`, which requires an error in doubt, and expects a confirmation to fail |
+| The preloaded Flight client (`2d160d3b`) | It hides no product fault. It calls a server inside the benchmark's process, so the cluster stays cold |
+| The order of `JoinTrafficIT` (`ed903062`) | As strict: no assertion changed, and the count never meant to include a restart. One restart of a shard did empty each worker's caches twice, which fits the explanation and the 2.8 reads of each key. In that run both came before the next join, so the failure was not reproduced |
+
+Not reviewed again: the test classes that were deleted with their designs, the adapted scripts, and the runs of seeds 71, 104 and 105. The history
+still has only the last response of a request that the client has repeated.
+
+Eight new cases of `TableHistoryTest` and `HistoryCheckerTest` fail with the earlier checker. No run broke a restored rule, but several broke
+rules that had not changed. All ran on three saturated cores of a busy machine.
+
+| run | result |
+| --- | --- |
+| `bench faults`, seed 1, 4 minutes, 2 coordinators, 3 workers, compaction every 100 ms | 400 changes without a conflict. 18 stalled for over 15 s, and 22 queries had no release after 5 s, nearly all just after a restarted worker had joined. Their cause was not found |
+| The same, beside unit tests | 16 stalls and 23 late releases |
+| `features.py`, 5 faults of workers and Redis | No violation in 1,368 events. Each of 11 conflicts had a writer |
+| `FaultsCommandIT`, three times | One passed. In one, the machine could start no more threads. One had stalls of 15.5 and 20.2 s |
+| Its commands, with 2 workers and with 3 | Five stalls of 15.2 to 16.3 s, and none. One run each |
+
+`FaultsCommandIT` is flaky because it has two workers and two replicas, so no write can commit while one is away. Its 15 s include that
+worker's restart, which took 10 s, and then the backlog on a cold JVM. With three workers it would test that changes resume without the lost one,
+but its slowest change still took 19 s across two faults. The test is unchanged.
