@@ -47,3 +47,8 @@ Ten seeds of the simulation pass its first limits again: a p99 under 1.3 s at 1.
 - In a steep surge the newest deferred query goes first, so some queries of a pool's start wait up to 3 s longer than others.
 - A pool that keeps growing by a tenth every 2 s for 3 s, while its queries are delayed, is still taken for an overload.
 - Writes, and the queries of users with `max_running_queries`, are not deferred. They are refused only once admitted ones have waited for two thirds of the limit.
+
+## What it does not bound
+
+Independent testing (model-run) ran 60 clients with heavy queries and cancellations against four workers of 150 MB. Admitted queries waited 55 to 73 s, until the load ended, as on `e4b84e15`. Some had 200 rejections, and others
+none and 1 s of CPU time. Probably the latter get too little of the saturated workers as batch work, and keep the memory meanwhile. Refusing every application that competes for memory left the maximum at 58 s, and was removed.

@@ -20,4 +20,14 @@
 **Cost.** A stall refuses queries once they have waited for 10 s, and a burst as soon as its usual rate predicts over 15 s. On four shared cores, a new cluster with 15% of the load of `steady` refused 243 queries in 65 s, against 225 before. In the
 last 20 s those were 2 dashboards and no analysts, against none and 20 (one run each). A cold `host` cluster on 16 cores was not measured.
 
-**Test.** `AdmissionSimulationTest` and `BacklogTest`. `AdmissionSimulationTest.aClusterThatStaysSlowAnswersWithinThirtySeconds` shows what is open.
+**After [deferred admission](../deferred-admission.md),** the simulated slow cluster answers within 30 s, and the burst's longest query took 13 to 16 s in three runs. **The real cold start still misses its limit.**
+Six runs had 1 to 4 waits above 45 s, the longest 45 to 59 s, and a run before the change had two, of up to 51 s. All but one were analysts or exports, mostly on the paused coordinator.
+The compilers take half of the four cores, a first attempt is lost to the pause and a second to a killed worker, and a client that is refused after 10 s then tries the paused coordinator.
+
+| option | result, one or two runs each | decision |
+| --- | --- | --- |
+| The optimizing compiler at nice 10 | 41 waits above 45 s | Rejected |
+| A statement is fast to plan by its CPU time | The planner's p90 wait stayed at 3 s | Removed |
+| Batch queries that are 20 s old have permits of their own | Small ones had waited 10 s for the permits of exports. The count of long waits did not change | Kept |
+
+**Tests.** `AdmissionSimulationTest`, `BacklogTest` and `OverloadTest.batchQueriesThatAFaultHasDelayedDoNotWaitForThePermitsOfNewerOnes`. None shows what is open.
