@@ -28,9 +28,30 @@ The inserts of a transaction merge into one operation for each table, also if th
 | A hold on compaction from each statement's start | A stream of statements would stop compaction for good |
 | Repeat the whole `UPDATE` under a reservation | Built first. It takes twice the time, but all appends wait for a statement that may take minutes. It remains for a `MERGE` that inserts, where a new row can cancel an insert |
 
+## Results
+
+Separate processes on four cores of a busy machine; seconds, three runs each. Before, all but the large `INSERT` ran into their timeouts of 60 to 111 s, or failed.
+
+| statement | alone | beside the writes | full aggregations |
+| --- | --- | --- | --- |
+| A view's creation, 28 million rows | 9.5 to 10.1 | 7.6 to 10.2 | 1 |
+| A one-row `DELETE` below that view | About one build | 9.9 to 12.2 | 1 |
+| `INSERT` of 8 million rows | 6.7 to 7.7 | 5.7 to 7.6 | 1 |
+| `UPDATE` of a large dimension | 7.3 to 8.6 | 9.3 to 10.8 | 0 |
+| A creation beside inserts into its dimension | 4.9 to 5.4 | 9.7 to 12.1 | At most 2 by design; not counted |
+| `COMMIT` of 300 inserts | Not measured | 0.4 to 0.5 | |
+
+Eighteen kinds of statement on 6 million rows took at most 2.6 times as long beside single-row updates through two coordinators, and those that were measured again
+after the mistakes below at most 2.8 times beside appends, in one run each. Inserts alone through two coordinators ran at 20 to 25 a second, and before at 21 to 28.
+With 32 clients, the slowest took 4.2 s instead of 2.8 s.
+
+**Open.** Appends to a source still invalidate a statement. If its user may write that source, they wait for the whole repetition. Otherwise the statement fails after 20 attempts.
+Reading sources as a snapshot, as `INSERT` does, would end both, but would remove a documented conflict.
+
 ## Mistakes
 
 - At first, 100 ms of failed attempts earned a reservation, and each blocked append entered the queue at once. Two coordinators that only appended then kept each other in the queue:
   8 clients had 12 inserts a second instead of 25, in one run each.
 - The table of the new files first had an ordinary version. A join built its shared image, which counted as a use, so the next appends each waited 5 s for the image of the whole table. It is a scope.
 - A transaction first kept a reservation for one second, so a slow second statement still made its `COMMIT` fail.
+- A repetition first reserved every source. Independent testing of writes (model-run) found that a user with only `SELECT` could then delay all writes to a table, by updating a temporary one from it.

@@ -7,6 +7,7 @@ import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression;
@@ -35,8 +36,10 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,8 +88,12 @@ public final class RowChangeBinder {
      */
     public record ByRowId(List<Column> assignedColumns) implements Decision {}
 
-    /** With {@code isIncremental}, each effect belongs to one row of the target, and depends on no other row of it. */
-    public record Result(BoundQuery query, Decision decision, boolean isIncremental) {}
+    /**
+     * With {@code isIncremental}, each effect belongs to one row of the target, and depends on no other row of it.
+     *
+     * @param writableKeys the stored tables that the query reads, and that the user may also write
+     */
+    public record Result(BoundQuery query, Decision decision, boolean isIncremental, Set<String> writableKeys) {}
 
     private final BindContext context;
     private final FromBinder from;
@@ -121,7 +128,16 @@ public final class RowChangeBinder {
         return new Result(
                 query,
                 requireNonNull(chosen.decision),
-                chosen.isIncremental(change, query.query().root()));
+                chosen.isIncremental(change, query.query().root()),
+                chosen.listWritableKeys());
+    }
+
+    private Set<String> listWritableKeys() {
+        Authorizer authorizer = context.catalog.getAuthorizer();
+        return Set.copyOf(Sets.filter(
+                context.relations.getStoredTableKeys(),
+                key -> Stream.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE)
+                        .anyMatch(privilege -> authorizer.hasPrivilege(privilege, Securable.ofRelation(key)))));
     }
 
     private boolean isIncremental(RowChange change, Relation rows) {

@@ -50,6 +50,7 @@ record RowChangePlanner(QueryPlanner planner, TableResolver resolver, SqlStateme
                                     byFilter.filter(),
                                     convertRows(query, TargetColumns.listStoredColumns(table.columns())),
                                     readNames,
+                                    bound.writableKeys(),
                                     bound.isIncremental());
                         case RowChangeBinder.ByRowId(List<Column> assignedColumns) ->
                             new WritePlan.RowIdChange(
@@ -59,6 +60,7 @@ record RowChangePlanner(QueryPlanner planner, TableResolver resolver, SqlStateme
                                             query,
                                             Relations.concatenate(EffectQueries.LEADING_COLUMNS, assignedColumns)),
                                     readNames,
+                                    bound.writableKeys(),
                                     bound.isIncremental());
                     };
                 });

@@ -43,6 +43,11 @@ public interface WritePlan {
         return Set.of();
     }
 
+    /** Returns those of {@link #listHeldTables} whose writes the statement may delay. A user who can only read a table must not. */
+    default Set<String> listReservableTables() {
+        return listHeldTables();
+    }
+
     /** Returns whether running the statement separately on each subset of its table's files has the same effect as running it once. */
     default boolean isIncremental() {
         return false;
@@ -83,6 +88,16 @@ public interface WritePlan {
             return Set.of();
         }
 
+        /** Returns those of {@link #readTableNames} that the user may write. */
+        default Set<String> writableSourceNames() {
+            return Set.of();
+        }
+
+        @Override
+        default Set<String> listReservableTables() {
+            return Sets.union(Set.of(tableName()), writableSourceNames());
+        }
+
         @Override
         default Set<String> listHeldTables() {
             return Sets.union(Set.of(tableName()), readTableNames());
@@ -115,6 +130,7 @@ public interface WritePlan {
             PlanNode.@Nullable Scan filter,
             NewRows rows,
             Set<String> readTableNames,
+            Set<String> writableSourceNames,
             boolean isIncremental)
             implements RowChange {}
 
@@ -124,6 +140,7 @@ public interface WritePlan {
             List<Column> assignedColumns,
             NewRows rows,
             Set<String> readTableNames,
+            Set<String> writableSourceNames,
             boolean isIncremental)
             implements RowChange {}
 

@@ -75,6 +75,7 @@ public final class CatalogUpdate {
     private final Map<String, List<ManifestRevision.Rewrite>> rewritesByTable = new HashMap<>();
     private final Map<String, SharedLimit> limitsByName = new HashMap<>();
     private final Map<String, TableEffect> effectsByKey = new HashMap<>();
+    private final Set<String> sourceKeys = new HashSet<>();
     private Consumer<TableSet> limitCheck = _ -> {};
 
     public CatalogUpdate(CatalogState base) {
@@ -206,12 +207,18 @@ public final class CatalogUpdate {
         fencedKeys.addAll(later.fencedKeys);
         newBlobs.putAll(later.newBlobs);
         limitsByName.putAll(later.limitsByName);
+        sourceKeys.addAll(later.sourceKeys);
         later.effectsByKey.forEach((key, effect) -> effectsByKey.merge(key, effect, Comparators::max));
     }
 
     /** Describes the version of the table that this update has just written. The default is {@link TableEffect#REPLACEMENT}. */
     void setEffect(String tableName, TableEffect effect) {
         effectsByKey.put(createTableKey(tableName), effect);
+    }
+
+    /** Keeps a commit that has lost from reserving a table that it only reads. A change of its rows repeats the whole statement anyway. */
+    public void markAsSource(String tableName) {
+        sourceKeys.add(createTableKey(tableName));
     }
 
     Set<ReservationQueue.Target> listTableWrites() {
@@ -225,8 +232,9 @@ public final class CatalogUpdate {
         return dependencies.stream()
                 .filter(entry -> entry.kind().equals(EntryKind.TABLE))
                 .sorted(Comparator.comparing(entry -> !hasChanged(entry, latest)))
-                .limit(maxCount)
                 .map(Dependency::createKey)
+                .filter(key -> fencedKeys.contains(key) || !sourceKeys.contains(key))
+                .limit(maxCount)
                 .toList();
     }
 

@@ -99,6 +99,9 @@ record RowEffects(
     }
 
     private void requireSameSources(TableSet latest, CatalogUpdate update) {
-        readTables.forEach((read, manifest) -> read.requireSameRows(manifest, latest, update, null));
+        readTables.forEach((read, manifest) -> {
+            read.requireSameRows(manifest, latest, update, null);
+            update.markAsSource(read.name());
+        });
     }
 }

@@ -165,11 +165,11 @@ public final class StatementWriter {
 
         /** Makes the commits that would invalidate the next attempt wait for it. Appends to the changed table wait only for a short one. */
         private void reserveTables(WritePlan plan, int attemptCount) {
-            reservations.reserveFiles(plan.listHeldTables());
+            reservations.reserveFiles(plan.listReservableTables());
             if (!plan.isIncremental()) {
-                reservations.reserveExclusively(plan.listHeldTables());
+                reservations.reserveExclusively(plan.listReservableTables());
             } else if (effects != null && plan instanceof WritePlan.RowChange change) {
-                reservations.reserveExclusively(change.readTableNames());
+                reservations.reserveExclusively(change.writableSourceNames());
                 try (TableSnapshot latest = pinTables()) {
                     if (attemptCount < MAX_CONCURRENT_ATTEMPT_COUNT && !effects.isNearlyComplete(latest.getTables())) {
                         reservations.releaseAppends(change.tableName());

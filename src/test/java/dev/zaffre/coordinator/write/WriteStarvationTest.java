@@ -10,20 +10,26 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.QueryRows;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements beside a session that writes without a pause, and beside frequent compaction. */
 @Tag("slow")
@@ -31,6 +37,8 @@ import org.junit.jupiter.api.io.TempDir;
 final class WriteStarvationTest {
     private static final String TOTALS =
             "SELECT region, count(*) AS n, max(md5(md5(id::text))) AS digest FROM %s JOIN store USING (store_id) GROUP BY 1";
+
+    private static final String TOKEN_PREFIX = "the-secret-token-of-";
 
     private interface ConcurrentWrite {
         void runWrite(Connection connection, int number) throws SQLException;
@@ -45,8 +53,11 @@ final class WriteStarvationTest {
 
     @BeforeAll
     void startCluster(@TempDir Path root) throws IOException, SQLException {
-        cluster = new WriteCluster(root, Map.of());
-        session = SqlSessions.connect(cluster.nodes.getUrl());
+        Path users = Files.write(
+                root.resolve("users"),
+                List.of("root admin " + TOKEN_PREFIX + "root", "bob user " + TOKEN_PREFIX + "bob"));
+        cluster = new WriteCluster(root, Map.of("access.users_file", users.toString()));
+        session = connect("root");
         execute(session, "SET statement_timeout = '60s'");
     }
 
@@ -58,7 +69,9 @@ final class WriteStarvationTest {
 
     @Test
     void aViewIsCreatedAndMaintainedBesideWritesToItsTables() throws Exception {
-        execute(session, "CREATE TABLE sales AS SELECT g AS id, g % 10 AS store_id FROM generate_series(1, 600000) g");
+        execute(
+                session,
+                "CREATE TABLE sales WITH (file_rows = 100000) AS SELECT g AS id, g % 10 AS store_id FROM generate_series(1, 600000) g");
         execute(session, "CREATE TABLE store AS SELECT g AS store_id, g % 3 AS region FROM generate_series(0, 9) g");
 
         runBeside(
@@ -131,6 +144,66 @@ final class WriteStarvationTest {
                 });
     }
 
+    @Test
+    void aUserWhoMayOnlyReadATableDelaysNoAppendToIt() throws Exception {
+        execute(
+                session,
+                "CREATE TABLE visits AS SELECT g AS id FROM generate_series(1, 1000) g; GRANT SELECT ON visits TO bob");
+        try (Connection bob = connect("bob")) {
+            execute(bob, "CREATE TEMP TABLE report AS SELECT '' AS digest; SET statement_timeout = '3s'");
+            String update =
+                    "UPDATE report SET digest = (SELECT max(md5((id * g)::text)) FROM visits, generate_series(1, 1000) g)";
+
+            int appendCount = runBeside(
+                    (connection, _) -> execute(connection, "SET lock_timeout = 1; INSERT INTO visits VALUES (0)"),
+                    () -> {
+                        try {
+                            execute(bob, update);
+                        } catch (SQLException e) {
+                            assertThat(e.getSQLState()).isIn("40001", "40003", "57014");
+                        }
+                    });
+
+            assertThat(fetchLong(session, "SELECT count(*) FROM visits")).isEqualTo(1_000 + appendCount);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "Each append to a source invalidates the statement", withExceptions = AssertionError.class)
+    void aStatementSucceedsBesideAppendsToASourceThatItsUserMayOnlyRead() throws Exception {
+        assertThat((Throwable) findReaderConflict("readable")).isNull();
+    }
+
+    /** Returns the first WRITE_CONFLICT of 30 updates that read {@code tableName}, whose user has only SELECT on it. */
+    private @Nullable SQLException findReaderConflict(String tableName) throws Exception {
+        execute(
+                session,
+                "CREATE TABLE %1$s AS SELECT g AS id FROM generate_series(1, 50000) g; GRANT SELECT ON %1$s TO bob"
+                        .formatted(tableName));
+        try (Connection bob = connect("bob")) {
+            execute(bob, "CREATE TEMP TABLE report AS SELECT '' AS digest");
+            runBeside((connection, _) -> execute(connection, "INSERT INTO " + tableName + " VALUES (0)"), () -> {
+                for (int index = 0; index < 30; index++) {
+                    execute(bob, "UPDATE report SET digest = (SELECT max(md5(id::text)) FROM " + tableName + ")");
+                }
+            });
+            return null;
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof SQLException failure
+                    && failure.getSQLState().equals("40001")) {
+                return failure;
+            }
+            throw e;
+        }
+    }
+
+    private Connection connect(String user) throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:postgresql://" + URI.create(cluster.nodes.getUrl()).getAuthority() + "/zaffre",
+                user,
+                TOKEN_PREFIX + user);
+    }
+
     /** Repeats {@code write} from before {@code statements} until after them, and returns how often. */
     @CanIgnoreReturnValue
     private int runBeside(ConcurrentWrite write, Statements statements) throws Exception {
@@ -138,7 +211,7 @@ final class WriteStarvationTest {
         AtomicBoolean hasEnded = new AtomicBoolean();
         QueryRows.runConcurrently(List.of(
                 () -> {
-                    try (Connection connection = SqlSessions.connect(cluster.nodes.getUrl())) {
+                    try (Connection connection = connect("root")) {
                         while (!hasEnded.get()) {
                             write.runWrite(connection, writeCount.get() + 1);
                             writeCount.incrementAndGet();
