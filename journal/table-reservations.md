@@ -41,7 +41,7 @@ Separate processes on four cores of a busy machine; seconds, three runs each. Be
 | A creation beside inserts into its dimension | 4.9 to 5.4 | 9.7 to 12.1 | At most 2 by design; not counted |
 | `COMMIT` of 300 inserts | Not measured | 0.4 to 0.5 | |
 
-Eighteen kinds of statement on 6 million rows took at most 2.6 times as long beside single-row updates through two coordinators, and those that were measured again
+Eighteen kinds of statement on 6 million rows took at most 2.6 times as long beside single-row updates through two coordinators, and the seven that were measured again
 after the mistakes below at most 2.8 times beside appends, in one run each. Inserts alone through two coordinators ran at 20 to 25 a second, and before at 21 to 28.
 With 32 clients, the slowest took 4.2 s instead of 2.8 s.
 
@@ -55,3 +55,6 @@ Reading sources as a snapshot, as `INSERT` does, would end both, but would remov
 - The table of the new files first had an ordinary version. A join built its shared image, which counted as a use, so the next appends each waited 5 s for the image of the whole table. It is a scope.
 - A transaction first kept a reservation for one second, so a slow second statement still made its `COMMIT` fail.
 - A repetition first reserved every source. Independent testing of writes (model-run) found that a user with only `SELECT` could then delay all writes to a table, by updating a temporary one from it.
+- The same testing cut a holder's coordinator off from its workers, and appends through a healthy one waited over 15 s. A turn of more than 2 s now ends, once, when its coordinator loses a worker. The append took 2.1 s.
+- A waiter ignored the reservations of coordinators without a lease. But a version can arrive before the lease of a coordinator that has just started, so a test failed now and then.
+  The abort of abandoned changes had the same fault, and now reads the leases from the log first.

@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,6 +58,9 @@ final class CatalogPublisher {
 
     private static final Duration PREPARATION_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration HOLDER_TIMEOUT = Duration.ofSeconds(1);
+    /** A write may still be waiting for a worker this long after its loss. */
+    private static final Duration OUTAGE_TIME = Duration.ofSeconds(20);
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     /** The result of a commit, which this coordinator uses. {@code awaitConfirmation} blocks until every lease holder does. */
@@ -71,6 +75,8 @@ final class CatalogPublisher {
     private final ReplicaLocations replicaLocations;
     private volatile Consumer<CommittedChange> changeListener = _ -> {};
     private final Set<Long> runningChangeIds = ConcurrentHashMap.newKeySet();
+    private final Set<TableReservations> reservationHolders = ConcurrentHashMap.newKeySet();
+
     /** Large commits conflict with each other, and several in one batch would make it too long. */
     private final Lock largeCommitLock = new ReentrantLock(true);
 
@@ -130,7 +136,8 @@ final class CatalogPublisher {
     }
 
     /** The future completes once this coordinator knows the reservations {@code ids}. The caller ends them, even if it fails. */
-    CompletableFuture<?> beginReservations(Set<Long> ids, Set<String> fencedKeys) {
+    CompletableFuture<?> beginReservations(TableReservations holder, Set<Long> ids, Set<String> fencedKeys) {
+        reservationHolders.add(holder);
         runningChangeIds.addAll(ids);
         List<CatalogCommand> commands = new ArrayList<>();
         ids.forEach(id -> commands.add(new CatalogCommand.Begin(id, self.nodeId(), self.incarnation())));
@@ -141,7 +148,10 @@ final class CatalogPublisher {
     }
 
     /** It does not block. If the log does not get the aborts, {@link #abortAbandonedChanges} repeats them. */
-    void endReservations(List<Long> ids) {
+    void endReservations(TableReservations holder, List<Long> ids) {
+        if (holder.isEmpty()) {
+            reservationHolders.remove(holder);
+        }
         ids.forEach(this::endChange);
         var _ = client.submitCommands(Lists.transform(ids, CatalogCommand.Abort::new));
     }
@@ -150,7 +160,8 @@ final class CatalogPublisher {
     boolean isBlocked(long changeId, long token, Set<ReservationQueue.Target> targets) {
         CatalogFollower.LoadedVersion loaded = follower.findLoadedVersion();
         return loaded != null
-                && ReservationQueue.isBlocked(loaded.version().openChanges(), token, targets, this::isAbandoned)
+                && ReservationQueue.isBlocked(
+                        loaded.version().openChanges(), token, targets, change -> isOwn(change) && isAbandoned(change))
                 && loaded.version().isOpen(changeId);
     }
 
@@ -231,6 +242,9 @@ final class CatalogPublisher {
 
     /** Aborts the changes that have failed here, and those of the coordinators that have lost their leases. Blocks. */
     void abortAbandonedChanges() {
+        if (!reservationHolders.isEmpty() && replicaLocations.hasRecentLoss(OUTAGE_TIME)) {
+            reservationHolders.forEach(TableReservations::releaseIfStalled);
+        }
         if (!listAbandonedIds().isEmpty()) {
             commitAborts();
         }
@@ -251,7 +265,16 @@ final class CatalogPublisher {
     }
 
     private void commitAborts() {
-        Set<Long> ids = listAbandonedIds();
+        Set<Long> ids = new HashSet<>(listAbandonedIds());
+        CatalogFollower.LoadedVersion loaded = follower.findLoadedVersion();
+        if (loaded != null
+                && loaded.version().openChanges().stream()
+                        .anyMatch(change -> !isOwn(change) && ids.contains(change.id()))) {
+            // A version can arrive before the lease of a coordinator that has just started. A commit returns the
+            // current leases.
+            confirmCommands(List.of());
+            ids.retainAll(listAbandonedIds());
+        }
         confirmCommands(
                 ids.stream().<CatalogCommand>map(CatalogCommand.Abort::new).toList());
         undecidedChangeIds.removeAll(ids);

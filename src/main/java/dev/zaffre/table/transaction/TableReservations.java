@@ -48,12 +48,19 @@ public final class TableReservations {
 
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(1);
 
+    /** During an outage, a longer turn may be waiting for workers that other coordinators can reach or do without. */
+    private static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(2);
+
     private final CatalogPublisher publisher;
     private final long changeId;
     private final long token = ThreadLocalRandom.current().nextLong();
     private volatile Runnable checkCancellation = () -> {};
     private volatile Duration lockTimeout = Duration.ZERO;
     private volatile boolean isBackground;
+
+    /** When the change last reserved a table, or waited for one. */
+    private volatile long turnStartNanos;
+
     private volatile boolean isWaiting;
 
     @GuardedBy("this")
@@ -84,6 +91,9 @@ public final class TableReservations {
 
     @GuardedBy("this")
     private long releaseDeadlineNanos;
+
+    @GuardedBy("this")
+    private boolean hasStalled;
 
     @GuardedBy("this")
     private boolean isClosed;
@@ -187,6 +197,17 @@ public final class TableReservations {
         }
     }
 
+    /**
+     * Runs repeatedly while this coordinator has recently lost a worker. A change that then reserves its tables again has completed an
+     * attempt without that worker, so it keeps them.
+     */
+    synchronized void releaseIfStalled() {
+        if (!hasStalled && System.nanoTime() - turnStartNanos >= OUTAGE_TIMEOUT.toNanos()) {
+            hasStalled = true;
+            releaseAll();
+        }
+    }
+
     synchronized void close() {
         isClosed = true;
         releaseAll();
@@ -248,6 +269,7 @@ public final class TableReservations {
         synchronized (this) {
             cancelDelayedRelease();
             sequenceNumber++;
+            turnStartNanos = System.nanoTime();
             for (Target target : targets) {
                 long id = ReservationQueue.createId(target, token, sequenceNumber);
                 if (!isClosed && idsByTarget.putIfAbsent(target, id) == null) {
@@ -258,7 +280,7 @@ public final class TableReservations {
                 return;
             }
             confirmation = publisher.beginReservations(
-                    keysById.keySet(), fencesTables ? Set.copyOf(keysById.values()) : Set.of());
+                    this, keysById.keySet(), fencesTables ? Set.copyOf(keysById.values()) : Set.of());
         }
         CatalogPublisher.awaitResult(confirmation);
     }
@@ -267,8 +289,9 @@ public final class TableReservations {
     private void releaseTargets(Predicate<Target> isReleased) {
         Map<Target, Long> released = Maps.filterKeys(idsByTarget, isReleased::test);
         if (!released.isEmpty()) {
-            publisher.endReservations(List.copyOf(released.values()));
+            List<Long> ids = List.copyOf(released.values());
             released.clear();
+            publisher.endReservations(this, ids);
         }
     }
 
@@ -285,6 +308,7 @@ public final class TableReservations {
             while (true) {
                 CompletableFuture<Boolean> nextVersion = publisher.whenNextVersionLoaded();
                 checkCancellation.run();
+                turnStartNanos = System.nanoTime();
                 boolean isBlocked = publisher.isBlocked(changeId, token, targets);
                 if (!isBlocked || stopwatch.elapsed().compareTo(timeout) >= 0) {
                     return !isBlocked;

@@ -116,6 +116,24 @@ final class TableReservationsTest {
     }
 
     @Test
+    void aReservationEndsWhenItsCoordinatorLosesAWorker() {
+        cluster.startWorker("worker-2");
+        waitUntil(
+                "the holder knows the worker", () -> other.getReplicaLocations().findWorker("worker-2") != null);
+        try (CatalogChange holder = other.getCatalog().beginChange()) {
+            holder.getReservations().reserveFiles(Set.of("t"));
+            holder.getReservations().reserveExclusively(Set.of("t"));
+            CompletableFuture<?> append = startAppend(WRITER, 1);
+            waitUntil("the append waits", () -> isWaiting(WRITER));
+
+            cluster.stopNode("worker-2");
+
+            waitUntil("the append has ended", append::isDone);
+            assertThat(append).isCompleted();
+        }
+    }
+
+    @Test
     void aCancellationEndsTheWait() {
         try (CatalogChange holder = other.getCatalog().beginChange();
                 CatalogChange waiter = cluster.getWriter().getCatalog().beginChange()) {
