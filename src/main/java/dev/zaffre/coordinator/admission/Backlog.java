@@ -27,6 +27,9 @@ public final class Backlog {
     /** This many queries are always admitted, because a few slow ones say little about the next one. */
     static final int MIN_COUNT = 16;
 
+    /** Like {@link #MIN_COUNT}, for a statement that the backlog does not contain. It may be far cheaper than those that it does. */
+    static final int MIN_UNRELATED_COUNT = 64;
+
     /** Like {@link #MIN_COUNT}, for an application in an overload whose refusals leave more than the usual load. */
     private static final int MIN_EXCESS_COUNT = 3;
 
@@ -128,7 +131,7 @@ public final class Backlog {
             if (hasTypicalDemand(account)
                     && (isOverdue
                             || isOverdue(total, nowSeconds)
-                            || !hasRoom(application, account, maxWaitSeconds, nowSeconds))) {
+                            || !hasRoom(owner, application, account, maxWaitSeconds, nowSeconds))) {
                 overloadEndSeconds = nowSeconds + RECOVERY_SECONDS;
                 return true;
             }
@@ -191,21 +194,22 @@ public final class Backlog {
     @GuardedBy("this")
     private boolean hasRoom(Entry entry, double nowSeconds) {
         return hasRoom(
-                entry.application, entry.account, entry.submissionSeconds + maxWaitSeconds - nowSeconds, nowSeconds);
+                entry.owner, entry.application, entry.account, entry.submissionSeconds + maxWaitSeconds - nowSeconds, nowSeconds);
     }
 
     /** An owner whose demand is small waits only for the backlog of its own application. */
     @GuardedBy("this")
-    private boolean hasRoom(BacklogMeter application, Account account, double remainingSeconds, double nowSeconds) {
-        return completesWithin(application, remainingSeconds, nowSeconds)
-                && ((completesWithin(total, remainingSeconds, nowSeconds)
+    private boolean hasRoom(QueryOwner owner, BacklogMeter application, Account account, double remainingSeconds, double nowSeconds) {
+        boolean isUnrelated = owner.isAdHoc() || application.getCount() == 0;
+        int minCount = Math.max(minCounts.deferral(), isUnrelated ? MIN_UNRELATED_COUNT : 0);
+        return completesWithin(application, minCount, remainingSeconds, nowSeconds)
+                && ((completesWithin(total, minCount, remainingSeconds, nowSeconds)
                                 && !(hasShortLimit(nowSeconds) && exceedsShortLimit(application, nowSeconds)))
                         || !hasTypicalDemand(account));
     }
 
-    @GuardedBy("this")
-    private boolean completesWithin(BacklogMeter meter, double seconds, double nowSeconds) {
-        return meter.getCount() < minCounts.deferral() || meter.completesWithin(seconds, nowSeconds);
+    private static boolean completesWithin(BacklogMeter meter, int minCount, double seconds, double nowSeconds) {
+        return meter.getCount() < minCount || meter.completesWithin(seconds, nowSeconds);
     }
 
     /** It needs a minimum count, so that an overload ends although queries stay slow for another reason. */
@@ -379,6 +383,7 @@ public final class Backlog {
 
     /** One query of the backlog. Only the first call of {@link #complete} or {@link #close} has an effect. */
     public final class Entry implements AutoCloseable {
+        private final QueryOwner owner;
         private final BacklogMeter application;
         private final Account account;
         private final double submissionSeconds;
@@ -389,6 +394,7 @@ public final class Backlog {
 
         @SuppressWarnings("GuardedBy") // Its callers hold the lock.
         private Entry(QueryOwner owner, BacklogMeter application, double submissionSeconds) {
+            this.owner = owner;
             this.application = application;
             this.submissionSeconds = submissionSeconds;
             account = owner.openAccount(demand);

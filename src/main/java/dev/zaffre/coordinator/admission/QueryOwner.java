@@ -66,6 +66,11 @@ public record QueryOwner(String user, ResourceGroup group, int application, int 
         return hash;
     }
 
+    /** Returns whether the user has not submitted a statement of this shape before. */
+    boolean isAdHoc() {
+        return application == 0;
+    }
+
     /** Returns a value that is equal for the owners of one user's application. */
     Object getApplicationKey() {
         return List.of(user, application);

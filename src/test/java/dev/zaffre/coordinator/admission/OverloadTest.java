@@ -97,6 +97,23 @@ class OverloadTest {
         assertThat(responseMillis).hasSizeGreaterThan(1900).allMatch(millis -> millis < 1000);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void slowStatementsDeferNoUnrelatedOneUpToALimit(int application) {
+        // Ad hoc statements of one user, or one repeated statement of each user.
+        for (int index = 0; index <= Backlog.MIN_UNRELATED_COUNT; index++) {
+            QueryOwner owner = createOwner("user" + index * application, application);
+            queues.checkCapacity(owner, WORKER_COUNT);
+
+            assertThat(queues.requestAdmission(owner, Duration.ZERO)
+                            .whenAdmitted(queues::createRefusal)
+                            .isDone())
+                    .as("the admission of statement %d", index)
+                    .isEqualTo(index < Backlog.MIN_UNRELATED_COUNT);
+            clock.advanceTime(Duration.ofMillis(50));
+        }
+    }
+
     @Test
     void aSlowStartAStallAndABurstRefuseNothing() {
         runLoad(3, 80, 20);
