@@ -6,6 +6,7 @@ import dev.zaffre.common.Node;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.NodeSettings;
+import dev.zaffre.common.SystemClock;
 import dev.zaffre.coordinator.access.Authenticator;
 import dev.zaffre.coordinator.admission.QueryOwners;
 import dev.zaffre.coordinator.admission.WriteQueue;
@@ -105,8 +106,12 @@ public final class Coordinator implements Node {
                 new ClusterWriteExecutor(engine, storage, membership, ClusterWriteExecutor.COMMAND_OWNER));
         storage.setAdministratorFlags(authenticator::getAdministratorFlags);
         storage.setViewPlanner(new ClusterViewPlanner(engine));
-        WriteEngine statements =
-                new WriteEngine(engine, storage, membership, new QueryOwners(configuration), new WriteQueue());
+        WriteEngine statements = new WriteEngine(
+                engine,
+                storage,
+                membership,
+                new QueryOwners(configuration),
+                new WriteQueue(configuration, SystemClock.INSTANCE));
         storage.setStatementRunner(statements::runCommandStatement);
         peers = new PeerCoordinators(transport, options.coordinators(), membership::hasWorkers);
         spool = new Spool(options.directory().resolve("spool"), configuration, metrics);

@@ -194,12 +194,17 @@ public final class Backlog {
     @GuardedBy("this")
     private boolean hasRoom(Entry entry, double nowSeconds) {
         return hasRoom(
-                entry.owner, entry.application, entry.account, entry.submissionSeconds + maxWaitSeconds - nowSeconds, nowSeconds);
+                entry.owner,
+                entry.application,
+                entry.account,
+                entry.submissionSeconds + maxWaitSeconds - nowSeconds,
+                nowSeconds);
     }
 
     /** An owner whose demand is small waits only for the backlog of its own application. */
     @GuardedBy("this")
-    private boolean hasRoom(QueryOwner owner, BacklogMeter application, Account account, double remainingSeconds, double nowSeconds) {
+    private boolean hasRoom(
+            QueryOwner owner, BacklogMeter application, Account account, double remainingSeconds, double nowSeconds) {
         boolean isUnrelated = owner.isAdHoc() || application.getCount() == 0;
         int minCount = Math.max(minCounts.deferral(), isUnrelated ? MIN_UNRELATED_COUNT : 0);
         return completesWithin(application, minCount, remainingSeconds, nowSeconds)

@@ -1,7 +1,12 @@
 package dev.zaffre.coordinator.admission;
 
 import com.google.common.collect.MapMaker;
-import dev.zaffre.common.SystemClock;
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.EventClock;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.scheduling.SchedulingSettings;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,10 +23,42 @@ public final class WriteQueue {
 
     private static final int MAX_COUNT_PER_KEY = 8;
 
-    private record Group(AdmissionQueue queue, Set<BooleanSupplier> reservationWaits) {}
+    /** {@code backlog} has the writes that wait for a permit of {@code queue}. */
+    private record Limit(AdmissionQueue queue, Backlog backlog) {
+        CompletableFuture<Void> awaitPermit(QueryOwner owner, CompletableFuture<?> end) {
+            Backlog.Entry entry = backlog.addQuery(owner);
+            AdmissionQueue.Permit permit = queue.requestPermit(owner, /* cost= */ 1);
+            var _ = end.thenRun(entry::close).thenRun(permit::close);
+            return permit.whenGranted().thenRun(entry::complete);
+        }
+    }
 
-    private final AdmissionQueue allWrites = createQueue(MAX_RUNNING_COUNT);
+    private record Write(CompletableFuture<Boolean> turn, BooleanSupplier isAwaitingReservation) {}
+
+    private record Group(Limit limit, Set<Write> writes) {}
+
+    private final EventClock clock;
+    private final Duration maxWait;
+    private final Limit allWrites;
     private final Map<Object, Group> groupsByKey = new MapMaker().weakValues().makeMap();
+
+    public WriteQueue(Configuration configuration, EventClock clock) {
+        this.clock = clock;
+        maxWait = configuration.get(SchedulingSettings.MAX_QUEUE_WAIT);
+        allWrites = createLimit(MAX_RUNNING_COUNT);
+    }
+
+    /** Throws BUSY if a write of {@code key} would be queued for too long. */
+    public void checkCapacity(QueryOwner owner, Object key) {
+        Group group = groupsByKey.get(key);
+        if ((group != null && group.limit().backlog().refusesQuery(owner))
+                || allWrites.backlog().refusesQuery(owner)) {
+            throw new ZaffreException(
+                    ErrorCode.BUSY,
+                    "Writes like this one arrive faster than they commit, and would exceed their limit of %d s from %s"
+                            .formatted(maxWait.toSeconds(), SchedulingSettings.MAX_QUEUE_WAIT.key()));
+        }
+    }
 
     /**
      * Returns when a write may start. It waits or counts until {@code end}.
@@ -32,28 +69,36 @@ public final class WriteQueue {
     public CompletableFuture<?> admitWrite(
             QueryOwner owner, Object key, BooleanSupplier isAwaitingReservation, CompletableFuture<?> end) {
         Group group = groupsByKey.computeIfAbsent(
-                key, _ -> new Group(createQueue(MAX_COUNT_PER_KEY), ConcurrentHashMap.newKeySet()));
-        group.reservationWaits().add(isAwaitingReservation);
-        var _ = end.thenRun(() -> group.reservationWaits().remove(isAwaitingReservation));
-        return awaitPermit(group.queue(), owner, end).thenCompose(_ -> awaitPermit(allWrites, owner, end));
+                key, _ -> new Group(createLimit(MAX_COUNT_PER_KEY), ConcurrentHashMap.newKeySet()));
+        Write write = new Write(new CompletableFuture<>(), isAwaitingReservation);
+        group.writes().add(write);
+        var _ = end.thenRun(() -> group.writes().remove(write));
+        var _ = group.limit()
+                .awaitPermit(owner, end)
+                .thenCompose(_ -> allWrites.awaitPermit(owner, end))
+                .thenRun(() -> write.turn().complete(true));
+        return write.turn();
     }
 
     /** Returns whether the queued writes of {@code key} are behind one that waits for a reservation. */
     public boolean isBehindReservation(Object key) {
         Group group = groupsByKey.get(key);
-        return group != null && group.reservationWaits().stream().anyMatch(BooleanSupplier::getAsBoolean);
+        return group != null
+                && group.writes().stream()
+                        .anyMatch(write -> write.isAwaitingReservation().getAsBoolean());
     }
 
-    private static CompletableFuture<Void> awaitPermit(
-            AdmissionQueue queue, QueryOwner owner, CompletableFuture<?> end) {
-        AdmissionQueue.Permit permit = queue.requestPermit(owner, /* cost= */ 1);
-        var _ = end.thenRun(permit::close);
-        return permit.whenGranted();
+    /** Records that an outage has failed a write of {@code key}. The queued ones start, so that they wait for it together, not in turns. */
+    public void recordOutage(Object key) {
+        Group group = groupsByKey.get(key);
+        if (group != null && !isBehindReservation(key)) {
+            group.writes().forEach(write -> write.turn().complete(true));
+        }
     }
 
-    private static AdmissionQueue createQueue(int limit) {
-        AdmissionQueue queue = new AdmissionQueue(SystemClock.INSTANCE, /* permitTimeout= */ null);
-        queue.setLimits(limit, 2 * limit);
-        return queue;
+    private Limit createLimit(int count) {
+        AdmissionQueue queue = new AdmissionQueue(clock, /* permitTimeout= */ null);
+        queue.setLimits(count, 2 * count);
+        return new Limit(queue, new Backlog(clock, maxWait));
     }
 }

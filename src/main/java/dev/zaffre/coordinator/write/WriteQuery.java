@@ -85,6 +85,11 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
     /** Classifies the query. It never starts, because the plan that runs depends on the table at that time. */
     private final InternalExecution admission;
 
+    private final Object queueKey;
+
+    /** The state at the planning, for {@link #checkCapacity}, which must not wait for the transaction. */
+    private final boolean hadReservations;
+
     private final List<InternalExecution> executions = new CopyOnWriteArrayList<>();
     private final WriteJob job = new WriteJob(this);
 
@@ -130,6 +135,8 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
             tables.close();
             throw e;
         }
+        queueKey = createQueueKey();
+        hadReservations = transaction.hasReservations();
         planningMillis = Units.toMillis(System.nanoTime() - submittedNanos);
     }
 
@@ -146,17 +153,19 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
     @Override
     public void checkCapacity() {
         admission.checkCapacity();
+        if (!hadReservations) {
+            engine.queue().checkCapacity(executor.owner(), queueKey);
+        }
     }
 
     @Override
     public void start(String queryId, ResultWriter writer) {
-        Object key = createQueueKey();
         // The running writes may be waiting for this transaction.
         CompletableFuture<?> turn = transaction.hasReservations()
                 ? CompletableFuture.allOf()
-                : engine.queue().admitWrite(executor.owner(), key, transaction::isAwaitingReservation, end);
+                : engine.queue().admitWrite(executor.owner(), queueKey, transaction::isAwaitingReservation, end);
         if (getLockTimeout().isPositive()) {
-            scheduleLockTimeout(turn, key, getLockTimeout());
+            scheduleLockTimeout(turn, getLockTimeout());
         }
         var _ = turn.whenComplete((_, failure) -> {
             if (!isClaimed.compareAndSet(false, true)) {
@@ -174,12 +183,12 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
     }
 
     /** Fails {@code turn} once it is delayed by a reservation, and not merely by other writes, after {@code delay}. */
-    private void scheduleLockTimeout(CompletableFuture<?> turn, Object key, Duration delay) {
+    private void scheduleLockTimeout(CompletableFuture<?> turn, Duration delay) {
         Timeouts.runOnTimeout(CompletableFuture.anyOf(turn, end), delay, () -> {
-            if (engine.queue().isBehindReservation(key)) {
+            if (engine.queue().isBehindReservation(queueKey)) {
                 turn.completeExceptionally(TableReservations.createTimeoutError(getLockTimeout()));
             } else {
-                scheduleLockTimeout(turn, key, LOCK_POLL_INTERVAL);
+                scheduleLockTimeout(turn, LOCK_POLL_INTERVAL);
             }
         });
     }
@@ -306,6 +315,8 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
             ZaffreException failure = ZaffreException.from(e);
             if (failure.getCode() == ErrorCode.INTERNAL_ERROR) {
                 LOGGER.error("Write {} failed", queryId, failure);
+            } else if (failure.getCode().isRetryable()) {
+                engine.queue().recordOutage(queueKey);
             }
             writer.fail(
                     isCommitted

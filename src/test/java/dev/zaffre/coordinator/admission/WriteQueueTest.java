@@ -1,7 +1,11 @@
 package dev.zaffre.coordinator.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.common.Configuration;
+import dev.zaffre.common.SimulatedClock;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -11,7 +15,8 @@ import org.junit.jupiter.api.Test;
 final class WriteQueueTest {
     private record Write(CompletableFuture<?> start, CompletableFuture<Boolean> end) {}
 
-    private final WriteQueue queue = new WriteQueue();
+    private final SimulatedClock clock = new SimulatedClock();
+    private final WriteQueue queue = new WriteQueue(Configuration.DEFAULTS, clock);
 
     @Test
     void writesToOneTableWaitForEachOtherAndDelayNoOther() {
@@ -43,6 +48,47 @@ final class WriteQueueTest {
         assertThat(queue.isBehindReservation("events")).isTrue();
         assertThat(queue.isBehindReservation("orders")).isFalse();
         assertThat(countStarted(submitWrites(1, "user0", _ -> "orders"))).isEqualTo(1);
+    }
+
+    @Test
+    void anOutageStartsTheQueuedWritesOfItsTableUnlessTheyAreBehindAReservation() {
+        List<Write> writes = submitWrites(100, "ann", _ -> "events");
+        List<Write> otherWrites = submitWrites(100, "ann", _ -> "orders");
+        queue.recordOutage("events");
+        assertThat(countStarted(writes)).isEqualTo(8);
+
+        writes.getFirst().end().complete(true);
+        queue.recordOutage("events");
+
+        assertThat(countStarted(writes)).isEqualTo(100);
+        assertThat(countStarted(otherWrites)).isEqualTo(8);
+    }
+
+    @Test
+    void aTableWhoseWritesWaitForTooLongRefusesFurtherOnes() {
+        QueryOwner owner = Owners.createOwner("ann", 0);
+        List<Write> writes = submitWrites(200, "ann", _ -> "events");
+        queue.checkCapacity(owner, "events");
+
+        for (Write write : writes.subList(0, 45)) {
+            clock.advanceTime(Duration.ofSeconds(1));
+            write.end().complete(true);
+        }
+
+        assertThatThrownBy(() -> queue.checkCapacity(owner, "events")).hasMessageContaining("max_queue_wait");
+        queue.checkCapacity(owner, "orders");
+        writes.forEach(write -> write.end().complete(true));
+        queue.checkCapacity(owner, "events");
+    }
+
+    @Test
+    void writesToManyTablesThatWaitForTooLongRefuseFurtherOnesOfTheirUser() {
+        submitWrites(500, "ann", index -> index);
+        clock.advanceTime(Duration.ofSeconds(61));
+
+        assertThatThrownBy(() -> queue.checkCapacity(Owners.createOwner("ann", 0), "events"))
+                .hasMessageContaining("max_queue_wait");
+        queue.checkCapacity(Owners.createOwner("bob", 0), "events");
     }
 
     private List<Write> submitWrites(int count, String user, IntFunction<Object> createKey) {
