@@ -6,7 +6,8 @@ emptied `public.s`.
 **Cause.** Only a `SET` that could not be checked ended the script. HTTP refuses every setting but two.
 
 **Fix.** After a refused `SET`, a script ends before its next write. Its queries still run. A later test found the same after
-`set_config` and `\set AUTOCOMMIT off`, so an unsupported query, `USE` and an unknown command count too.
+`set_config` and `\set AUTOCOMMIT off`, so an unsupported query, `USE` and an unknown command count too. Independent testing of that change (model-run)
+emptied a permanent table after a refused `CREATE TEMP TABLE` of the same name, which now also counts.
 
 **Cost.** A script that writes must not contain settings that the shell refuses, even harmless ones.
 

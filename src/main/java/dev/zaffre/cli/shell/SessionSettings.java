@@ -15,10 +15,13 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The effect of a shell's SET and RESET statements. HTTP has no session, so each submission carries it. */
 final class SessionSettings {
+    private static final Pattern TEMPORARY_WORD = Pattern.compile("(?i)\\b(temp|temporary|pg_temp)\\b");
+
     private Map<String, String> values = Map.of();
 
     Map<String, String> getValues() {
@@ -60,7 +63,14 @@ final class SessionSettings {
     static boolean mayChangeSession(String sql, ErrorCode code) {
         return isSetting(sql)
                 || StatementBoundary.readFirstWord(sql).equals("use")
-                || (code == ErrorCode.UNSUPPORTED && !Parser.startsWriteStatement(sql));
+                || (code == ErrorCode.UNSUPPORTED
+                        && (!Parser.startsWriteStatement(sql) || mayCreateTemporaryObject(sql)));
+    }
+
+    /** Later statements would mean the temporary object, but reach a permanent one of its name. The parser may not support {@code sql}. */
+    private static boolean mayCreateTemporaryObject(String sql) {
+        return StatementBoundary.readFirstWord(sql).equals("create")
+                && TEMPORARY_WORD.matcher(sql).find();
     }
 
     private static @Nullable Object tryParseStatement(String sql) {

@@ -48,7 +48,8 @@ class ShellTest {
         case "empty", "SHOW TABLES", "DESCRIBE \"a b\"" -> new Result(COLUMNS, List.of());
         case "controls" -> new Result(COLUMNS, List.of(List.of(1, "\033[2J\r\n\t\u009b" + (char) 0x202e + "$")));
         case "located here" -> throw new ZaffreException(ErrorCode.INVALID_SQL, "At line 1, column 9: Unknown name");
-        case "SELECT set_config()" -> throw new ZaffreException(ErrorCode.UNSUPPORTED, "There is no session");
+        case "SELECT set_config()", "CREATE TEMP TABLE sales (id int)", "CREATE VIEW pg_temp.sales AS SELECT 1" ->
+            throw new ZaffreException(ErrorCode.UNSUPPORTED, "There is no session");
         case "private" -> throw new ZaffreException(ErrorCode.UNAUTHENTICATED, "No token");
         default -> throw new ZaffreException(ErrorCode.INVALID_SQL, "Cannot parse " + sql);
     });
@@ -207,6 +208,8 @@ class ShellTest {
                 "SET LOCAL search_path = staging;",
                 "USE staging;",
                 "SELECT set_config();",
+                "CREATE TEMP TABLE sales (id int);",
+                "CREATE VIEW pg_temp.sales AS SELECT 1;",
                 "\\set AUTOCOMMIT off\n"
             })
     void aRefusedSettingEndsTheScriptBeforeItsNextWrite(String setting) throws IOException {
