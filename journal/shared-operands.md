@@ -16,7 +16,7 @@ previous one's column three times, has 3^n operations, so ten ordinary steps pas
 
 ## Decision
 
-`SharedOperands` runs where the size of an expression was already checked. If the tree has over 256 calls plus three times its distinct ones, it becomes `APPLY(columns, lambda)`, and lambdas
+`SharedOperands` runs where the size of an expression was already checked. If the tree has over 256 calls plus three times its distinct ones, and its copies [nest four deep](bugs/lambdas-hid-expressions.md) or exceed the limit, it becomes `APPLY(columns, lambda)`, and lambdas
 inside it are merged. Conjunctions and comparisons stay outside, so join keys and pruning remain. Smaller expressions are unchanged, which includes the whole workload.
 
 `ApplyEvaluator` evaluates a step for a row when that row first reaches a use of it. So results and errors are those of the copied tree, and no analysis has to prove that early evaluation is safe.

@@ -9,6 +9,6 @@ Fifteen `FULL` or `RIGHT` joins needed more than 1,000 fragments.
 
 **Fix.** [Each part is evaluated once](../shared-operands.md), and a long chain of outer joins is partitioned.
 
-**Cost.** A new operation in cluster version 11. No materialized view matches a part of such an expression. The fourth outer join of a chain shuffles its inputs, so its result is deferred.
+**Cost.** A new operation in cluster version 11. The fourth outer join of a chain shuffles its inputs, so its result is deferred.
 
 **Tests.** `ReusedOperandsTest`. Two shapes that copy relations remain, as expected failures in `LargeStatementTest`.

@@ -1,6 +1,7 @@
 package dev.zaffre.plan;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +87,15 @@ public record ViewDefinition(
                 .computeIfAbsent(source.tableName(), _ -> new LinkedHashSet<>())
                 .addAll(source.columns()));
         return columnsByTable;
+    }
+
+    /** Returns the expressions that read the columns of the sources. */
+    public Stream<Expression> streamRowExpressions() {
+        return Streams.concat(
+                sources.stream().flatMap(source -> source.conditions().stream()),
+                filters.stream(),
+                keys.stream().map(NamedValue::value),
+                states.stream().flatMap(state -> Stream.ofNullable(state.argument())));
     }
 
     /** Returns the columns that a query of the view's name has. */

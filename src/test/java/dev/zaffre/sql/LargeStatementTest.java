@@ -128,6 +128,18 @@ class LargeStatementTest {
     }
 
     @Test
+    void rowListWithRepeatedFieldsStaysVisibleToPruning() {
+        String rows = IntStream.range(0, 1_000)
+                .mapToObj(index -> "(%d, %d, %d)".formatted(index / 100, index / 10 % 10, index % 10))
+                .collect(Collectors.joining(", "));
+
+        assertThat(Plans.describeScanFilter(
+                        "SELECT 1 FROM sales WHERE (store_id, product_id, quantity) IN (" + rows + ")"))
+                .doesNotContain("apply")
+                .contains("(store_id = 7)");
+    }
+
+    @Test
     void smallExpressionsAndComparisonsStayVisibleToRewrites() {
         String value = "quantity";
         for (int depth = 0; depth < 20; depth++) {

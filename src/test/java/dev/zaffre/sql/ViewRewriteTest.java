@@ -130,6 +130,39 @@ class ViewRewriteTest {
     }
 
     @Test
+    void keyWithManyCopiesOfItsOperandMatches() {
+        String query = IntStream.range(0, 500)
+                .mapToObj(index -> "WHEN 'C%d' THEN %d".formatted(index, index % 7))
+                .collect(Collectors.joining(
+                        " ",
+                        "SELECT CASE upper(trim(replace(left(channel, 4), '-', ''))) ",
+                        " END AS code, max(amount) FROM sales GROUP BY 1"));
+        catalog.addView("candidate", 1_000, query);
+
+        assertThat(listFactSources(query)).containsExactly("candidate");
+        assertThat(listFactSources("SELECT * FROM candidate")).containsExactly("candidate");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT # AS code, max(amount) FROM sales GROUP BY 1",
+                "SELECT store_id, sum(#) FROM sales GROUP BY 1",
+                "SELECT store_id, max(amount) FROM sales WHERE # > 3 GROUP BY 1"
+            })
+    void expressionThatAQueryEvaluatesAsALambdaMatches(String template) {
+        String value = "quantity";
+        for (int depth = 0; depth < 10; depth++) {
+            value = "nullif(" + value + ", " + depth + ")";
+        }
+        String query = template.replace("#", value);
+        catalog.addView("candidate", 1_000, query);
+
+        assertThat(listFactSources(query)).containsExactly("candidate");
+        assertThat(listFactSources("SELECT * FROM candidate")).containsExactly("candidate");
+    }
+
+    @Test
     void fallibleConditionOnSeveralSourcesDoesNotMoveBelowAFurtherJoin() {
         String condition = " WHERE length(p.category) / (s.store_id - 5) > 0";
         String query = "SELECT sum(s.amount)" + JOIN;

@@ -176,18 +176,32 @@ public final class Scalars {
     }
 
     private static Expression limitSize(Expression expression, int maxUncutDepth) {
-        Expression shared = SharedOperands.isEnabled() ? SharedOperands.rewrite(expression, maxUncutDepth) : expression;
-        spendCallBudget(shared, MAX_CALL_COUNT, 0);
+        Expression inlined =
+                SharedOperands.prefersTrees() ? SharedOperands.inlineLambdas(expression, MAX_CALL_COUNT) : expression;
+        boolean isTooLarge = !isWithinLimits(inlined);
+        if (!isTooLarge && SharedOperands.prefersTrees()) {
+            return inlined;
+        }
+        Expression shared =
+                SharedOperands.isEnabled() ? SharedOperands.rewrite(expression, maxUncutDepth, isTooLarge) : expression;
+        if (isTooLarge && !isWithinLimits(shared)) {
+            throw createInvalidError(
+                    "An expression expands to more than " + MAX_CALL_COUNT + " operations or " + MAX_DEPTH + " levels");
+        }
         return shared;
     }
 
+    private static boolean isWithinLimits(Expression expression) {
+        return spendCallBudget(expression, MAX_CALL_COUNT, 0) >= 0;
+    }
+
+    /** Returns the rest of {@code budget}, which is negative if {@code expression} exceeds it or {@link #MAX_DEPTH}. */
     private static int spendCallBudget(Expression expression, int budget, int depth) {
         if (!(expression instanceof Call) && !(expression instanceof Lambda)) {
             return budget;
         }
-        if (budget == 0 || depth > MAX_DEPTH) {
-            throw createInvalidError(
-                    "An expression expands to more than " + MAX_CALL_COUNT + " operations or " + MAX_DEPTH + " levels");
+        if (budget <= 0 || depth > MAX_DEPTH) {
+            return -1;
         }
         int remaining = budget - 1;
         for (Expression operand : listOperands(expression)) {
@@ -197,7 +211,7 @@ public final class Scalars {
     }
 
     /** Returns the arguments of a call, or the steps of a lambda, whose columns are not those of the rows. */
-    private static List<Expression> listOperands(Expression expression) {
+    static List<Expression> listOperands(Expression expression) {
         return switch (expression) {
             case Call call -> call.arguments();
             case Lambda lambda -> lambda.steps();

@@ -186,10 +186,10 @@ public final class ViewBarriers {
 
     /** {@link Scalars#canFail} decides exactly for the arithmetic and the casts of exact numbers. */
     private static boolean hasOnlyLeakproofCalls(Expression value) {
-        return !(value instanceof Call call)
-                || ((LEAKPROOF_FUNCTIONS.contains(call.function())
-                                || call.arguments().stream()
-                                        .allMatch(argument -> argument.type().isExactNumeric()))
-                        && call.arguments().stream().allMatch(ViewBarriers::hasOnlyLeakproofCalls));
+        return (!(value instanceof Call call)
+                        || LEAKPROOF_FUNCTIONS.contains(call.function())
+                        || call.arguments().stream()
+                                .allMatch(argument -> argument.type().isExactNumeric()))
+                && Scalars.listOperands(value).stream().allMatch(ViewBarriers::hasOnlyLeakproofCalls);
     }
 }

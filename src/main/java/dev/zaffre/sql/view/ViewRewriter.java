@@ -20,6 +20,7 @@ import dev.zaffre.sql.logical.Relation.JoinKind;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.SharedOperands;
 import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.logical.ViewBarriers;
 import dev.zaffre.sql.optimizer.AggregationBelowExpand;
@@ -82,6 +83,14 @@ public final class ViewRewriter {
                 || !Relations.containsNode(root, this::hasViews)) {
             return root;
         }
+        return SharedOperands.runMatching(
+                scannedTablesByName.values().stream()
+                        .flatMap(table -> catalog.listViews(table).stream())
+                        .flatMap(view -> view.definition().streamRowExpressions()),
+                () -> matchViews(root, isWholeStatement));
+    }
+
+    private Relation matchViews(Relation root, boolean isWholeStatement) {
         // A filter above an aggregation may decide whether a view has its rows.
         Relation filtered = Optimizer.pushPredicates(root, columns, estimator);
         acceptsRoundedSums = isWholeStatement;

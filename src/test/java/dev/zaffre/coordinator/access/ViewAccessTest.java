@@ -48,7 +48,11 @@ final class ViewAccessTest {
             "SELECT n - 6 FROM numbers WHERE n IN (SELECT code::int FROM %s)",
             "SELECT n FROM numbers WHERE EXISTS (SELECT 1 FROM %s WHERE id = n AND code::int > n)",
             "SELECT id FROM %s WHERE (SELECT n FROM numbers WHERE n BETWEEN 1 AND id) = 1",
-            "SELECT id FROM %s WHERE CASE WHEN id = 2 THEN DATE '5000000-01-01' ELSE DATE '2026-01-01' END::timestamp > '2020-01-01'");
+            "SELECT id FROM %s WHERE CASE WHEN id = 2 THEN DATE '5000000-01-01' ELSE DATE '2026-01-01' END::timestamp > '2020-01-01'",
+            "SELECT id FROM %s WHERE " + "nullif(".repeat(20)
+                    + "extract(year FROM CASE WHEN id = 2 THEN TIMESTAMPTZ '294247-01-10 04:00:00+00'"
+                    + " ELSE TIMESTAMPTZ '2026-01-01' END AT TIME ZONE 'Asia/Tokyo')"
+                    + ", 0)".repeat(20) + " > 0");
 
     @AutoClose
     private static TestCluster cluster;
