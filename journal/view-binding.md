@@ -48,7 +48,8 @@ unbound.
 A materialized view needs no migration, because its stored definition is its meaning. When a type changes, `ViewPlanner` looks for an
 environment in which the text gives exactly that definition with the old types: all current columns, or only those that it reads. If
 neither does, which takes a list of column aliases and an added column, the view is invalid instead of different. A function that
-[now binds to another expression](bugs/earlier-view-was-not-bound-again.md) gives that definition in neither; then both must agree with each other.
+[now binds to another expression](bugs/earlier-view-was-not-bound-again.md) gives that definition in neither; then both must agree with each other,
+and [not depend on the order of the columns](bugs/rebound-view-swapped-columns.md).
 
 ## Hidden rows
 

@@ -37,6 +37,7 @@ import dev.zaffre.storage.file.ColumnNames;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -149,27 +150,47 @@ public record ViewPlanner(QueryPlanner planner) {
     /**
      * Returns a binding under which the text gives exactly {@code definition}, which has none. Its tables then had either all their
      * columns, or the query depends only on those that it reads. This release may bind a function to another expression than the one
-     * that stored {@code definition}; then both cases must give the same, and read the same columns as before.
+     * that stored {@code definition}; then both cases must give the same, read the same columns as before, and not depend on their
+     * order, which a replacement may have changed.
      */
     private ViewBinding recoverBinding(ViewDefinition definition, List<TableSchema> tables) {
         List<ViewDefinition> candidates = new ArrayList<>();
+        boolean ignoresOrder = true;
         for (boolean hasUnreadColumns : List.of(true, false)) {
             Catalog sources = new SourceCatalog(tables.stream()
                     .distinct()
                     .map(table -> restoreTypes(
                             table, requireNonNull(definition.getColumnsByTable().get(table.name())), hasUnreadColumns))
                     .toList());
-            tryAnalyzeQuery(definition, sources, null).ifPresent(candidates::add);
-        }
-        boolean ignoresUnreadColumns = candidates.size() == 2
-                && haveSameMeaning(candidates.getFirst(), candidates.getLast())
-                && candidates.getFirst().getColumnsByTable().equals(definition.getColumnsByTable());
-        for (ViewDefinition candidate : candidates) {
-            if (ignoresUnreadColumns || haveSameMeaning(candidate, definition)) {
-                return requireNonNull(candidate.binding());
+            ViewDefinition candidate = tryAnalyzeQuery(definition, sources, null).orElse(null);
+            if (candidate != null) {
+                if (haveSameMeaning(candidate, definition)) {
+                    return requireNonNull(candidate.binding());
+                }
+                candidates.add(candidate);
+                ignoresOrder &= hasUnreadColumns || ignoresColumnOrder(candidate, sources);
             }
         }
+        if (candidates.size() == 2
+                && ignoresOrder
+                && haveSameMeaning(candidates.getFirst(), candidates.getLast())
+                && candidates.getFirst().getColumnsByTable().equals(definition.getColumnsByTable())) {
+            return requireNonNull(candidates.getFirst().binding());
+        }
         throw createInvalidError("The view's query no longer means what it did at its creation. Create the view again");
+    }
+
+    /** Returns whether the text still gives {@code definition} if each column of its binding moves to another position. */
+    private boolean ignoresColumnOrder(ViewDefinition definition, Catalog sources) {
+        ViewBinding binding = requireNonNull(definition.binding());
+        ViewBinding rotated = binding.withColumns(Maps.transformValues(binding.columnsByName(), columns -> {
+            List<Column> copy = new ArrayList<>(columns);
+            Collections.rotate(copy, 1);
+            return copy;
+        }));
+        return tryAnalyzeQuery(definition, sources, rotated)
+                .filter(candidate -> haveSameMeaning(candidate, definition))
+                .isPresent();
     }
 
     private static TableSchema restoreTypes(TableSchema table, Set<Column> readColumns, boolean hasUnreadColumns) {

@@ -25,6 +25,8 @@ import dev.zaffre.sql.system.PostgresCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -156,6 +158,29 @@ class ViewDefinitionTest {
 
         assertThat(rebound.keys()).isEqualTo(current.keys());
         assertThat(rebound.listOutputColumns().getLast().type()).isEqualTo(Type.DOUBLE);
+    }
+
+    @Test
+    void definitionWithoutABindingDoesNotSwapColumnsThatAReplacementHasReordered() {
+        assertThat(rebindReorderedView("SELECT channel, sum(quantity) FROM sales GROUP BY 1")
+                        .listOutputColumns())
+                .map(Column::type)
+                .containsExactly(Type.VARCHAR, Type.DOUBLE);
+        assertThatThrownBy(() -> rebindReorderedView("SELECT a, max(b) FROM sales s (a, b) GROUP BY 1"))
+                .hasMessageContaining("no longer means what it did");
+    }
+
+    /** The first two columns of {@code sales} are swapped, as are {@code channel} and {@code quantity}, which is then widened. */
+    private ViewDefinition rebindReorderedView(String query) {
+        ViewDefinition stored = catalog.defineView("v AS " + query).withBinding(null);
+        TableSchema sales = catalog.findTables("sales").getFirst();
+        List<TableSchema.TableColumn> columns = new ArrayList<>(sales.columns());
+        List<String> names = sales.columns().stream().map(TableSchema.TableColumn::name).toList();
+        Collections.swap(columns, 0, 1);
+        Collections.swap(columns, names.indexOf("channel"), names.indexOf("quantity"));
+        TableSchema reordered = new TableSchema(sales.name(), "reordered", columns, sales.rowCount(), null);
+        Catalog widened = new ViewPlanner.SourceCatalog(List.of(setColumn(reordered, "quantity", Type.DOUBLE)));
+        return new ViewPlanner(new QueryPlanner(widened, Configuration.DEFAULTS)).rebindView(stored, List.of(reordered));
     }
 
     @Test
