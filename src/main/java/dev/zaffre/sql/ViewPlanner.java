@@ -162,7 +162,8 @@ public record ViewPlanner(QueryPlanner planner) {
                     .map(table -> restoreTypes(
                             table, requireNonNull(definition.getColumnsByTable().get(table.name())), hasUnreadColumns))
                     .toList());
-            ViewDefinition candidate = tryAnalyzeQuery(definition, sources, null).orElse(null);
+            ViewDefinition candidate =
+                    tryAnalyzeQuery(definition, sources, null).orElse(null);
             if (candidate != null) {
                 if (haveSameMeaning(candidate, definition)) {
                     return requireNonNull(candidate.binding());

@@ -175,12 +175,14 @@ class ViewDefinitionTest {
         ViewDefinition stored = catalog.defineView("v AS " + query).withBinding(null);
         TableSchema sales = catalog.findTables("sales").getFirst();
         List<TableSchema.TableColumn> columns = new ArrayList<>(sales.columns());
-        List<String> names = sales.columns().stream().map(TableSchema.TableColumn::name).toList();
+        List<String> names =
+                sales.columns().stream().map(TableSchema.TableColumn::name).toList();
         Collections.swap(columns, 0, 1);
         Collections.swap(columns, names.indexOf("channel"), names.indexOf("quantity"));
         TableSchema reordered = new TableSchema(sales.name(), "reordered", columns, sales.rowCount(), null);
         Catalog widened = new ViewPlanner.SourceCatalog(List.of(setColumn(reordered, "quantity", Type.DOUBLE)));
-        return new ViewPlanner(new QueryPlanner(widened, Configuration.DEFAULTS)).rebindView(stored, List.of(reordered));
+        return new ViewPlanner(new QueryPlanner(widened, Configuration.DEFAULTS))
+                .rebindView(stored, List.of(reordered));
     }
 
     @Test

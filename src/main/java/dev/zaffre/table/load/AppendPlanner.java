@@ -236,9 +236,12 @@ final class AppendPlanner {
         // A drained worker's files are missing from a repeat.
         boolean isComplete = request.source().onWorkers()
                 || distinctFiles.size() == earlier.sources().streamNumbers().count();
+        LoadedFiles history = readHistory(table);
         return command.predicateHash().equals(earlier.command().predicateHash())
-                && (hashArguments(distinctFiles).equals(earlier.argumentsHash())
-                        || (isComplete && readHistory(table).areAllAmong(files, earlier.sources())));
+                && (history.listRowHashes(files).stream()
+                                .map(hashes -> hashArguments(listDistinctFiles(hashes, List.of())))
+                                .anyMatch(earlier.argumentsHash()::equals)
+                        || (isComplete && history.areAllAmong(files, earlier.sources())));
     }
 
     /** Throws if {@code findReason} returns one for any file. */

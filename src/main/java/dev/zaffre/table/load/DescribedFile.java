@@ -41,8 +41,13 @@ public record DescribedFile(ListedFile file, Content content) {
 
     /** Returns a hash that is equal for files with the same content and partition values. */
     long hashRows() {
+        return hashRows(content.hash());
+    }
+
+    /** Returns the {@link #hashRows()} of a release that identifies the content by {@code contentHash}. */
+    long hashRows(String contentHash) {
         return Hashing.sha256()
-                .hashUnencodedChars(content.hash() + getPartitionValues())
+                .hashUnencodedChars(contentHash + getPartitionValues())
                 .asLong();
     }
 

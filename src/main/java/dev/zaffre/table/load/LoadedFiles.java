@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multisets;
@@ -130,7 +131,7 @@ final class LoadedFiles {
                 items.add(BY_CONTENT.createItem(
                         getContentKey(file, key),
                         new LoadedFile(number, file.file().realPath(), null, file.getPartitionValues())));
-                items.add(BY_STATUS.createItem(key, new UnchangedFile(number, file.hashRows())));
+                items.add(BY_STATUS.createItem(key, new UnchangedFile(number, file.hashRows(key))));
                 for (String storedKey : ImmutableSet.of(key, getContentKey(file, key))) {
                     items.add(EARLIER_ITEMS.createItem(storedKey + '/' + number, true));
                 }
@@ -177,6 +178,25 @@ final class LoadedFiles {
                     });
         }
         return hashes;
+    }
+
+    /**
+     * Returns each set of {@link DescribedFile#hashRows} that an append of {@code files} may have recorded: the current ones, those of
+     * the release of cluster version 10, and those in the history, which an append takes for the files that it skips.
+     */
+    List<Map<ListedFile, Long>> listRowHashes(List<DescribedFile> files) throws IOException {
+        Map<ListedFile, Long> current = new HashMap<>();
+        Map<ListedFile, Long> earlier = new HashMap<>();
+        for (DescribedFile file : files) {
+            current.put(file.file(), file.hashRows());
+            earlier.put(
+                    file.file(),
+                    file.hashRows(
+                            earlierKeys.getOrDefault(file.file(), file.content().hash())));
+        }
+        Map<ListedFile, Long> stored = new HashMap<>(current);
+        stored.putAll(findUnchangedFiles(Lists.transform(files, DescribedFile::file)));
+        return List.of(current, earlier, stored);
     }
 
     /** Returns the status of each of {@code files}, by the loads of the same content. */

@@ -200,6 +200,35 @@ class SourceScannerTest {
     }
 
     @Test
+    void theRepeatOfARequestHasTheRowHashesThatEitherReleaseRecorded() throws IOException {
+        DescribedFile first = describeSnapshotFile("first", "new-first");
+        DescribedFile second = describeSnapshotFile("second", "new-second");
+        DescribedFile earlierFirst = describeSnapshotFile("first", "old-first");
+        DescribedFile earlierSecond = describeSnapshotFile("second", "old-second");
+        Map<ListedFile, String> earlierKeys = Map.of(first.file(), "old-first", second.file(), "old-second");
+        LoadHistory loaded =
+                LoadedFiles.recordLoad(LoadHistory.EMPTY, FileSelection.of(List.of(earlierFirst)), List.of(), NO_BLOBS);
+        loaded = LoadedFiles.recordLoad(loaded, FileSelection.of(List.of(second)), List.of(), NO_BLOBS);
+        List<BlobTrie.Item> items = LoadedFiles.createEarlierItems(FileSelection.of(List.of(second)), 1, earlierKeys);
+        Manifest table =
+                createTable(LoadedFiles.replaceFiles(loaded, loaded.files().addItems(items, NO_BLOBS)));
+
+        assertThat(new LoadedFiles(table, Map.of(), NO_BLOBS).findUnchangedFiles(List.of(earlierSecond.file())))
+                .containsExactly(Map.entry(earlierSecond.file(), earlierSecond.hashRows()));
+        assertThat(new LoadedFiles(table, earlierKeys, NO_BLOBS).listRowHashes(List.of(first, second)))
+                .containsExactlyInAnyOrder(
+                        Map.of(first.file(), first.hashRows(), second.file(), second.hashRows()),
+                        Map.of(first.file(), earlierFirst.hashRows(), second.file(), second.hashRows()),
+                        Map.of(first.file(), earlierFirst.hashRows(), second.file(), earlierSecond.hashRows()));
+    }
+
+    private static DescribedFile describeSnapshotFile(String name, String key) {
+        return new DescribedFile(
+                new ListedFile(null, name, name, name, name, 0, key, null),
+                new DescribedFile.Content(1, key, 1, List.of("id"), null, null));
+    }
+
+    @Test
     void aFileThatChangesAfterItsDescriptionIsRefused() {
         SourceLocation location =
                 describeFile(listFiles("", Instant.now()).getFirst()).toLocation();
