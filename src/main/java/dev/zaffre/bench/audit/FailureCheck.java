@@ -98,7 +98,8 @@ record FailureCheck(History history) {
         if (!isBrokenStream || request.time().startMs() <= fault.time().endMs()) {
             return 0;
         }
-        Interval delay = new Interval(fault.time().endMs(), request.time().startMs());
+        Interval delay = new Interval(
+                /* startMs= */ fault.time().endMs(), /* endMs= */ request.time().startMs());
         return delay.getDurationMs()
                 - trace.requests().stream()
                         .mapToLong(other -> Math.max(0, other.time().getOverlapMs(delay)))
