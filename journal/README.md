@@ -36,6 +36,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Arrays, JSON and TIME are variants of VARCHAR](arrays-as-text.md)
 - [Query shapes outside the retail workload](query-shapes.md)
 - [Cliffs of ad hoc queries](ad-hoc-cliffs.md)
+- [Evaluating a reused expression once](shared-operands.md)
 
 ## Joins
 
@@ -94,11 +95,14 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [UPDATE and DELETE without row ids](updates-without-row-ids.md)
 - [Row ids for UPDATE, DELETE and MERGE](row-ids.md)
 - [Operations keep the objects that their statements saw](bound-operations.md)
+- [A write that loses gets its turn through the log](table-reservations.md)
+- [Deleting files beside open transactions](deletion-beside-transactions.md)
 
 ## Results and clients
 
 - [The spool, the frame format and page delivery](spool.md)
 - [Streamed and deferred results](delivery-modes.md)
+- [Deferred results above the spool](results-above-the-spool.md)
 - [Large sorted results in ranges](sorted-results-in-ranges.md)
 - [Bytes of frames and of cached columns](frame-encoding.md)
 - [The cost of an exported row](export-path.md)
@@ -119,6 +123,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Cold start](cold-start.md)
 - [Overload and cold starts](interactive-overload.md)
 - [Admission by running work](admission.md)
+- [Deferring a query instead of predicting its wait](deferred-admission.md)
 - [Slow workers and uneven readers](slow-workers.md)
 - [Aggregating sorted runs](aggregating-sorted-runs.md)
 - [Joins after range shuffles](joins-after-range-shuffles.md)

@@ -107,6 +107,21 @@ Each run executes E1 three times, as Arrow with four parallel fetches, and appen
 | Peak RSS of the largest worker, GiB | 7.1 / 6.7 / 6.8 | 7.1 / 7.1 / 7.4 | 1.04 |
 | CPU time that the hypervisor withheld, s | 7.0 / 2.5 / 0.6 | 3.5 / 1.3 / 1.4 | 0.56 |
 
+## At `46445cd1`
+
+The fixes of starved writes, deferred results, wide tables and admission, against `547fc941`. Both ran alternately, three times each, on an
+otherwise idle machine, with the `host` preset (seed 14) and 16 cores for the servers. `steady` ran for 20 s after 45 s, and `single` after it.
+None of about 470 checked answers was wrong, and no query was refused.
+
+| milliseconds | `547fc941` | `46445cd1` |
+| --- | --- | --- |
+| Dashboard p50 in `steady` | 13.3, 13.5, 12.7 | 12.9, 13.3, 12.3 |
+| Dashboard p99 | 40.9, 30.3, 28.2 | 29.2, 27.6, 30.7 |
+| Analysts' first page, p99 | 5,682, 392, 301 | 356, 405, 306 |
+| A2 alone, median of five | 193, 208, 161 | 161, 174, 172 |
+
+The differences are within the spread of the runs. Writes were not timed here; [their entry](table-reservations.md) has those costs.
+
 ## Method
 
 The host was an otherwise idle virtual machine with 32 AMD EPYC cores, 125 GiB of memory and Temurin 25. The commits alternated,
