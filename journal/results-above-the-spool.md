@@ -19,7 +19,7 @@ bound their need, both may reach a point where each needs the other's space. So 
 1. The last steps that accumulate rows read all their input, and spill their output meanwhile (`OutputBuffers`). The attempt is still restartable, so it competes for space by age, like any other.
    A plan without such steps, such as a scan that lookups filter, skips this.
 2. Each node bounds the further growth by eight times that input (`SpillGrowth`). Unless all claims together then stay within half of its spill space, the steps run to their end, and the growth is zero.
-   So do those in a scan's task, whose input is not measured, and recursions.
+   So do those in a scan's task, whose input is not measured, and recursions. A sort or aggregation that only emits rows [has no growth](bugs/deferred-results-waited-for-unused-claims.md).
 3. Each node records the claim and exempts the attempt from preemption, and the first page leaves. Restartable queries may use claimed space, because they can be preempted.
 4. The root task reads the remainder into the coordinator's spill space, one result at a time and up to half of the limit. After the last row it releases the workers.
 

@@ -31,6 +31,13 @@ final class SpillGrowth {
             }
             return LongMath.saturatedMultiply(inputBytes.getNow(Long.MAX_VALUE), MAX_SPILL_PER_INPUT_BYTE);
         }
+
+        CompletableFuture<?> whenGrowthEnds() {
+            return CompletableFuture.anyOf(
+                    output.whenComplete(),
+                    inputBytes.thenCompose(byteCount ->
+                            byteCount == 0 ? CompletableFuture.completedFuture(null) : output.whenComplete()));
+        }
     }
 
     private final SpillSpace.Account account;
@@ -62,7 +69,7 @@ final class SpillGrowth {
 
     /** Returns a future that completes when the tasks need no more spill space. */
     CompletableFuture<?> whenComplete() {
-        return whenComplete(groups);
+        return Futures.whenAllEnd(groups.stream().map(Group::whenGrowthEnds).toList());
     }
 
     /**

@@ -5,6 +5,7 @@ import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.Layout;
 import dev.zaffre.columnar.Vector;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Measures the rows that the operators of one task have received by the time at which it only emits. Its task calls the record methods. */
 public final class InputMeter {
@@ -12,13 +13,19 @@ public final class InputMeter {
     private static final int SAMPLE_STRIDE = 16;
 
     private final long[] byteCountsByOperator;
+    private final BooleanSupplier mayRequireSpill;
     private final CompletableFuture<Long> maxByteCount = new CompletableFuture<>();
 
-    InputMeter(int operatorCount) {
+    /** {@code mayRequireSpill} is {@link Operator#mayRequireSpill} for any open operator of the task. */
+    InputMeter(int operatorCount, BooleanSupplier mayRequireSpill) {
+        this.mayRequireSpill = mayRequireSpill;
         byteCountsByOperator = new long[operatorCount];
     }
 
-    /** Returns a future for the first output after the end of the task's source, with the most flat bytes that one operator has received. */
+    /**
+     * Returns a future for the first output after the end of the task's source, with the most flat bytes that one operator has received,
+     * or with 0 if no operator may spill them any more.
+     */
     public CompletableFuture<Long> whenEmitting() {
         return maxByteCount;
     }
@@ -36,7 +43,7 @@ public final class InputMeter {
 
     void recordInputEnd(int operatorIndex) {
         if (operatorIndex == byteCountsByOperator.length - 1) {
-            maxByteCount.complete(Longs.max(byteCountsByOperator));
+            maxByteCount.complete(mayRequireSpill.getAsBoolean() ? Longs.max(byteCountsByOperator) : 0);
         }
     }
 

@@ -57,6 +57,11 @@ public interface Operator {
      */
     default void releaseBuffers() {}
 
+    /** Returns whether the operator, which has begun to emit rows, may be unable to finish without further spill space. */
+    default boolean mayRequireSpill() {
+        return false;
+    }
+
     /**
      * Returns whether the task may swap the operator's memory out while it calls no operator. No other thread may then use that
      * memory except in {@link OperatorContext#runIo}, and {@link #close} must not read it.

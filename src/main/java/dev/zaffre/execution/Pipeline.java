@@ -24,8 +24,12 @@ public final class Pipeline {
 
     private @Nullable InputMeter inputMeter;
 
-    void setInputMeter(InputMeter meter) {
-        inputMeter = meter;
+    InputMeter addInputMeter(int operatorCount) {
+        inputMeter = new InputMeter(
+                operatorCount,
+                () -> stages.subList(firstOpenIndex, stages.size()).stream()
+                        .anyMatch(stage -> stage.operator.mayRequireSpill()));
+        return inputMeter;
     }
 
     /** Appends an operator; the last one is the sink, which emits nothing. */

@@ -122,6 +122,11 @@ public final class StepMeter {
         }
 
         @Override
+        public boolean mayRequireSpill() {
+            return operator.mayRequireSpill();
+        }
+
+        @Override
         public boolean isSwappable() {
             return operator.isSwappable();
         }

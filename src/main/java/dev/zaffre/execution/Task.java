@@ -67,9 +67,7 @@ public final class Task {
 
     /** Measures the input of the task's operators. Call it before the first {@link #wake}. */
     public InputMeter addInputMeter() {
-        InputMeter meter = new InputMeter(factories.size());
-        pipeline.setInputMeter(meter);
-        return meter;
+        return pipeline.addInputMeter(factories.size());
     }
 
     /** Lets the task run. A call without a reason is harmless. */

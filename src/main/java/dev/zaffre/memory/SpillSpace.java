@@ -117,8 +117,7 @@ public final class SpillSpace {
             return true;
         }
         long heldBytes = getClaim(query);
-        // It is positive even on a full disk, so that two queries never have this claim together.
-        long maxClaim = Math.max(heldBytes, (long) (FAIR_SHARE_THRESHOLD * capacity) + 1);
+        long maxClaim = Math.max(heldBytes, (long) (FAIR_SHARE_THRESHOLD * capacity));
         long claim = Math.min(LongMath.saturatedAdd(heldBytes, growthBytes), maxClaim);
         long otherBytes = sumClaimsExcept(query);
         if ((claim > 0 && otherBytes > 0 && claim > capacity - otherBytes) || !query.tryMarkDelivering()) {
@@ -253,9 +252,9 @@ public final class SpillSpace {
             return tryReserveSpare(query, byteCount);
         }
 
-        /** Returns whether a claim for {@code growthBytes} more would leave half of the space unclaimed. */
+        /** Returns whether {@code growthBytes} is 0, or a claim for that much more would leave half of the space unclaimed. */
         public boolean hasRoomForGrowth(long growthBytes) {
-            return growthBytes <= countUnclaimedBytes(query, computeCapacity() / 2);
+            return growthBytes == 0 || growthBytes <= countUnclaimedBytes(query, computeCapacity() / 2);
         }
 
         /**

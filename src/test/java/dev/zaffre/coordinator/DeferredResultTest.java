@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -25,6 +26,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A window, whose rows another attempt does not repeat in the same order. */
 @Timeout(180)
@@ -146,6 +150,34 @@ class DeferredResultTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"GROUP BY id, token", "ORDER BY id + random()"})
+    void sortsAndAggregationsAboveTheSpillLimitCanBeReadInTurn(String clause) throws IOException {
+        assertResultsAreOpenTogether(
+                "SELECT id, token, random() FROM visits WHERE id * 0 = 0 AND length(token) * 0 = 0 " + clause);
+    }
+
+    @Test
+    @ExpectedToFail("The first window claims the spill space that it might need, although it spills nothing")
+    void windowsAboveTheSpillLimitCanBeReadInTurn() throws IOException {
+        assertResultsAreOpenTogether(WINDOW);
+    }
+
+    /** There is one result more than workers, so two of them share one. */
+    private void assertResultsAreOpenTogether(String sql) throws IOException {
+        startCluster(Map.of("spool.memory_limit", "8MB", "spool.disk_limit", "0", "execution.spill_limit", "64KB"));
+        Map<Query, List<String>> rowsByQuery = new LinkedHashMap<>();
+        for (int index = 0; index < 3; index++) {
+            Query query = client.submit(QueryRequest.of(sql));
+            CompletableFuture<List<String>> page = startFirstFetch(query);
+            assertThat(waitForPageOrRejections(query, page, 2)).isTrue();
+            rowsByQuery.put(query, page.join());
+        }
+        for (Map.Entry<Query, List<String>> entry : rowsByQuery.entrySet()) {
+            assertEachRowOnce(entry.getKey(), entry.getValue());
+        }
+    }
+
     @Test
     void idleOverflowedResultsDelayLargeQueriesButNoDashboardAndAreNotDropped() throws Exception {
         startCluster(Map.of(
@@ -158,27 +190,18 @@ class DeferredResultTest {
                 "execution.spill_limit",
                 "40MB"));
         List<Callable<Boolean>> readers = new ArrayList<>();
-        CompletableFuture<List<String>> firstPage;
+        boolean hasPage;
         do {
             Query query = client.submit(QueryRequest.of(WINDOW));
-            CompletableFuture<List<String>> page =
-                    CompletableFuture.supplyAsync(() -> fetchFirstPage(query), BlockingTasks::start);
+            CompletableFuture<List<String>> page = startFirstFetch(query);
             readers.add(() -> {
                 try (query) {
                     assertEachRowOnce(query, page.join());
                     return true;
                 }
             });
-            Polling.waitUntil(
-                    "the query has a page, or the workers keep rejecting it",
-                    () -> page.isDone()
-                            || QueryRows.fetchStatus(query)
-                                            .statistics()
-                                            .get("retry_count")
-                                            .asInt()
-                                    > 5);
-            firstPage = page;
-        } while (firstPage.isDone());
+            hasPage = waitForPageOrRejections(query, page, 5);
+        } while (hasPage);
 
         assertThat(QueryRows.fetchAll(client, "SELECT id % 2, count(*) FROM visits GROUP BY 1 ORDER BY 1"))
                 .containsExactly("[0,100000]", "[1,100000]");
@@ -189,6 +212,23 @@ class DeferredResultTest {
     private void startCluster(Map<String, String> settings) {
         cluster = TestCluster.start(dataDirectory, stateDirectory, 2, List.of(), settings);
         client = cluster.createClient();
+    }
+
+    private static CompletableFuture<List<String>> startFirstFetch(Query query) {
+        return CompletableFuture.supplyAsync(() -> fetchFirstPage(query), BlockingTasks::start);
+    }
+
+    /** Returns whether {@code page} has arrived before the query exceeded {@code maxRetryCount}. */
+    private static boolean waitForPageOrRejections(Query query, CompletableFuture<?> page, int maxRetryCount) {
+        Polling.waitUntil(
+                "the query has a page, or the workers keep rejecting it",
+                () -> page.isDone()
+                        || QueryRows.fetchStatus(query)
+                                        .statistics()
+                                        .get("retry_count")
+                                        .asInt()
+                                > maxRetryCount);
+        return page.isDone();
     }
 
     private static List<String> fetchFirstPage(Query query) {

@@ -22,7 +22,6 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -70,10 +69,9 @@ class ShutdownTest {
         startCluster(stateDirectory, Map.of());
     }
 
-    private void startCluster(Path stateDirectory, Map<String, String> addedSettings) {
-        Map<String, String> settings = new HashMap<>(Map.of("spool.memory_limit", "2MB", "spool.disk_limit", "2MB"));
-        settings.putAll(addedSettings);
-        cluster = TestCluster.start(dataDirectory, stateDirectory, 2, List.of(), settings);
+    private void startCluster(Path stateDirectory, Map<String, String> coordinatorSettings) {
+        Map<String, String> settings = Map.of("spool.memory_limit", "2MB", "spool.disk_limit", "2MB");
+        cluster = TestCluster.start(dataDirectory, stateDirectory, 2, List.of(), settings, coordinatorSettings);
         client = cluster.createClient();
     }
 
@@ -170,17 +168,12 @@ class ShutdownTest {
         try (Query export = client.submit(QueryRequest.of(deferred))) {
             List<String> rows = new ArrayList<>();
             QueryRows.appendPage(export, rows, 100);
-            // An attempt before the first page ends if its buffered output exceeds the spill limit.
-            int retryCount =
-                    export.fetchStatus().statistics().get("retry_count").asInt();
             CompletableFuture<?> shutdown = cluster.getNode("worker-0").beginShutdown();
 
             assertThatThrownBy(() -> shutdown.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
 
             QueryRows.appendRemainingPages(export, rows);
-            assertThat(export.fetchStatus().rowCount()).isEqualTo(SALE_COUNT);
-            assertThat(export.fetchStatus().statistics().get("retry_count").asInt())
-                    .isEqualTo(retryCount);
+            assertCompletedWithoutRetry(export);
             assertThat(shutdown).succeedsWithin(TIMEOUT);
         }
     }

@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Workload;
 import dev.zaffre.testing.QueryRows;
+import dev.zaffre.testing.SmallDisk;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SpillSpaceTest {
     private final SpillSpace space = new SpillSpace(Path.of("."), "execution.spill_limit", 1_000);
@@ -109,6 +112,19 @@ class SpillSpaceTest {
         assertThat(small.tryReserveSpareBytes(60)).isFalse();
         growing.reserveBytes(900);
         assertFailure(() -> growing.reserveBytes(50), ErrorCode.MEMORY_LIMIT_EXCEEDED, "execution.spill_limit");
+    }
+
+    @Test
+    void resultsDoNotWaitForEachOtherOnAFullDisk(@TempDir Path directory) throws IOException {
+        try (SmallDisk disk = new SmallDisk(directory, "size=1m")) {
+            disk.fillSpace(0);
+            SpillSpace fullSpace = new SpillSpace(disk.getPath(), "execution.spill_limit", 1_000);
+
+            for (int index = 0; index < 2; index++) {
+                assertThat(fullSpace.createAccount(openQuery("user", index)).tryMarkDelivering(Long.MAX_VALUE))
+                        .isTrue();
+            }
+        }
     }
 
     @Test

@@ -10,8 +10,11 @@ import java.util.Map;
 
 /** An embedded cluster of small nodes that waits until they serve. */
 public final class TestCluster extends EmbeddedCluster {
-    private TestCluster(Path stateDirectory, Map<String, String> settings) {
+    private final Map<String, String> coordinatorSettings;
+
+    private TestCluster(Path stateDirectory, Map<String, String> settings, Map<String, String> coordinatorSettings) {
         super(stateDirectory, null, settings);
+        this.coordinatorSettings = coordinatorSettings;
     }
 
     /** Starts a cluster with two replicas of each file; {@code lookupTables} are given as NAME:KEY_COLUMN. */
@@ -21,6 +24,17 @@ public final class TestCluster extends EmbeddedCluster {
             int workerCount,
             List<String> lookupTables,
             Map<String, String> settings) {
+        return start(dataDirectory, stateDirectory, workerCount, lookupTables, settings, Map.of());
+    }
+
+    /** As the other overload, with {@code coordinatorSettings} for the coordinator alone. */
+    public static TestCluster start(
+            Path dataDirectory,
+            Path stateDirectory,
+            int workerCount,
+            List<String> lookupTables,
+            Map<String, String> settings,
+            Map<String, String> coordinatorSettings) {
         Map<String, String> allSettings = new HashMap<>(Map.of(
                 "node.cpu_count",
                 "2",
@@ -29,7 +43,7 @@ public final class TestCluster extends EmbeddedCluster {
                 "coordinator.minimum_workers",
                 String.valueOf(workerCount)));
         allSettings.putAll(settings);
-        TestCluster cluster = new TestCluster(stateDirectory, allSettings);
+        TestCluster cluster = new TestCluster(stateDirectory, allSettings, coordinatorSettings);
         cluster.startNodes(dataDirectory, workerCount, lookupTables);
         cluster.listNodeIds().forEach(cluster::waitUntilHealthy);
         return cluster;
@@ -62,6 +76,15 @@ public final class TestCluster extends EmbeddedCluster {
         } catch (UncheckedIOException _) {
             return false;
         }
+    }
+
+    @Override
+    protected Map<String, String> getSettings(String nodeId) {
+        Map<String, String> nodeSettings = new HashMap<>(super.getSettings(nodeId));
+        if (nodeId.equals(COORDINATOR)) {
+            nodeSettings.putAll(coordinatorSettings);
+        }
+        return nodeSettings;
     }
 
     private void waitUntilHealthy(String nodeId) {

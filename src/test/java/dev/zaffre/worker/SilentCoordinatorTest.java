@@ -45,17 +45,12 @@ class SilentCoordinatorTest {
                 "SELECT i AS id, sha256(i::text) || sha256((-i)::text) AS token, i // 20000 AS part FROM range(%d) r(i)"
                         .formatted(ROW_COUNT),
                 "PARTITION_BY (part)");
+        Map<String, String> settings =
+                Map.of("spool.memory_limit", "8MB", "spool.disk_limit", "0", "cluster.lease_timeout", "10m");
         // The coordinator's spill space takes only a part of a result.
-        Map<String, String> settings = Map.of(
-                "spool.memory_limit",
-                "8MB",
-                "spool.disk_limit",
-                "0",
-                "execution.spill_limit",
-                "32MB",
-                "cluster.lease_timeout",
-                "10m");
-        cluster = TestCluster.start(root.resolve("data"), root.resolve("state"), 2, List.of(), settings);
+        Map<String, String> coordinatorSettings = Map.of("execution.spill_limit", "1MB");
+        cluster = TestCluster.start(
+                root.resolve("data"), root.resolve("state"), 2, List.of(), settings, coordinatorSettings);
         client = cluster.createClient();
     }
 
@@ -85,7 +80,7 @@ class SilentCoordinatorTest {
     void aPartlyReadDeferredResultIsSpilledAndContinues(String call) throws IOException {
         String sql = "SELECT id, repeat(md5((id + n)::text), 8) FROM (SELECT id, " + call + " AS n" + FILTER + ") w";
         try (Query query = client.submit(QueryRequest.of(sql))) {
-            int retryCount = fetchFirstPageAndBlockCoordinator(query);
+            fetchFirstPageAndBlockCoordinator(query);
 
             Polling.waitUntil(
                     "the workers have spilled",
@@ -93,23 +88,17 @@ class SilentCoordinatorTest {
                             && sumWorkerMetric("zaffre_query_memory_bytes") < 2 << 20);
 
             assertEachRowOnceAfterSilence(query);
-            assertThat(fetchRetryCount(query)).isEqualTo(retryCount);
+            assertThat(query.fetchStatus().statistics().get("retry_count").asInt())
+                    .isZero();
         }
     }
 
-    private static int fetchRetryCount(Query query) throws IOException {
-        return query.fetchStatus().statistics().get("retry_count").asInt();
-    }
-
-    /** Returns the retries before the silence. */
-    private int fetchFirstPageAndBlockCoordinator(Query query) throws IOException {
+    private void fetchFirstPageAndBlockCoordinator(Query query) throws IOException {
         assertThat(QueryRows.appendPage(query, rows, 10)).isFalse();
         assertThat(sumWorkerMetric("zaffre_active_tasks")).isPositive();
-        int retryCount = fetchRetryCount(query);
         Transport transport =
                 EXTRACTION.fieldValue("transport", Transport.class, cluster.getNode(TestCluster.COORDINATOR));
         ((EventLoopGroup) transport.getScheduler()).forEach(eventLoop -> eventLoop.execute(silenceEnd::join));
-        return retryCount;
     }
 
     private long sumWorkerMetric(String name) {

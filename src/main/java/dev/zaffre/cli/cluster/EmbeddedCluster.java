@@ -117,8 +117,20 @@ public class EmbeddedCluster implements AutoCloseable {
         nodesById.reversed().values().forEach(Node::close);
     }
 
+    protected Map<String, String> getSettings(String nodeId) {
+        return settings;
+    }
+
     private NodeOptions createOptions(String nodeId, List<NodeAddress> coordinators) {
         return new NodeOptions(
-                nodeId, getDirectory(nodeId), HOST, HOST, 0, 0, secret, coordinators, new Configuration(settings));
+                nodeId,
+                getDirectory(nodeId),
+                HOST,
+                HOST,
+                0,
+                0,
+                secret,
+                coordinators,
+                new Configuration(getSettings(nodeId)));
     }
 }

@@ -77,6 +77,11 @@ abstract class AggregateOperator implements Operator {
     }
 
     @Override
+    public boolean mayRequireSpill() {
+        return true;
+    }
+
+    @Override
     public final boolean releaseMemory() {
         return output == null ? releaseTable() : output.releaseMemory();
     }

@@ -80,11 +80,12 @@ final class FinalAggregateOperator extends AggregateOperator {
 
     @Override
     public boolean isFinished() {
-        return super.isFinished()
-                && packedTable == null
-                && writer == null
-                && reader == null
-                && pendingPartitions.isEmpty();
+        return super.isFinished() && !mayRequireSpill();
+    }
+
+    @Override
+    public boolean mayRequireSpill() {
+        return packedTable != null || writer != null || reader != null || !pendingPartitions.isEmpty();
     }
 
     @Override

@@ -136,6 +136,11 @@ public final class GroupSortOperator implements Operator {
     }
 
     @Override
+    public boolean mayRequireSpill() {
+        return true;
+    }
+
+    @Override
     public boolean releaseMemory() {
         if (transfer != null && !transfer.isDone()) {
             return true;

@@ -120,6 +120,11 @@ public final class WindowOperator implements Operator {
     }
 
     @Override
+    public boolean mayRequireSpill() {
+        return true;
+    }
+
+    @Override
     public boolean isSwappable() {
         return true;
     }

@@ -109,6 +109,11 @@ public final class PartitionedJoinOperator implements Operator {
     }
 
     @Override
+    public boolean mayRequireSpill() {
+        return true;
+    }
+
+    @Override
     public boolean isSwappable() {
         return true;
     }
