@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -163,10 +164,24 @@ public final class MemoryContext implements AutoCloseable {
         }
     }
 
-    /** Counts the bytes of {@link #discardContent} again, before they are written to. It throws like {@link #allocate}. */
-    public synchronized void reserveDiscardedBytes(long byteCount) {
-        checkLimit(byteCount);
+    /**
+     * Counts the bytes of {@link #discardContent} again, before they are written to. Returns false while other queries hold that memory,
+     * or would have none left for their batches. It throws if this context's query cannot fit by itself.
+     */
+    public synchronized boolean tryReserveDiscardedBytes(long byteCount) {
+        QueryMemory owner = Objects.requireNonNull(query);
+        long limit = Math.min(pool.getLimit(), owner.workload.memoryLimit());
+        long spareBytes = limit - owner.getContext().getUsedBytes() - byteCount;
+        try {
+            checkLimit(byteCount + Math.clamp(spareBytes / 2, 0, limit / 16));
+        } catch (ZaffreException e) {
+            if (spareBytes < 0) {
+                throw e;
+            }
+            return false;
+        }
         addExternalBytes(byteCount);
+        return true;
     }
 
     /** Accounts Java heap that is retained until this context closes. It throws like {@link #allocate}. */

@@ -9,6 +9,7 @@ import dev.zaffre.memory.Buffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class SwappedMemory implements AutoCloseable {
     private static final long MIN_BLOCK_SIZE = 64 << 10;
     private static final long MAX_CHUNK_SIZE = 16 << 20;
+    private static final long RETRY_INTERVAL_MILLIS = 100;
 
     private enum State {
         /** Next: SWAPPED or RESIDENT. */
@@ -80,7 +82,11 @@ public final class SwappedMemory implements AutoCloseable {
     }
 
     private CompletableFuture<?> startReading() {
-        context.getMemory().reserveDiscardedBytes(channel.getSize());
+        if (!context.getMemory().tryReserveDiscardedBytes(channel.getSize())) {
+            // Results of other coordinators may have begun to deliver in this memory, and cannot be preempted either.
+            return new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
         List<CompletableFuture<?>> reads = new ArrayList<>();
         long position = 0;
         for (Buffer chunk : chunks) {

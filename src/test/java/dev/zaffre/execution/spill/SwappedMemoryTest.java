@@ -2,8 +2,13 @@ package dev.zaffre.execution.spill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.execution.CpuAccount;
+import dev.zaffre.execution.FragmentContext;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.memory.QueryMemory;
 import dev.zaffre.testing.OperatorHarness;
 import dev.zaffre.testing.Polling;
 import java.nio.file.Path;
@@ -34,6 +39,31 @@ class SwappedMemoryTest {
             assertThat(context.getMemory().getUsedBytes()).isEqualTo(usedBytes);
             assertThat(LongStream.range(0, WORD_COUNT).allMatch(index -> words.getLong(index) == ~index))
                     .isTrue();
+        }
+    }
+
+    @Test
+    void blocksWaitForMemoryThatAnotherQueryHasTaken(@TempDir Path directory) {
+        MemoryPool pool = new MemoryPool("worker.memory_limit", 48 << 20);
+        FragmentContext fragment = OperatorHarness.createFragment(pool, 64, new CpuAccount(), Runnable::run, directory);
+        try (QueryMemory query = fragment.queryMemory()) {
+            assertThat(query.tryMarkDelivering()).isTrue();
+            OperatorContext context = new OperatorContext(fragment);
+            Buffer block = context.getMemory().allocate(32 << 20);
+            block.setLong(WORD_COUNT, 7);
+            SwappedMemory swap = new SwappedMemory(context);
+            Polling.waitUntil(
+                    "the block is freed",
+                    () -> swap.continueTransfer(/* isNeeded= */ false) != null && pool.getUsedBytes() == 0);
+
+            try (MemoryContext other = pool.createContext()) {
+                var _ = other.allocate(32 << 20);
+                assertThat(swap.continueTransfer(/* isNeeded= */ true)).isNotNull();
+                assertThat(context.getMemory().getUsedBytes()).isZero();
+            }
+
+            Polling.waitUntil("the block is resident", () -> swap.continueTransfer(/* isNeeded= */ true) == null);
+            assertThat(block.getLong(WORD_COUNT)).isEqualTo(7);
         }
     }
 }
