@@ -1,5 +1,6 @@
 package dev.zaffre.sql;
 
+import dev.zaffre.common.SqlIdentifiers;
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static java.util.Objects.requireNonNull;
@@ -212,6 +213,7 @@ public record ViewPlanner(QueryPlanner planner) {
         String searchPath = definition.getColumnsByTable().keySet().stream()
                 .map(key -> RelationName.parseKey(key).schemaName())
                 .distinct()
+                .map(SqlIdentifiers::quoteName)
                 .collect(joining(", "));
         return analyzeQuery(
                 (Query) QueryPlanner.parseStatement(new SqlStatement(definition.queryText()), /* isDescribed= */ false),

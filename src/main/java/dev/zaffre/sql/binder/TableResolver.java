@@ -4,8 +4,6 @@ import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -30,8 +28,9 @@ public record TableResolver(Catalog catalog, Session session) {
     private static final String DATABASE_NAME = "zaffre";
     private static final String TEMPORARY_SCHEMA_ALIAS = "pg_temp";
     private static final Pattern NEW_NAME = Pattern.compile("[^/\\p{Cntrl}]{1,128}");
-    private static final Splitter PATH_SPLITTER =
-            Splitter.on(',').trimResults(CharMatcher.anyOf(" \"")).omitEmptyStrings();
+
+    /** Group 1 is a quoted name, in which a quote is doubled. Any other name ends at a comma. */
+    private static final Pattern PATH_ELEMENT = Pattern.compile("\"((?:[^\"]++|\"\")*+)\"|[^,\\s\"][^,]*+");
 
     /** Returns the readable table or view with {@code name}, or throws an {@link UnknownTableException}. */
     public TableSchema resolveTable(QualifiedName name) {
@@ -202,8 +201,12 @@ public record TableResolver(Catalog catalog, Session session) {
         String path = session.getSearchPath();
         return path.equals(RelationName.PUBLIC_SCHEMA)
                 ? List.of(path)
-                : PATH_SPLITTER
-                        .splitToStream(path)
+                : PATH_ELEMENT
+                        .matcher(path)
+                        .results()
+                        .map(match -> match.group(1) == null
+                                ? match.group().strip()
+                                : match.group(1).replace("\"\"", "\""))
                         .map(name -> name.equals("$user") ? session.user() : name)
                         .toList();
     }

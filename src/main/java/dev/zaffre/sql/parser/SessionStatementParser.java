@@ -1,5 +1,6 @@
 package dev.zaffre.sql.parser;
 
+import dev.zaffre.common.SqlIdentifiers;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.UserText;
 import dev.zaffre.common.ZaffreException;
@@ -126,7 +127,16 @@ final class SessionStatementParser {
         if (name.equals("timezone") && tokens.accept("interval")) {
             return new SetParameter(name, parseZoneInterval(), isLocal);
         }
-        return new SetParameter(name, String.join(", ", tokens.readList(tokens::readOptionValue)), isLocal);
+        List<String> values =
+                tokens.readList(name.equals("search_path") ? this::readPathElement : tokens::readOptionValue);
+        return new SetParameter(name, String.join(", ", values), isLocal);
+    }
+
+    /** A quoted name is one schema, whereas a string is a list of schemas. */
+    private String readPathElement() {
+        return tokens.peek().kind() == Kind.QUOTED_NAME
+                ? SqlIdentifiers.quoteName(tokens.readToken().text())
+                : tokens.readOptionValue();
     }
 
     /** Returns the POSIX zone for {@code '+05:30' HOUR TO MINUTE}, whose offset has the opposite sign. */
