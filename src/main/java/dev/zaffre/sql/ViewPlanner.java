@@ -1,6 +1,5 @@
 package dev.zaffre.sql;
 
-import dev.zaffre.common.SqlIdentifiers;
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static java.util.Objects.requireNonNull;
@@ -11,6 +10,7 @@ import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ClusterVersions;
+import dev.zaffre.common.SqlIdentifiers;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression;

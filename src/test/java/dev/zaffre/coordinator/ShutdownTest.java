@@ -45,6 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A small spool keeps the export running until its client reads on. */
 @Tag("slow")
@@ -161,11 +162,7 @@ class ShutdownTest {
 
     @Test
     void aStoppingWorkerFinishesAnAttemptThatCannotMove(@TempDir Path stateDirectory) throws IOException {
-        stopCluster();
-        // The remaining rows cannot move to the coordinator either.
-        startCluster(stateDirectory, Map.of("execution.spill_limit", "1MB"));
-        String deferred = "SELECT *, row_number() OVER (PARTITION BY store_id ORDER BY sale_id) FROM sales";
-        try (Query export = client.submit(QueryRequest.of(deferred))) {
+        try (Query export = submitResultAboveSpillLimit(stateDirectory)) {
             List<String> rows = new ArrayList<>();
             QueryRows.appendPage(export, rows, 100);
             CompletableFuture<?> shutdown = cluster.getNode("worker-0").beginShutdown();
@@ -175,6 +172,19 @@ class ShutdownTest {
             QueryRows.appendRemainingPages(export, rows);
             assertCompletedWithoutRetry(export);
             assertThat(shutdown).succeedsWithin(TIMEOUT);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The workers have the only copy of rows that exceed the spool and half of the spill space",
+            withExceptions = AssertionError.class)
+    void aStoppingWorkerWaitsForNoIdleClientOfAResultAboveTheSpillLimit(@TempDir Path stateDirectory)
+            throws IOException {
+        try (Query export = submitResultAboveSpillLimit(stateDirectory)) {
+            QueryRows.appendPage(export, new ArrayList<>(), 100);
+
+            assertThat(cluster.getNode("worker-0").beginShutdown()).succeedsWithin(Duration.ofSeconds(1));
         }
     }
 
@@ -208,6 +218,14 @@ class ShutdownTest {
             QueryRows.assertFailure(ErrorCode.BUSY, () -> directClient.submit(QueryRequest.of(join)));
             assertThat(QueryRows.fetchCount(failoverClient, join)).isOne();
         }
+    }
+
+    /** Submits a deferred result to a new cluster, whose coordinator has no space for the remaining rows. */
+    private Query submitResultAboveSpillLimit(Path stateDirectory) throws IOException {
+        stopCluster();
+        startCluster(stateDirectory, Map.of("execution.spill_limit", "1MB"));
+        return client.submit(
+                QueryRequest.of("SELECT *, row_number() OVER (PARTITION BY store_id ORDER BY sale_id) FROM sales"));
     }
 
     private static void assertCompletedWithoutRetry(Query query) throws IOException {

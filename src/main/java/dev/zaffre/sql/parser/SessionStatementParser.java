@@ -1,7 +1,7 @@
 package dev.zaffre.sql.parser;
 
-import dev.zaffre.common.SqlIdentifiers;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.SqlIdentifiers;
 import dev.zaffre.common.UserText;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.sql.ast.Identifier;

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.client.Query;
+import dev.zaffre.client.QueryRequest;
+import dev.zaffre.client.QueryStatus;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.QueryRows;
@@ -21,11 +24,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one session's writes cost the other sessions. */
 @Tag("slow")
@@ -80,6 +85,34 @@ final class WriteContentionTest {
                 .containsExactlyInAnyOrder("2", "3");
         execute(session, "ROLLBACK TO inserted; COMMIT");
         assertThat(SqlSessions.fetchRows(session, "SELECT id FROM events")).containsExactlyInAnyOrder("1", "2");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A worker cannot tell the files of a running write from other unreferenced ones",
+            withExceptions = AssertionError.class)
+    void runningWriteRetainsNoFilesOfATableThatIsDroppedMeanwhile() throws Exception {
+        String endlessWrite = """
+                INSERT INTO events SELECT max((a + b) % 7)
+                FROM generate_series(1, 1000000) AS x(a), generate_series(1, 1000000) AS y(b)""";
+        try (Query write = cluster.client.submit(QueryRequest.of(endlessWrite))) {
+            Polling.waitUntil(
+                    "the write runs",
+                    () -> QueryRows.fetchStatus(write).state() == QueryStatus.State.RUNNING
+                            && cluster.nodes.sumMetric("zaffre_active_tasks") > 0);
+            cluster.fetchRows("CREATE TABLE later AS SELECT 1 AS id");
+            cluster.fetchRows("DROP TABLE later");
+
+            long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(2);
+            Polling.waitUntil(
+                    "the files are deleted, or ten report intervals have passed",
+                    () -> System.nanoTime() - deadlineNanos > 0
+                            || cluster.listCopies("later", WriteCluster.WORKER_IDS)
+                                    .isEmpty());
+            assertThat(cluster.listCopies("later", WriteCluster.WORKER_IDS).size())
+                    .as("retained copies")
+                    .isZero();
+        }
     }
 
     @Test

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class BackupOriginTest {
@@ -58,6 +59,22 @@ class BackupOriginTest {
         assertThat(first.deletedNames()).isEmpty();
         assertThat(createBackup("original", 1).deletedNames())
                 .containsExactly(first.backup().name());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A clone of a file system has the inodes of its original, as after a restart",
+            withExceptions = AssertionError.class)
+    void aCloneOfWholeFileSystemsKeepsTheBackupsOfItsOriginal() throws IOException {
+        createBackup("original", 0);
+        copyState();
+        // A hard link has the inode number and the creation time that a clone preserves.
+        Path marker = Path.of(TestCluster.COORDINATOR, "tables", "catalog.copied");
+        Files.delete(root.resolve("copy").resolve(marker));
+        Files.createLink(
+                root.resolve("copy").resolve(marker), root.resolve("original").resolve(marker));
+
+        assertThat(createBackup("copy", 1).deletedNames()).isEmpty();
     }
 
     @Test

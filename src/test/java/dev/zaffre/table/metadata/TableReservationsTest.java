@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The table {@code t} starts with the id 0. */
 @Tag("slow")
@@ -86,12 +88,7 @@ final class TableReservationsTest {
     void reservedFilesDelayADeleteButNoAppend() {
         CompletableFuture<?> deletion;
         try (CatalogChange change = cluster.getWriter().getCatalog().beginChange()) {
-            change.getReservations().reserveFiles(Set.of("T"));
-            deletion = CompletableFuture.runAsync(
-                    () -> cluster.call(
-                            OTHER, TableAdministration.DELETE_ROWS, new TableAdministration.Deletion("t", "id = 0")),
-                    BlockingTasks::start);
-            waitUntil("the deletion waits", () -> isWaiting(OTHER));
+            deletion = startBlockedDeletion(change);
 
             startAppend(OTHER, 1).join();
 
@@ -99,6 +96,22 @@ final class TableReservationsTest {
         }
         deletion.join();
         assertThat(cluster.readTable("t")).containsExactly(List.of(1L));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A table command is a blocking call", withExceptions = AssertionError.class)
+    void aWaitingTableCommandHoldsNoThread() {
+        CompletableFuture<?> deletion;
+        long threadCount;
+        try (CatalogChange change = cluster.getWriter().getCatalog().beginChange()) {
+            deletion = startBlockedDeletion(change);
+            threadCount = Thread.getAllStackTraces().values().stream()
+                    .filter(frames -> Arrays.toString(frames).contains("TableChanges.runCommand"))
+                    .count();
+        }
+        deletion.join();
+
+        assertThat(threadCount).as("threads of table commands").isZero();
     }
 
     @Test
@@ -166,6 +179,17 @@ final class TableReservationsTest {
                                 .filter(change -> change.ownerId().equals(coordinatorId))
                                 .count()
                 > 1;
+    }
+
+    /** Reserves the table for {@code holder}, and returns a deletion once it waits for that reservation. */
+    private CompletableFuture<?> startBlockedDeletion(CatalogChange holder) {
+        holder.getReservations().reserveFiles(Set.of("T"));
+        CompletableFuture<?> deletion = CompletableFuture.runAsync(
+                () -> cluster.call(
+                        OTHER, TableAdministration.DELETE_ROWS, new TableAdministration.Deletion("t", "id = 0")),
+                BlockingTasks::start);
+        waitUntil("the deletion waits", () -> isWaiting(OTHER));
+        return deletion;
     }
 
     private CompletableFuture<?> startAppend(String coordinatorId, int id) {
