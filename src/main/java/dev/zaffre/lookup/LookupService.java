@@ -84,7 +84,8 @@ public final class LookupService implements AutoCloseable {
                 transport::connect,
                 configuration,
                 metrics,
-                cachePool);
+                cachePool,
+                OwnerLink.MIN_PING_TIMEOUT);
         registerHandlers(transport);
     }
 
@@ -97,7 +98,8 @@ public final class LookupService implements AutoCloseable {
                 },
                 configuration,
                 metrics,
-                cachePool);
+                cachePool,
+                OwnerLink.MIN_PING_TIMEOUT);
     }
 
     LookupService(
@@ -105,7 +107,8 @@ public final class LookupService implements AutoCloseable {
             Function<NodeAddress, Connection> connections,
             Configuration configuration,
             Metrics metrics,
-            MemoryPool cachePool) {
+            MemoryPool cachePool,
+            Duration minPingTimeout) {
         timer.setRemoveOnCancelPolicy(true);
         feedExecutor.setRemoveOnCancelPolicy(true);
         MemoryPool bufferPool =
@@ -115,7 +118,7 @@ public final class LookupService implements AutoCloseable {
         this.cachePool = cachePool;
         dictionaryPool = new MemoryPool(LookupSettings.BUFFER_LIMIT.key(), bufferPool.getLimit());
         long cacheBytes = (long) (cachePool.getLimit() * TABLE_SHARE);
-        owners = new OwnerLinks(connections, timer, metrics);
+        owners = new OwnerLinks(connections, timer, metrics, minPingTimeout);
         CacheBudget budget = new CacheBudget(Math.max(MIN_CACHE_BYTES, cacheBytes));
         boolean hasShare = cacheBytes >= MIN_CACHE_BYTES;
         CacheResources resources = new CacheResources(

@@ -23,11 +23,12 @@ import java.util.function.Supplier;
  * if it fails, so do all calls, and the owner is avoided until it answers one. Thread-safe.
  */
 final class OwnerLink {
+    static final Duration MIN_PING_TIMEOUT = Duration.ofMillis(400);
+
     /** The interval doubles with each ping, because those of all workers would further delay an owner that is merely slow. */
     private static final long MIN_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final long MAX_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final long MIN_PING_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long MAX_PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
     private static final int LATENCY_FACTOR = 4;
 
@@ -44,6 +45,7 @@ final class OwnerLink {
 
     private final Supplier<Connection> connection;
     private final ScheduledExecutorService scheduler;
+    private final long minPingTimeoutNanos;
 
     /** Whether so many other owners are late too that the cause is overload, which the fallback of large joins would increase. */
     private final BooleanSupplier isOverloaded;
@@ -57,13 +59,19 @@ final class OwnerLink {
     private volatile boolean isSilent;
 
     /** A response of a worker or of the store is late after this time. */
-    private volatile long lateNanos = MIN_PING_TIMEOUT_NANOS;
+    private volatile long lateNanos;
 
     private volatile long lastPingNanos = System.nanoTime();
     private volatile long lastRowsNanos = System.nanoTime();
     private volatile long checkIntervalNanos = MIN_CHECK_INTERVAL_NANOS;
 
-    OwnerLink(Supplier<Connection> connection, ScheduledExecutorService scheduler, BooleanSupplier isOverloaded) {
+    OwnerLink(
+            Supplier<Connection> connection,
+            ScheduledExecutorService scheduler,
+            BooleanSupplier isOverloaded,
+            Duration minPingTimeout) {
+        minPingTimeoutNanos = minPingTimeout.toNanos();
+        lateNanos = minPingTimeoutNanos;
         this.isOverloaded = isOverloaded;
         this.connection = connection;
         this.scheduler = scheduler;
@@ -86,7 +94,7 @@ final class OwnerLink {
         if (isSilent && request.priority().isInteractive()) {
             return CompletableFuture.failedFuture(createSilenceError(connection.get()));
         }
-        lateNanos = Math.max(LATENCY_FACTOR * barrierLatencyNanos, MIN_PING_TIMEOUT_NANOS);
+        lateNanos = Math.max(LATENCY_FACTOR * barrierLatencyNanos, minPingTimeoutNanos);
         Priority priority = request.priority() == KeyPriority.BULK ? Priority.BULK : Priority.INTERACTIVE;
         Duration timeout = request.priority().isInteractive()
                 ? Duration.ofNanos(INTERACTIVE_TIMEOUT_FACTOR * lateNanos)
@@ -129,7 +137,7 @@ final class OwnerLink {
         }
         Connection current = connection.get();
         AtomicLong messageCount = new AtomicLong(current.getReceivedMessageCount());
-        long timeoutNanos = Math.min(lateNanos, MAX_PING_TIMEOUT_NANOS);
+        long timeoutNanos = Math.max(minPingTimeoutNanos, Math.min(lateNanos, MAX_PING_TIMEOUT_NANOS));
         isPinging = true;
         checkIntervalNanos = Math.min(MAX_CHECK_INTERVAL_NANOS, 2 * checkIntervalNanos);
         CompletableFuture<?> ping = current.call(

@@ -3,6 +3,7 @@ package dev.zaffre.lookup;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.transport.Connection;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
@@ -16,12 +17,18 @@ final class OwnerLinks {
 
     private final Function<NodeAddress, Connection> connections;
     private final ScheduledExecutorService scheduler;
+    private final Duration minPingTimeout;
     private final LongAdder fallbackKeyCount;
     private final LongAdder copiedKeyCount;
     private final Map<NodeAddress, OwnerLink> linksByAddress = new ConcurrentHashMap<>();
     private volatile PeerTopology topology = PeerTopology.ALONE;
 
-    OwnerLinks(Function<NodeAddress, Connection> connections, ScheduledExecutorService scheduler, Metrics metrics) {
+    OwnerLinks(
+            Function<NodeAddress, Connection> connections,
+            ScheduledExecutorService scheduler,
+            Metrics metrics,
+            Duration minPingTimeout) {
+        this.minPingTimeout = minPingTimeout;
         this.connections = connections;
         this.scheduler = scheduler;
         copiedKeyCount =
@@ -40,7 +47,9 @@ final class OwnerLinks {
 
     OwnerLink getLink(NodeAddress address) {
         return linksByAddress.computeIfAbsent(
-                address, _ -> new OwnerLink(() -> connections.apply(address), scheduler, () -> isOverloaded(address)));
+                address,
+                _ -> new OwnerLink(
+                        () -> connections.apply(address), scheduler, () -> isOverloaded(address), minPingTimeout));
     }
 
     Connection connect(NodeAddress address) {

@@ -52,7 +52,7 @@ class CacheCopyTest {
 
     @Test
     void aWorkerThatMissesManyKeysGetsThoseOfAllOthersAndTheLaterOnes() {
-        try (LookupWorkers workers = new LookupWorkers(store, 7, Map.of("lookup.owner_count", "3"))) {
+        try (LookupWorkers workers = startWorkers(7, Map.of("lookup.owner_count", "3"))) {
             LookupFixture leaf = workers.getWorker(1);
             // These fill more than one page.
             checkJoin(workers.getWorker(4), 0, 200_000);
@@ -72,7 +72,7 @@ class CacheCopyTest {
 
     @Test
     void aFewMissingKeysAreReadFromTheStoreAndThenReachAllWorkers() {
-        try (LookupWorkers workers = new LookupWorkers(store, 7, Map.of("lookup.owner_count", "1"))) {
+        try (LookupWorkers workers = startWorkers(7, Map.of("lookup.owner_count", "1"))) {
             LookupFixture leaf = workers.getWorker(1);
             checkJoin(leaf, 0, CacheCopier.MIN_MISS_COUNT);
             checkJoin(workers.getWorker(2), 0, CacheCopier.MIN_MISS_COUNT);
@@ -95,7 +95,7 @@ class CacheCopyTest {
         int keyCount = inFlightCount + 50_000;
         Map<String, String> settings =
                 Map.of("lookup.owner_count", "1", "lookup.timeout", "10m", "lookup.hedge_delay", "10m");
-        try (LookupWorkers workers = new LookupWorkers(store, 2, settings)) {
+        try (LookupWorkers workers = startWorkers(2, settings)) {
             LookupFixture owner = workers.getWorker(0);
             LookupFixture worker = workers.getWorker(1);
             owner.runJoin(createKeys(inFlightCount, keyCount));
@@ -128,7 +128,7 @@ class CacheCopyTest {
         PlanNode.LookupJoin join =
                 LookupFixture.createJoin(JoinType.LEFT, Type.BIGINT, COLUMNS, /* hasLocalKeys= */ true);
         List<Long> keys = createKeys(0, 2 * CacheCopier.MIN_MISS_COUNT);
-        try (LookupWorkers workers = new LookupWorkers(store, 9, Map.of())) {
+        try (LookupWorkers workers = startWorkers(9, Map.of())) {
             LookupFixture worker = workers.getWorker(8);
 
             assertThat(worker.runJoin(join, keys, 4096)).isEqualTo(worker.runJoin(JOIN, keys, 4096));
@@ -145,7 +145,7 @@ class CacheCopyTest {
     void aScanOfAFullCacheFillsAllPagesEvenly() {
         // These fill 16 pages beyond the load at which they split, but a worker has only 27.
         int keyCount = 3_200_000;
-        try (LookupWorkers workers = new LookupWorkers(store, 2, Map.of("lookup.owner_count", "1"));
+        try (LookupWorkers workers = startWorkers(2, Map.of("lookup.owner_count", "1"));
                 OperatorHarness harness = new OperatorHarness(1024)) {
             checkJoin(workers.getWorker(0), 0, 100);
             RowCache source = acquireCache(workers.getWorker(0));
@@ -165,7 +165,7 @@ class CacheCopyTest {
     void aCopyTranslatesTheCodesOfACacheWithOtherColumnsAndDictionaries() {
         List<Column> widerColumns = List.of(new Column("city", Type.VARCHAR), COLUMNS.get(0), COLUMNS.get(1));
         version.set(-77);
-        try (LookupWorkers workers = new LookupWorkers(store, 2, Map.of("lookup.owner_count", "1"))) {
+        try (LookupWorkers workers = startWorkers(2, Map.of("lookup.owner_count", "1"))) {
             LookupFixture follower = workers.getWorker(0);
             checkJoin(follower, 37, 45);
             PlanNode.LookupJoin widerJoin = LookupFixture.createJoin(JoinType.LEFT, Type.BIGINT, widerColumns);
@@ -186,7 +186,7 @@ class CacheCopyTest {
     @Test
     void aRestartedParentSendsNoKeysToAFollowerThatHasThem() {
         int keyCount = CopyServer.MIN_SKIPPED_ENTRY_COUNT + 200_000;
-        try (LookupWorkers workers = new LookupWorkers(store, 2, Map.of("lookup.owner_count", "1"));
+        try (LookupWorkers workers = startWorkers(2, Map.of("lookup.owner_count", "1"));
                 OperatorHarness harness = new OperatorHarness(1024)) {
             LookupFixture follower = workers.getWorker(0);
             checkJoin(follower, 0, 100);
@@ -209,7 +209,7 @@ class CacheCopyTest {
 
     @Test
     void aWorkerOfClusterVersion10GetsRowsThatThisReleaseReadsToo() {
-        try (LookupWorkers workers = new LookupWorkers(store, 2, Map.of("lookup.owner_count", "1"));
+        try (LookupWorkers workers = startWorkers(2, Map.of("lookup.owner_count", "1"));
                 Transport transport = new Transport(TestNodes.createOptions("earlier", Map.of()), new Metrics());
                 OperatorHarness harness = new OperatorHarness(1024)) {
             transport.start();
@@ -250,7 +250,7 @@ class CacheCopyTest {
     @Test
     void aNewWorkerCopiesTheCacheOfAPeerBeforeItsFirstQuery() {
         int keyCount = 3 * CacheCopier.MIN_MISS_COUNT;
-        try (LookupWorkers workers = new LookupWorkers(store, 3, Map.of("lookup.owner_count", "0"));
+        try (LookupWorkers workers = startWorkers(3, Map.of("lookup.owner_count", "0"));
                 Transport transport = new Transport(TestNodes.createOptions("new", Map.of()), new Metrics())) {
             checkJoin(workers.getWorker(0), 0, keyCount);
             // Its columns are no subset of the others, so the peer has two caches.
@@ -288,7 +288,7 @@ class CacheCopyTest {
         PlanNode.LookupJoin join =
                 LookupFixture.createJoin(JoinType.LEFT, Type.BIGINT, COLUMNS, /* hasLocalKeys= */ true);
         int workerCount = 14;
-        try (LookupWorkers workers = new LookupWorkers(store, workerCount, Map.of())) {
+        try (LookupWorkers workers = startWorkers(workerCount, Map.of())) {
             for (int index = 0; index < workerCount; index++) {
                 workers.getWorker(index).runJoin(join, createKeys(index * 5_000L, (index + 1) * 5_000L), 4096);
             }
@@ -306,7 +306,7 @@ class CacheCopyTest {
     @ParameterizedTest
     @CsvSource({"1, 5, 5", "1, 6, 6", "1, 5, 6", "3, 5, 6", "1, 4, 6"})
     void rowsPassAroundLostAncestors(int readerIndex, int firstLostIndex, int lastLostIndex) {
-        try (LookupWorkers workers = new LookupWorkers(store, 7, Map.of("lookup.owner_count", "2"))) {
+        try (LookupWorkers workers = startWorkers(7, Map.of("lookup.owner_count", "2"))) {
             checkJoin(workers.getWorker(readerIndex), 0, 5_000);
             IntStream.rangeClosed(firstLostIndex, lastLostIndex).forEach(workers::disconnectWorker);
 
@@ -356,7 +356,7 @@ class CacheCopyTest {
     @Test
     void aCopyNeverRestoresASupersededRow() {
         store.pushesRows = true;
-        try (LookupWorkers workers = new LookupWorkers(store, 3, Map.of("lookup.owner_count", "1"))) {
+        try (LookupWorkers workers = startWorkers(3, Map.of("lookup.owner_count", "1"))) {
             checkJoin(workers.getWorker(0), 0, 60_000);
             checkJoin(workers.getWorker(1), 20_000, 60_000);
             Polling.waitUntil("the rows are copied", () -> {
@@ -403,7 +403,7 @@ class CacheCopyTest {
     @Test
     void rowsThatExpireSoonAreNotCopied() {
         store.ttlFunction = key -> (Long) key < 20 ? Duration.ofMinutes(1) : null;
-        try (LookupWorkers workers = new LookupWorkers(store, 2, Map.of())) {
+        try (LookupWorkers workers = startWorkers(2, Map.of())) {
             checkJoin(workers.getWorker(0), 0, 50_000);
             checkJoin(workers.getWorker(1), 10_000, 50_000);
             awaitEntries(workers.getWorker(1), 49_900);
@@ -437,6 +437,11 @@ class CacheCopyTest {
                 .doesNotContainAnyElementsOf(topologies.stream()
                         .flatMap(topology -> topology.listParents().stream().flatMap(Optional::stream))
                         .toList());
+    }
+
+    /** No owner times out, because its keys would then be read from the store a second time. */
+    private LookupWorkers startWorkers(int workerCount, Map<String, String> settings) {
+        return new LookupWorkers(store, workerCount, settings, List.of(), Duration.ofMinutes(10));
     }
 
     private long getVersion(long key) {

@@ -24,6 +24,7 @@ import dev.zaffre.testing.OperatorHarness;
 import dev.zaffre.testing.Polling;
 import dev.zaffre.transport.Transport;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -61,8 +62,13 @@ final class LookupFixture implements AutoCloseable {
 
     /** Creates a worker that has peers. */
     LookupFixture(FakeStore store, Map<String, String> settings, Transport transport) {
+        this(store, settings, transport, OwnerLink.MIN_PING_TIMEOUT);
+    }
+
+    LookupFixture(FakeStore store, Map<String, String> settings, Transport transport, Duration minPingTimeout) {
         cachePool = new MemoryPool("worker.cache_limit", 64 << 20);
-        service = new LookupService(store, transport::connect, new Configuration(settings), metrics, cachePool);
+        service = new LookupService(
+                store, transport::connect, new Configuration(settings), metrics, cachePool, minPingTimeout);
         service.registerHandlers(transport);
     }
 

@@ -8,6 +8,7 @@ import dev.zaffre.lookup.change.FeedId;
 import dev.zaffre.lookup.change.Submission;
 import dev.zaffre.transport.TestNodes;
 import dev.zaffre.transport.Transport;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +25,7 @@ final class LookupWorkers implements AutoCloseable {
     private final Map<String, String> settings;
     private final List<String> workerIds;
     private final List<NodeAddress> coordinators;
+    private final Duration minPingTimeout;
     private List<String> racks = List.of();
     private final List<Member> members = new CopyOnWriteArrayList<>();
 
@@ -33,6 +35,16 @@ final class LookupWorkers implements AutoCloseable {
     }
 
     LookupWorkers(FakeStore store, int workerCount, Map<String, String> settings, List<NodeAddress> coordinators) {
+        this(store, workerCount, settings, coordinators, OwnerLink.MIN_PING_TIMEOUT);
+    }
+
+    LookupWorkers(
+            FakeStore store,
+            int workerCount,
+            Map<String, String> settings,
+            List<NodeAddress> coordinators,
+            Duration minPingTimeout) {
+        this.minPingTimeout = minPingTimeout;
         this.coordinators = coordinators;
         this.store = store;
         this.settings = settings;
@@ -102,7 +114,7 @@ final class LookupWorkers implements AutoCloseable {
     private Member startMember(String workerId) {
         Transport transport =
                 new Transport(TestNodes.createOptions(workerId, Map.of("transport.threads", "1")), new Metrics());
-        LookupFixture fixture = new LookupFixture(store, settings, transport);
+        LookupFixture fixture = new LookupFixture(store, settings, transport, minPingTimeout);
         fixture.service.setCoordinators(coordinators);
         transport.start();
         return new Member(transport, fixture);
