@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's part of one attempt: its own tasks, and its children in the dispatch tree. */
@@ -51,6 +52,9 @@ final class WorkerAttempt {
     private final CompletableFuture<Void> acknowledgement = new CompletableFuture<>();
     private final CompletableFuture<Void> releaseStart = new CompletableFuture<>();
     private final CompletableFuture<Void> retentionEnd = new CompletableFuture<>();
+
+    /** Set by the creation of the tasks, or by an earlier release. */
+    private final AtomicBoolean isClaimed = new AtomicBoolean();
 
     /** Passes the start on, and then starts the tasks. Neither waits unless the view or its files have to be fetched. */
     WorkerAttempt(Connection parent, Start start, byte[] spec, CoordinatorSession coordinator, TaskServices services) {
@@ -142,11 +146,13 @@ final class WorkerAttempt {
         releaseStart.complete(null);
         peers.close();
         if (!acknowledgement.isDone()) {
-            acknowledgement.completeExceptionally(new ZaffreException(
-                    ErrorCode.WORKER_LOST,
-                    "Worker " + services.transport().getSelf().nodeId() + " has released the attempt"));
+            acknowledgement.completeExceptionally(createReleaseError());
         }
         discardRetainedOutputs();
+        if (isClaimed.compareAndSet(false, true)) {
+            // The queued preparation may take seconds on a cold worker, and will create no task.
+            tasks.completeExceptionally(createReleaseError());
+        }
         return tasks.thenCompose(started -> {
                     started.cancel();
                     return started.getEnd().thenApply(_ -> started.getUsage());
@@ -155,6 +161,12 @@ final class WorkerAttempt {
                     services.host().discardFrames(start.attemptId());
                     return Usage.NONE;
                 });
+    }
+
+    private ZaffreException createReleaseError() {
+        return new ZaffreException(
+                ErrorCode.WORKER_LOST,
+                "Worker " + services.transport().getSelf().nodeId() + " has released the attempt");
     }
 
     private static boolean isLarge(byte[] spec) {
@@ -228,6 +240,9 @@ final class WorkerAttempt {
                 AttemptInputs.fetchInputs(spec, view, services.data().storage(), primaryOutputs.isOpen());
         return fetch.thenApplyAsync(
                 inputs -> {
+                    if (!isClaimed.compareAndSet(false, true)) {
+                        throw createReleaseError();
+                    }
                     List<TaskGroup> groups =
                             spec.createLayout().listGroups(view.getOwnIndex(), inputs, spec.boundsByFragment());
                     OutputRetention retention = spec.retainsOutputs() ? retainOutputs(groups, primaryOutputs) : null;

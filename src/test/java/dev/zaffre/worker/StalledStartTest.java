@@ -6,9 +6,11 @@ import static org.assertj.core.util.introspection.FieldSupport.EXTRACTION;
 import dev.zaffre.client.Query;
 import dev.zaffre.client.QueryRequest;
 import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.AttemptId;
 import dev.zaffre.dispatch.ControlMessages.Usage;
 import dev.zaffre.dispatch.DispatchTree;
+import dev.zaffre.dispatch.TaskHost;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.QueryRows;
@@ -19,13 +21,15 @@ import java.lang.management.ThreadInfo;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The test thread holds the column cache's monitor, like a task that is descheduled on starved CPUs. */
+/** The tests block a worker's execution threads, like starved CPUs or the class loading after a restart. */
 class StalledStartTest {
     private static final String SQL = "SELECT id % 3, sum(id) FROM facts GROUP BY 1";
 
@@ -51,6 +55,47 @@ class StalledStartTest {
                     assertThat(release.get(5, TimeUnit.SECONDS)).isEqualTo(Usage.NONE);
                 }
             }
+        }
+    }
+
+    @Test
+    void aQueryIsReleasedBeforeAStalledWorkerHasPreparedIt(@TempDir Path root) throws Exception {
+        for (int index = 0; index < 4; index++) {
+            DuckDb.writeParquet(
+                    root.resolve("data/facts/" + index + ".parquet"), "SELECT i AS id FROM range(100000) r(i)");
+        }
+        try (TestCluster cluster = TestCluster.start(
+                        root.resolve("data"), root.resolve("state"), 2, List.of(), Map.of("worker.threads", "1"));
+                ZaffreClient client = cluster.createClient()) {
+            List<String> expectedRows = QueryRows.fetchAll(client, SQL);
+            TaskHost host = EXTRACTION.fieldValue("host", TaskHost.class, cluster.getNode("worker-0"));
+            Collection<?> preparations = EXTRACTION.fieldValue("scheduler.preparations", Collection.class, host);
+            CompletableFuture<Void> resumption = new CompletableFuture<>();
+            host.executePreparation(resumption::join);
+            try {
+                Polling.waitUntil("the thread is blocked", preparations::isEmpty);
+                // An earlier delay may have made the coordinator avoid the worker.
+                while (preparations.isEmpty()) {
+                    try (Query query = client.submit(QueryRequest.of(SQL))) {
+                        QueryRows.waitUntilSpooled(query);
+                        Polling.waitUntil(
+                                "the query is released",
+                                () -> QueryRows.fetchStatus(query).statistics().hasNonNull("released_after_ms"));
+
+                        assertThat(QueryRows.fetchStatus(query)
+                                        .statistics()
+                                        .get("released_after_ms")
+                                        .asLong())
+                                .as("a release that the worker has confirmed before the call's timeout")
+                                .isLessThan(ControlMessages.CALL_TIMEOUT.toMillis());
+                    }
+                }
+            } finally {
+                resumption.complete(null);
+            }
+
+            assertThat(QueryRows.fetchAll(client, SQL)).containsExactlyInAnyOrderElementsOf(expectedRows);
+            Polling.waitUntil("the memory is free", () -> cluster.sumMetric("zaffre_query_memory_bytes") == 0);
         }
     }
 
