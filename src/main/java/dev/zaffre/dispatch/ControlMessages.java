@@ -237,20 +237,28 @@ public final class ControlMessages {
 
         /** Returns whether the attempt belongs to a write, and none of its fragments reads more rows than one split has. */
         public boolean isSmallWrite() {
-            List<Fragment> fragments = layout.fragments();
             return !workload.interactive()
-                    && fragments.stream()
-                            .allMatch(fragment -> fragment.estimatedInputRowCount() <= WriteSpec.MAX_SPLIT_ROW_COUNT)
-                    && fragments.stream()
+                    && hasSmallInputs()
+                    && layout.fragments().stream()
                             .anyMatch(fragment -> fragment.root() instanceof PlanNode.TableWrite
                                     || fragment.getSource() instanceof PlanNode.FileScan);
         }
 
         public WorkClass getWorkClass() {
-            if (layout.fragments().getFirst().feedsTableImage() && !workload.isBackground()) {
+            boolean buildsImage = layout.fragments().getFirst().feedsTableImage();
+            if (buildsImage && !workload.isBackground()) {
                 return WorkClass.SHARED_BUILD;
             }
-            return workload.interactive() ? WorkClass.INTERACTIVE : WorkClass.BATCH;
+            if (workload.interactive()) {
+                return WorkClass.INTERACTIVE;
+            }
+            // A change waits for the background build of its table's image.
+            return isSmallWrite() || (buildsImage && hasSmallInputs()) ? WorkClass.SMALL_WRITE : WorkClass.BATCH;
+        }
+
+        private boolean hasSmallInputs() {
+            return layout.fragments().stream()
+                    .allMatch(fragment -> fragment.estimatedInputRowCount() <= WriteSpec.MAX_SPLIT_ROW_COUNT);
         }
     }
 

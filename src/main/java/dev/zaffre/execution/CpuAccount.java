@@ -98,9 +98,9 @@ public final class CpuAccount {
         return getWorkClass() == WorkClass.INTERACTIVE;
     }
 
-    /** Returns the current class: an interactive query becomes batch work after {@link Workload#interactiveCpuNanos}. */
+    /** Returns the current class: an interactive query or a small write becomes batch work after {@link Workload#interactiveCpuNanos}. */
     WorkClass getWorkClass() {
-        return workClass == WorkClass.INTERACTIVE && usedNanos.get() >= workload.interactiveCpuNanos()
+        return workClass != WorkClass.SHARED_BUILD && usedNanos.get() >= workload.interactiveCpuNanos()
                 ? WorkClass.BATCH
                 : workClass;
     }

@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,20 +82,24 @@ final class FairQueue<T> {
 
     /** Removes the next element of a queue that is not empty. Its leaf must get one {@link #chargeTime} for it. */
     T remove() {
-        return removeExcept(null);
+        return removeExcept(Set.of());
     }
 
-    /** Returns whether a child other than the one with {@code skippedKey} has an element. */
-    boolean hasElementExcept(@Nullable Object skippedKey) {
-        FairQueue<T> skipped = children.get(skippedKey);
-        return queuedCount > (skipped == null ? 0 : skipped.queuedCount);
+    /** Returns whether a child other than those with {@code skippedKeys} has an element. */
+    boolean hasElementExcept(Set<?> skippedKeys) {
+        int count = queuedCount;
+        for (Object skippedKey : skippedKeys) {
+            FairQueue<T> skipped = children.get(skippedKey);
+            count -= skipped == null ? 0 : skipped.queuedCount;
+        }
+        return count > 0;
     }
 
-    /** Like {@link #remove}, if {@link #hasElementExcept} is true. The skipped child accumulates no credit. */
-    T removeExcept(@Nullable Object skippedKey) {
+    /** Like {@link #remove}, if {@link #hasElementExcept} is true. A skipped child accumulates no credit. */
+    T removeExcept(Set<?> skippedKeys) {
         queuedCount--;
         runningCount++;
-        return elements.isEmpty() ? chooseChild(skippedKey).remove() : elements.remove();
+        return elements.isEmpty() ? chooseChild(skippedKeys).remove() : elements.remove();
     }
 
     /** Charges this leaf and its ancestors for an element that has run for {@code nanos}. */
@@ -110,12 +115,12 @@ final class FairQueue<T> {
     }
 
     /** Also removes unused children, unless one is ahead of others that compete for time. */
-    private FairQueue<T> chooseChild(@Nullable Object skippedKey) {
+    private FairQueue<T> chooseChild(Set<?> skippedKeys) {
         FairQueue<T> next = null;
         int firstLevel = Integer.MAX_VALUE;
         for (Iterator<FairQueue<T>> iterator = children.values().iterator(); iterator.hasNext(); ) {
             FairQueue<T> child = iterator.next();
-            if (child.key.equals(skippedKey)) {
+            if (skippedKeys.contains(child.key)) {
                 child.virtualNanos = Math.max(child.virtualNanos, childVirtualNanos);
             } else if (child.queuedCount > 0) {
                 next = next == null || child.virtualNanos < next.virtualNanos ? child : next;

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.Workload;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -30,6 +31,15 @@ public final class TaskScheduler implements AutoCloseable {
     private static final double PRIORITY_WEIGHT = 16;
     /** Of interactive work whose queue never drains: priority no longer gives it low latency, and would starve the rest. */
     private static final double SATURATED_WEIGHT = 0.75;
+
+    /** Of small writes, which a load of many small files can keep queued, so it stays far below that of interactive work. */
+    private static final double SMALL_WRITE_WEIGHT = 2;
+
+    private static final double SATURATED_SMALL_WRITE_WEIGHT = 0.25;
+
+    /** The classes that count toward the {@link BatchThreadLimit}. */
+    private static final Set<WorkClass> LIMITED_CLASSES = Set.of(WorkClass.BATCH, WorkClass.SMALL_WRITE);
+
     /** Of batch work whose rows leave as they are scanned, against 1 for the user's other applications. */
     private static final double STREAMING_WEIGHT = 0.25;
 
@@ -46,6 +56,10 @@ public final class TaskScheduler implements AutoCloseable {
             long queuedNanos) {
         boolean isInteractive() {
             return workClass == WorkClass.INTERACTIVE;
+        }
+
+        boolean isLimited() {
+            return LIMITED_CLASSES.contains(workClass);
         }
     }
 
@@ -206,6 +220,7 @@ public final class TaskScheduler implements AutoCloseable {
         return switch (workClass) {
             case INTERACTIVE -> interactiveBacklog.isSaturated() ? SATURATED_WEIGHT : PRIORITY_WEIGHT;
             case BATCH -> 1;
+            case SMALL_WRITE -> interactiveBacklog.isSaturated() ? SATURATED_SMALL_WRITE_WEIGHT : SMALL_WRITE_WEIGHT;
             case SHARED_BUILD -> PRIORITY_WEIGHT;
         };
     }
@@ -224,12 +239,12 @@ public final class TaskScheduler implements AutoCloseable {
         }
     }
 
-    /** Returns the class whose tasks may not start now, if any. */
+    /** Returns the classes whose tasks may not start now. */
     @GuardedBy("lock")
-    private @Nullable WorkClass updateBatchLimit() {
+    private Set<WorkClass> updateBatchLimit() {
         int limit = batchLimit.computeLimit(System.nanoTime());
         exceedsBatchLimit = runningBatchCount > limit;
-        return runningBatchCount >= limit ? WorkClass.BATCH : null;
+        return runningBatchCount >= limit ? LIMITED_CLASSES : Set.of();
     }
 
     private void runTasks(IntConsumer niceValueSetter) {
@@ -298,7 +313,7 @@ public final class TaskScheduler implements AutoCloseable {
         try {
             if (previous != null) {
                 previous.leaf().chargeTime(elapsedNanos);
-                runningBatchCount -= previous.workClass() == WorkClass.BATCH ? 1 : 0;
+                runningBatchCount -= previous.isLimited() ? 1 : 0;
                 if (isPreviousRunnable) {
                     addEntry(previous.task(), previous.account(), false);
                 }
@@ -311,12 +326,12 @@ public final class TaskScheduler implements AutoCloseable {
                 if (queuedInteractiveCount.get() == 0) {
                     burstPriority.recordState(/* hasInteractiveWork= */ false, System.nanoTime());
                 }
-                WorkClass heldClass = updateBatchLimit();
-                if (queue.hasElementExcept(heldClass)) {
-                    Entry entry = queue.removeExcept(heldClass);
-                    runningBatchCount += entry.workClass() == WorkClass.BATCH ? 1 : 0;
+                Set<WorkClass> heldClasses = updateBatchLimit();
+                if (queue.hasElementExcept(heldClasses)) {
+                    Entry entry = queue.removeExcept(heldClasses);
+                    runningBatchCount += entry.isLimited() ? 1 : 0;
                     addQueuedInteractiveCount(entry.isInteractive() ? -1 : 0);
-                    if (entry.workClass() == WorkClass.BATCH && queue.hasElementExcept(updateBatchLimit())) {
+                    if (entry.isLimited() && queue.hasElementExcept(updateBatchLimit())) {
                         // No thread may be waiting for the tasks that the limit has held.
                         LockSupport.unpark(idleThreads.poll());
                     }

@@ -4,6 +4,8 @@ package dev.zaffre.execution;
 public enum WorkClass {
     INTERACTIVE,
     BATCH,
+    /** A short step of a table change. Unlike batch work, it does not wait while other batch tasks repay their long slices. */
+    SMALL_WRITE,
     /** The build of a table's image. Queries of both other classes wait for it, so it is never demoted. */
     SHARED_BUILD
 }

@@ -119,6 +119,44 @@ class TaskSchedulerTest {
     }
 
     @Test
+    void aSmallWriteDoesNotWaitWhileBatchWorkRepaysALongSlice() {
+        CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+        CompletableFuture<Void> longSliceEnd = new CompletableFuture<>();
+        CompletableFuture<Integer> precedingStepCount = new CompletableFuture<>();
+        AtomicInteger interactiveStepCount = new AtomicInteger();
+        Workload unlimited = new Workload("user", "default", 1, Long.MAX_VALUE, 0, true, Long.MAX_VALUE, 0);
+        Task interactive = startTask(
+                new CpuAccount(unlimited, WorkClass.INTERACTIVE),
+                _ -> createWaiter(() -> done, () -> {
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+                    interactiveStepCount.incrementAndGet();
+                    return false;
+                }));
+        CpuAccount writeAccount = new CpuAccount(Workload.SYSTEM, WorkClass.SMALL_WRITE);
+        CompletableFuture<Task> write = longSliceEnd.thenApply(_ -> {
+            int startCount = interactiveStepCount.get();
+            return startTask(writeAccount, _ -> {
+                precedingStepCount.complete(interactiveStepCount.get() - startCount);
+                return createWaiter(() -> null);
+            });
+        });
+        Task batch = startTask(new CpuAccount(unlimited, WorkClass.BATCH), _ -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+            longSliceEnd.complete(null);
+            return createWaiter(() -> done, () -> false);
+        });
+
+        assertThat(write.thenCompose(Task::getCompletion)).succeedsWithin(TIMEOUT);
+        List.of(interactive, batch).forEach(Task::cancel);
+
+        assertThat(precedingStepCount.join()).isLessThan(20);
+        List.of(interactive, batch)
+                .forEach(task -> assertThat(task.getCompletion()).succeedsWithin(TIMEOUT));
+        writeAccount.add(Workload.SYSTEM.interactiveCpuNanos());
+        assertThat(writeAccount.getWorkClass()).isEqualTo(WorkClass.BATCH);
+    }
+
+    @Test
     void cancellationFreesMemoryOnlyAfterPendingIo() {
         CompletableFuture<Void> ioStarted = new CompletableFuture<>();
         CompletableFuture<Void> ioMayEnd = new CompletableFuture<>();

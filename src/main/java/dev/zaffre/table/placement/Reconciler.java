@@ -194,7 +194,7 @@ public final class Reconciler {
 
     /** Blocks until the coordinators that respond know this worker's files. */
     public void reportFiles() {
-        reporter.reportToAll();
+        reporter.reportToConnected();
     }
 
     /** Counts the queries that may use this drained worker. A coordinator that does not respond counts as one. Blocks. */

@@ -1,5 +1,6 @@
 package dev.zaffre.table.placement;
 
+import com.google.common.collect.Maps;
 import dev.zaffre.table.placement.StorageMessages.Instructions;
 import dev.zaffre.table.placement.StorageMessages.Report;
 import dev.zaffre.transport.Connection;
@@ -60,8 +61,17 @@ final class Reporter {
 
     /** Blocks for the responses; that of a coordinator that did not respond in time is absent. */
     Map<Connection, @Nullable Instructions> reportToAll() {
+        return reportTo(coordinators);
+    }
+
+    /** Like {@link #reportToAll}, without the coordinators that have not responded yet, whose first report will list every file. */
+    void reportToConnected() {
+        var _ = reportTo(Maps.filterValues(coordinators, CompletableFuture::isDone));
+    }
+
+    private Map<Connection, @Nullable Instructions> reportTo(Map<Connection, CompletableFuture<?>> receivers) {
         Map<Connection, CompletableFuture<Instructions>> calls = new HashMap<>();
-        coordinators.forEach((coordinator, opened) -> calls.put(
+        receivers.forEach((coordinator, opened) -> calls.put(
                 coordinator,
                 opened.thenCompose(_ -> sendReport(coordinator, REPORT_TIMEOUT))
                         .orTimeout(REPORT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)));
