@@ -94,4 +94,9 @@ rules that had not changed. All ran on three saturated cores of a busy machine.
 
 `FaultsCommandIT` is flaky because it has two workers and two replicas, so no write can commit while one is away. Its 15 s include that
 worker's restart, which took 10 s, and then the backlog on a cold JVM. With three workers it would test that changes resume without the lost one,
-but its slowest change still took 19 s across two faults. The test is unchanged.
+but its slowest change still took 19 s across two faults. It now has three workers, with the same checker, limits and faults, and passed three
+runs of three on four cores. `WriteOutageTest` covers the wait for too few workers. The stalls and the late releases are examined in
+[small writes](bugs/small-writes-waited-for-batch-debt.md) and [releases](bugs/release-waited-for-a-cold-worker.md).
+
+`CacheCopyTest` once read 7,545 keys instead of 5,000. Pausing one owner for 1.5 s gave 7,544: its keys were read again after the ping timeout
+of 400 ms. That test now sets the timeout to 10 minutes, and keeps its assertions.

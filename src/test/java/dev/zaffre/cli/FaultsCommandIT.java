@@ -28,7 +28,10 @@ class FaultsCommandIT {
         run("cluster", "stop", "--state-dir", stateDirectory).assertSuccess();
     }
 
-    /** The spool is smaller than the two exports, so that faults hit them while they are partly delivered. */
+    /**
+     * The spool is smaller than the two exports, so that faults hit them while they are partly delivered. There is one worker more
+     * than replicas, so changes must resume without the lost one.
+     */
     @Test
     void theGuaranteesHoldWhileWorkersFail() throws Exception {
         new DatasetGenerator(new DatasetSpec(1, 600_000, 5000, 10_000), Shard.WHOLE).generate(dataDirectory, 2);
@@ -40,7 +43,7 @@ class FaultsCommandIT {
                         "--data=" + dataDirectory,
                         "--state-dir=" + stateDirectory,
                         "--port=0",
-                        "--workers=2",
+                        "--workers=3",
                         "--lookup-table=customer_profile:customer_id",
                         "--set=lookup_simulator.update_rate=1000",
                         "--set=spool.memory_limit=8MB",
