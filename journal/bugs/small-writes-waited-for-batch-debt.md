@@ -25,7 +25,7 @@ because a load of many small files would take half of the dashboards' share. A c
 
 **Result.** The units' mean queue time fell from 876 to 366 ms, and the longest wait from 4.7 to 1.7 s (one run each). The median append of that
 minute did not improve (5.9 and 6.6 s): the machine is saturated, most of all by the compilers, and the other steps wait for the kernel. Changes
-still exceed 15 s there.
+still exceed 15 s there. `StarvedWorkerWriteTest`, which is expected to fail, shows one remaining cause: no unit leaves a worker that responds but is starved.
 
 **Wrong guess.** Units logged "worker-1 is not available" 13 s after its loss. They had not waited: in both logs the worker joined under 0.1 s later, and the
 unit had chosen it between its first report and its join.
