@@ -63,8 +63,8 @@ final class SessionSettings {
     static boolean mayChangeSession(String sql, ErrorCode code) {
         return isSetting(sql)
                 || StatementBoundary.readFirstWord(sql).equals("use")
-                || (code == ErrorCode.UNSUPPORTED
-                        && (!Parser.startsWriteStatement(sql) || mayCreateTemporaryObject(sql)));
+                || mayCreateTemporaryObject(sql)
+                || (code == ErrorCode.UNSUPPORTED && !Parser.startsWriteStatement(sql));
     }
 
     /** Later statements would mean the temporary object, but reach a permanent one of its name. The parser may not support {@code sql}. */

@@ -209,6 +209,7 @@ class ShellTest {
                 "USE staging;",
                 "SELECT set_config();",
                 "CREATE TEMP TABLE sales (id int);",
+                "CREATE TEMP TABLE sales (id inet);",
                 "CREATE VIEW pg_temp.sales AS SELECT 1;",
                 "\\set AUTOCOMMIT off\n"
             })
