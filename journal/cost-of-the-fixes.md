@@ -122,6 +122,17 @@ None of about 470 checked answers was wrong, and no query was refused.
 
 The differences are within the spread of the runs. Writes were not timed here; [their entry](table-reservations.md) has those costs.
 
+`261b2fdd`, which adds a scheduler class for small writes, then ran in the same way against the release `e4b84e15` (seed 15). No checked answer was wrong.
+
+| milliseconds | `e4b84e15` | `261b2fdd` |
+| --- | --- | --- |
+| Dashboard p50 in `steady` | 13.2, 13.7, 13.6 | 13.3, 12.6, 12.7 |
+| Dashboard p99 | 31.3, 29.9, 33.0 | 37.4, 27.8, 31.2 |
+| Analysts' first page, p99 | 219, 256, 231 | 332, 328, 432 |
+| A2 alone, median of five | 110, 121, 133 | 177, 175, 208 |
+
+A2 still pays for [one lookup row for each group](one-lookup-row-per-group.md).
+
 ## Method
 
 The host was an otherwise idle virtual machine with 32 AMD EPYC cores, 125 GiB of memory and Temurin 25. The commits alternated,

@@ -31,3 +31,8 @@ The compilers take half of the four cores, a first attempt is lost to the pause 
 | Batch queries that are 20 s old have permits of their own | Small ones had waited 10 s for the permits of exports. The count of long waits did not change | Kept |
 
 **Tests.** `AdmissionSimulationTest`, `BacklogTest` and `OverloadTest.batchQueriesThatAFaultHasDelayedDoNotWaitForThePermitsOfNewerOnes`. None shows what is open.
+
+**The cold start, measured again.** Three runs each of `547fc941` and `261b2fdd`, side by side on four cores each, had 24, 4 and 1, and 7, 4 and 8 waits
+above 45 s. Every wait that the reports list was a Flight SQL request. In a further run on three cores, with 54 such waits, the first Flight submissions
+to both coordinators all returned in the 25th second, while HTTP submissions took 1 to 4 s at the median. That points to the load generator's starved Flight
+client, and not to admission. It is not confirmed; running the generator on cores of its own would show it.
