@@ -100,3 +100,11 @@ runs of three on four cores. `WriteOutageTest` covers the wait for too few worke
 
 `CacheCopyTest` once read 7,545 keys instead of 5,000. Pausing one owner for 1.5 s gave 7,544: its keys were read again after the ping timeout
 of 400 ms. That test now sets the timeout to 10 minutes, and keeps its assertions.
+
+Three tests failed in one of two full runs of the same code. Each cause is inferred from that run's log, and no one but their editor has reviewed the changes.
+
+| test | race | change |
+| --- | --- | --- |
+| `RackRewriteTest.nothingMovesRowsOutOfAFullRack` | It listed seven files on the full worker, of which two were later deleted; the table has five | It lists them once the worker has only the table's files |
+| `DeferredResultTest.aResultThatFitsIsSpooledBeforeItsFirstPage` | The first page arrived just before the state `SPOOLED` | It requires all rows in the spool at the first page, and then waits for the state without a fetch |
+| `CoordinatorLimitsTest.waitingSubqueriesHaveNoThread` | One sample had 27 threads that were not runnable, while 500 subqueries started | A thread counts if it waits in two samples 100 ms apart |

@@ -18,8 +18,10 @@ import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -139,10 +141,13 @@ class CoordinatorLimitsTest {
             }
             waitUntil("a subquery is being computed", () -> countThreadsIn("RegexReplaceKernel") > 0);
 
+            // Threads that start subqueries contend briefly for locks. One that waits for a subquery is in both
+            // samples.
             for (int sample = 0; sample < 10; sample++) {
-                assertThat(countThreadsWaitingIn("dev.zaffre.coordinator.stage."))
-                        .isLessThan(10);
+                Set<Thread> threads = new HashSet<>(listThreadsWaitingIn("dev.zaffre.coordinator.stage."));
                 LockSupport.parkNanos(100_000_000);
+                threads.retainAll(listThreadsWaitingIn("dev.zaffre.coordinator.stage."));
+                assertThat(threads).hasSizeLessThan(10);
             }
         }
 
@@ -184,12 +189,13 @@ class CoordinatorLimitsTest {
         }
     }
 
-    private static long countThreadsWaitingIn(String packagePrefix) {
+    private static List<Thread> listThreadsWaitingIn(String packagePrefix) {
         return Thread.getAllStackTraces().entrySet().stream()
                 .filter(thread -> thread.getKey().getState() != Thread.State.RUNNABLE
                         && Stream.of(thread.getValue())
                                 .anyMatch(frame -> frame.getClassName().startsWith(packagePrefix)))
-                .count();
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** Counts the threads whose stack has frames of all of {@code classNames}. */

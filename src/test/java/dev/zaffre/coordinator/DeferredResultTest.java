@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.client.Query;
 import dev.zaffre.client.QueryRequest;
-import dev.zaffre.client.QueryStatus;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.testing.DuckDb;
@@ -71,7 +70,9 @@ class DeferredResultTest {
         startCluster(Map.of("spool.memory_limit", "8MB"));
         try (Query query = client.submit(QueryRequest.of(WINDOW))) {
             List<String> rows = fetchFirstPage(query);
-            assertThat(query.fetchStatus().state()).isEqualTo(QueryStatus.State.SPOOLED);
+            // The page needs the last row, but SPOOLED may still wait for writes to the disk.
+            assertThat(query.fetchStatus().rowCount()).isEqualTo(ROW_COUNT);
+            QueryRows.waitUntilSpooled(query);
 
             List.of("worker-0", "worker-1").forEach(cluster::stopNode);
 

@@ -77,6 +77,9 @@ final class RackRewriteTest {
         disk.releaseSpace();
         waitUntil("the drain succeeds", () -> tryDrainWorker("worker-4"));
         disk.fillSpace(1 << 20);
+        waitUntil(
+                "the replaced files are deleted",
+                () -> listFileIds("t", "worker-3").size() == cluster.countFiles("t"));
         Set<Long> fileIds = listFileIds("t", "worker-3");
         for (String sql : List.of(ALTERATION, RENAMING, "DELETE FROM t WHERE id = 7", "UPDATE t SET batch = 1")) {
             QueryRows.assertFailure(ErrorCode.DISK_FULL, () -> cluster.fetchRows(sql));
