@@ -69,3 +69,8 @@ A cut-off rack, a lost machine, several coordinators and more than 2% of withhel
 
 Do the changes that followed that run shorten the cold start and the tail on real links, and does a load beside the mix still end workers? Local workers have no cost for a packet and no limit of 4 GB.
 Eighty one-core workers are the fewest whole racks above 64, from which shuffles take two hops. The old and the new build run on the same machines and files.
+
+## The question for the second run on 300 machines
+
+Which targets do the changes since the first run reach at the same size, and what stands in the way of the others? And are the answers and the confirmed writes right there while racks, coordinators and stores fail?
+The scheduler, the admission and the spills have changed since the run on 80 machines, and no run at this size has checked a history. The machines and the data are those of the first run.
