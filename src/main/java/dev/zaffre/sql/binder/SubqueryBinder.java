@@ -220,6 +220,10 @@ final class SubqueryBinder {
     }
 
     private static Expression replaceCastsWithTryCasts(Expression value) {
+        if (value instanceof Expression.Lambda(List<Expression> steps)) {
+            return new Expression.Lambda(
+                    steps.stream().map(SubqueryBinder::replaceCastsWithTryCasts).toList());
+        }
         return value instanceof Expression.Call call && Scalars.canFail(call)
                 ? Scalars.call(
                         call.function() == ScalarFunction.CAST ? ScalarFunction.TRY_CAST : call.function(),

@@ -265,7 +265,7 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
         return new WritePlan.NoChange();
     }
 
-    private static Map<String, String> collectProperties(List<Option> properties) {
+    private Map<String, String> collectProperties(List<Option> properties) {
         Map<String, String> values = new HashMap<>();
         for (Option property : properties) {
             if (values.put(property.name(), property.value()) != null) {
@@ -275,6 +275,8 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
                                 "Property '" + property.name() + "' is specified more than once");
             }
         }
+        values.computeIfPresent(
+                ClusterJoinSyntax.PROPERTY_NAME, (_, text) -> ClusterJoinSyntax.resolveDimension(text, getResolver()));
         return values;
     }
 }

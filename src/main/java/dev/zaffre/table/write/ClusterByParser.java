@@ -2,10 +2,12 @@ package dev.zaffre.table.write;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.access.Authorizer;
 import dev.zaffre.plan.access.Privilege;
 import dev.zaffre.plan.access.Securable;
+import dev.zaffre.sql.write.ClusterJoinSyntax;
 import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableProperties;
@@ -20,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses cluster_by and cluster_join for {@code table}. Its methods throw INVALID_REQUEST, or PERMISSION_DENIED for what {@code owner} may not read. */
 record ClusterByParser(LayoutProperties table, TableProperties inherited, Authorizer owner) {
-    private static final Pattern JOIN = Pattern.compile("(?is)(.+?)\\s+USING\\s*\\((.+)\\)");
     private static final Pattern QUALIFIED_NAME = Pattern.compile("(?s)(\"(?:[^\"]++|\"\")*+\"|[^.]+?)\\s*\\.\\s*(.+)");
 
     /** Returns the join without its order; absent if there is none, or if the table no longer has its keys. */
@@ -37,7 +38,7 @@ record ClusterByParser(LayoutProperties table, TableProperties inherited, Author
         if (text.isBlank()) {
             return null;
         }
-        Matcher join = JOIN.matcher(text.strip());
+        Matcher join = ClusterJoinSyntax.JOIN.matcher(text.strip());
         List<String> keys = join.matches() ? table.parseNames("join", join.group(2)) : List.of();
         if (keys.isEmpty()) {
             throw LayoutProperties.createError(
@@ -120,9 +121,12 @@ record ClusterByParser(LayoutProperties table, TableProperties inherited, Author
         if (column.isEmpty() && qualified.matches()) {
             String qualifier = LayoutProperties.unquoteName(qualified.group(1));
             String columnName = LayoutProperties.unquoteName(qualified.group(2));
-            if (qualifier.equalsIgnoreCase(table.tableName())) {
+            // The dimension may have the simple name of the table, in another schema.
+            if (denotesTable(qualifier, table.tableName())
+                    && (join == null || !qualifier.equalsIgnoreCase(join.tableName()))) {
                 column = findOwnColumn(columnName);
-            } else if (join != null && qualifier.equalsIgnoreCase(join.tableName())) {
+            }
+            if (column.isEmpty() && join != null && denotesTable(qualifier, join.tableName())) {
                 column = join.keys().stream().anyMatch(columnName::equalsIgnoreCase)
                         ? findOwnColumn(columnName)
                         : findJoinedColumn(columnName, joinedNames);
@@ -132,6 +136,11 @@ record ClusterByParser(LayoutProperties table, TableProperties inherited, Author
                 + (join != null
                         ? ", and those of %s are %s".formatted(join.tableName(), retainVisibleNames(join, joinedNames))
                         : qualified.matches() ? ". A column of another table needs cluster_join" : "")));
+    }
+
+    private static boolean denotesTable(String qualifier, String tableKey) {
+        return qualifier.equalsIgnoreCase(tableKey)
+                || qualifier.equalsIgnoreCase(RelationName.parseKey(tableKey).simpleName());
     }
 
     /** Includes the inherited columns of the same dimension, which may be absent for a time. */

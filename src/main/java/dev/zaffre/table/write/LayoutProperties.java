@@ -6,6 +6,7 @@ import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.sql.write.ClusterJoinSyntax;
 import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableProperties.Distribution;
@@ -26,7 +27,7 @@ record LayoutProperties(String tableName, List<Column> columns, TableSet tables,
     private static final String DISTRIBUTE_BY = "distribute_by";
     private static final String BUCKET_COUNT = "bucket_count";
     private static final String CLUSTER_BY = "cluster_by";
-    private static final String CLUSTER_JOIN = "cluster_join";
+    private static final String CLUSTER_JOIN = ClusterJoinSyntax.PROPERTY_NAME;
     private static final String FILE_ROWS = "file_rows";
     private static final List<String> KEYS =
             List.of(PARTITION_BY, DISTRIBUTE_BY, BUCKET_COUNT, CLUSTER_BY, CLUSTER_JOIN, FILE_ROWS);

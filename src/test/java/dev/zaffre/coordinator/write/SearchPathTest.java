@@ -33,6 +33,8 @@ class SearchPathTest {
         session = SqlSessions.connect(cluster.getUrl());
         execute(session, """
                 CREATE SCHEMA a; CREATE SCHEMA b; CREATE SCHEMA anonymous; CREATE SCHEMA "a,b"; CREATE SCHEMA "a""b";
+                CREATE TABLE a.item AS SELECT * FROM (VALUES (1, 3), (2, 1), (3, 2)) t(id, rank);
+                CREATE TABLE public.item AS SELECT id, -id AS rank FROM a.item;
                 """);
     }
 
@@ -49,6 +51,27 @@ class SearchPathTest {
         execute(session, "SET search_path = " + path);
 
         assertThat(fetchText(session, SCHEMA_QUERY)).isEqualTo(expectedNames);
+    }
+
+    /** Each schema has a table {@code item} that orders the keys differently. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            a, public; item;        item.rank; 2
+            public, a; item;        item.rank; 3
+            b;         item;        item.rank; 3
+            b;         a.item;      item.rank; 2
+            a;         public.item; rank; 3
+            public;    a/item;      rank; 2
+            """)
+    void theDimensionOfAClusterJoinIsSearchedInThePath(
+            String path, String dimension, String order, String expectedFirstId) throws SQLException {
+        execute(session, "SET search_path = " + path);
+        execute(session, """
+                DROP TABLE IF EXISTS b.fact;
+                CREATE TABLE b.fact WITH (cluster_join = '%s USING (id)', cluster_by = '%s') AS SELECT id FROM a.item
+                """.formatted(dimension, order));
+
+        assertThat(fetchText(session, "SELECT id FROM b.fact LIMIT 1")).isEqualTo(expectedFirstId);
     }
 
     @Test

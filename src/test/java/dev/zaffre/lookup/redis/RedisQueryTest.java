@@ -131,6 +131,13 @@ class RedisQueryTest {
     }
 
     @Test
+    void aKeyWithSharedOperandsDecidesNotInForNull() throws IOException {
+        String key = "nullif(".repeat(10) + "id::text::bigint" + ", -1)".repeat(10);
+
+        aComputedMatchingKeyDecidesNotInForNull(21_998, "sales WHERE " + key);
+    }
+
+    @Test
     void notInDoesNotRequireThePermissionToSampleKeys() throws IOException {
         server.runCommands("ACL SETUSER default -randomkey");
         try {
