@@ -15,9 +15,11 @@ Each case here has two situations that need different answers, and in which Zaff
 `JdbcDriverLimitsTest` shows without a server that the driver's inputs become equal, and is the only test of the shifted timestamp. A commit of a coordinator that is
 cut off is [in doubt](lease-expiry-notice.md) for the same kind of reason, and says so.
 
-One more case can be decided, but is not. A table from stored format 3 or 4 has no record of its source files, so a new file counts as a copy only if the table
-has one of its 64 sampled rows. Comparing all rows would find the copy of a file of which almost all rows were deleted. It would also scan the table for every
-append whose bounds overlap the old rows, and refuse each that shares a single row with them by chance.
+The last case stays refused, although `SCAN` would decide it. The manual promises that the store is never scanned, and operators size a production Redis by
+that. The search also runs for every `NOT IN` of a nullable key, whether it meets a NULL or not, so an empty table would cost a pass over all keys of the
+store in each such query. The refusal is documented, and names the two spellings that work.
+
+The copy of a file from stored format 3 or 4 could be decided by comparing all rows, and [now is](bugs/copy-of-mostly-deleted-file-loaded-again.md).
 
 ## Review
 
@@ -31,4 +33,4 @@ A model that wrote none of these arguments checked them against the code and the
 | `getTimestamp` | Holds. Zaffre can recognize the driver, but not its zone, and sends the right value |
 | The Iceberg file | Holds: both directories have the same files. Only the catalog differs, and the command was not given one |
 | `NULL NOT IN` | **Does not hold.** `SCAN` with the table's prefix decides it, and a small store answers in one page. Never scanning is a policy. The query is refused and not answered wrongly, and a bounded scan would remove the refusal only for small stores |
-| The copy of a file from format 3 or 4 | Decidable, as stated above, and still open |
+| The copy of a file from format 3 or 4 | Decidable, and since fixed |

@@ -14,6 +14,6 @@ Its age is also that of its inode, which `touch` does not change.
 
 **What remains.** A copy that is made after the upgrade counts as new if all its sampled rows were deleted. Those formats recorded
 neither files nor deletes, so only a join of all its rows with the table would tell, in every later append to a table without a time
-column. That was not built. A file that was never appended, but shares a sampled row with the table, is still skipped.
+column. That [was built later](copy-of-mostly-deleted-file-loaded-again.md). A file that was never appended, but shares a sampled row with the table, is still skipped.
 
-**Tests.** `EarlierLoadsTest`, with an expected failure for the copy.
+**Tests.** `EarlierLoadsTest`.

@@ -21,6 +21,11 @@ public final class Hashing {
         return mix(fold(hash, word));
     }
 
+    /** Returns the leading bits of {@code hash} as a number from 0 to below 1. */
+    public static double toUniformDouble(long hash) {
+        return Math.scalb((double) (hash >>> (Long.SIZE - Double.PRECISION)), -Double.PRECISION);
+    }
+
     public static long hashText(String text) {
         return text.chars().asLongStream().reduce(text.length(), Hashing::combine);
     }

@@ -16,8 +16,7 @@ record UniformHashEvaluator(List<Evaluator> arguments, ScratchVector scratch) im
         arguments.forEach(argument -> Hashing.combineColumn(argument.evaluate(batch), hashes.length, hashes));
         Buffer values = scratch.prepareValues(hashes.length);
         for (int row = 0; row < hashes.length; row++) {
-            values.setDouble(
-                    row, Math.scalb((double) (hashes[row] >>> (Long.SIZE - Double.PRECISION)), -Double.PRECISION));
+            values.setDouble(row, Hashing.toUniformDouble(hashes[row]));
         }
         return new Vector(Type.DOUBLE, values, null, null);
     }

@@ -120,6 +120,14 @@ public final class LoadSource {
         return keys;
     }
 
+    /** Returns whether the node that has {@code file} runs a release that supports cluster {@code version}. */
+    public boolean supportsVersion(ListedFile file, int version) {
+        return !source.onWorkers()
+                || workerCalls.listEligibleWorkers(state.drainedWorkerIds()).stream()
+                        .filter(worker -> worker.id().equals(file.workerId()))
+                        .allMatch(worker -> worker.connection().getProtocolVersion() >= version);
+    }
+
     /** Returns false while the release of cluster version 10 may still read what this load records. */
     boolean isClusterFinalized() {
         return ClusterUpgrade.readVersion(state) >= ClusterVersions.SECOND;

@@ -8,6 +8,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.storage.file.BlockingHandlers;
 import dev.zaffre.storage.file.ContentHash;
 import dev.zaffre.storage.parquet.ChunkStatistics;
@@ -49,11 +50,14 @@ public final class EarlierLoads {
     private static final FileStatus UNVERIFIED = new FileStatus.Unverified(
             "resembles the rows that an earlier release loaded, but the table has none of its sampled rows, so it was deleted or never loaded");
 
+    private static final FileStatus PARTLY_STORED = new FileStatus.Unverified(
+            "has a few rows that an earlier release loaded, so it is either a copy of a file whose other rows were deleted, or new");
+
     private final Map<ListedFile, Inspected> fileIds = new HashMap<>();
     private final Map<ListedFile, Inspected> fileBounds = new HashMap<>();
 
     /** The rows of an earlier release can only become fewer, so one search is enough. */
-    private final Map<ListedFile, Boolean> hasStoredRows = new HashMap<>();
+    private final Map<ListedFile, FileStatus> searchResults = new HashMap<>();
 
     private final RowSearch rowSearch;
     private final Append request;
@@ -70,6 +74,7 @@ public final class EarlierLoads {
     /** Registers the handler of a worker. */
     public static void registerHandler(BlockingHandlers handlers) {
         handlers.register(SourceInspection.INSPECT_FILES, (_, files) -> SourceInspection.inspectFiles(files));
+        handlers.register(RowHashes.HASH_ROWS, (_, request) -> RowHashes.hashRows(request));
     }
 
     /** Returns the status of those {@code files} that are not new. None of them was loaded after the upgrade. */
@@ -140,7 +145,7 @@ public final class EarlierLoads {
 
     /**
      * Returns the status of the files that have the row count and the bounds of a data file, and of those whose bounds overlap those of
-     * an appended file, or of one with their name. An overlap alone does not count for a file that was created after the upgrade.
+     * an appended file, or of one with their name. For a file that was created after the upgrade, an overlap counts only with an equal row.
      */
     private Map<DescribedFile, FileStatus> classifySimilarFiles(
             Manifest table, Upgrade upgrade, List<DescribedFile> files) throws IOException {
@@ -172,15 +177,39 @@ public final class EarlierLoads {
                     .toList();
             Predicate<List<Manifest.Entry>> hasSampledRow = entries -> !entries.isEmpty()
                     && rowSearch.hasMatchingRow(entries, inspected.sample().createScan(table.schema()));
-            if (hasStoredRows.computeIfAbsent(
-                    file.file(), _ -> hasSampledRow.test(equalFiles) || hasSampledRow.test(overlapping))) {
-                statuses.put(file, AMBIGUOUS);
-            } else if (!equalFiles.isEmpty()
-                    || (!overlapping.isEmpty() && file.file().modifiedMillis() <= upgrade.epochMillis())) {
-                statuses.put(file, UNVERIFIED);
-            }
+            statuses.put(file, searchResults.computeIfAbsent(file.file(), _ -> {
+                if (hasSampledRow.test(equalFiles) || hasSampledRow.test(overlapping)) {
+                    return AMBIGUOUS;
+                }
+                if (!equalFiles.isEmpty()
+                        || (!overlapping.isEmpty() && file.file().modifiedMillis() <= upgrade.epochMillis())) {
+                    return UNVERIFIED;
+                }
+                return hasAnyRow(table, overlapping, file, inspected.sample().columns())
+                        ? PARTLY_STORED
+                        : new FileStatus.New();
+            }));
         }
-        return statuses;
+        return Maps.filterValues(statuses, status -> !(status instanceof FileStatus.New));
+    }
+
+    /** Returns whether a row of {@code entries} equals one of {@code file} in all {@code columns}. */
+    private boolean hasAnyRow(Manifest table, List<Manifest.Entry> entries, DescribedFile file, List<Column> columns) {
+        // The release of cluster version 10 lacks the request, and compares only the sample too.
+        if (entries.isEmpty() || !source.supportsVersion(file.file(), ClusterVersions.SECOND)) {
+            return false;
+        }
+        for (int splitIndex = 0; splitIndex >= 0; ) {
+            RowHashes.Request next = new RowHashes.Request(table.schema().name(), file, columns, splitIndex);
+            RowHashes hashes = Iterables.getOnlyElement(
+                    source.mapFiles(List.of(file.file()), RowHashes.HASH_ROWS, _ -> next, RowHashes::hashRows, List::of)
+                            .values());
+            if (hashes.createScans(table.schema(), columns).anyMatch(scan -> rowSearch.hasMatchingRow(entries, scan))) {
+                return true;
+            }
+            splitIndex = hashes.nextSplitIndex();
+        }
+        return false;
     }
 
     private static Stream<Manifest.Entry> streamOverlappingFiles(Manifest table, Lineage sources, Inspected file) {

@@ -104,13 +104,11 @@ final class DistributedWrite {
                 .collect(Collectors.toSet());
     }
 
-    /** Returns whether the filter of {@code scan} is true for any row of {@code file}. It reads only the filter's columns. */
-    boolean hasMatchingRow(InputSlice file, PlanNode.Scan scan) {
+    /** Returns whether the filter of {@code scan} is true for any row of {@code files}, which have the same workers. It reads only the filter's columns. */
+    boolean hasMatchingRow(List<InputSlice> files, PlanNode.Scan scan) {
         PlanNode matches = new PlanNode.Project(
-                InputSlice.createScan(List.of(file), scan.columns()),
-                scan.filter(),
-                List.of(Literal.of(Type.BOOLEAN, true)));
-        return !readSlice(file, new PlanNode.Limit(matches, 0, 1)).isEmpty();
+                InputSlice.createScan(files, scan.columns()), scan.filter(), List.of(Literal.of(Type.BOOLEAN, true)));
+        return !readSlices(files, new PlanNode.Limit(matches, 0, 1)).isEmpty();
     }
 
     /** Writes {@code slices} in the table's layout, in batches of consecutive partitions. */
@@ -228,16 +226,16 @@ final class DistributedWrite {
                 .map(function -> new AggregateCall(function, 0, column.type()))
                 .toList();
         PlanNode scan = InputSlice.createScan(List.of(slice), List.of(column));
-        List<@Nullable Object> bounds = readSlice(
-                        slice, new PlanNode.Aggregate(scan, List.of(), calls, /* partial= */ false))
+        List<@Nullable Object> bounds = readSlices(
+                        List.of(slice), new PlanNode.Aggregate(scan, List.of(), calls, /* partial= */ false))
                 .getFirst();
         return key.createRange(bounds.getFirst(), bounds.getLast());
     }
 
-    private List<List<@Nullable Object>> readSlice(InputSlice slice, PlanNode chain) {
+    private List<List<@Nullable Object>> readSlices(List<InputSlice> slices, PlanNode chain) {
         UnitRetries retries = runner.createRetries();
         return retries.runAttempts(() -> runner.readSlices(
-                runner.planTask(retries, List.of(slice), slice.preferredWorkerIds(), chain), List.of(slice)));
+                runner.planTask(retries, slices, slices.getFirst().preferredWorkerIds(), chain), slices));
     }
 
     private long getUnitRowCount() {

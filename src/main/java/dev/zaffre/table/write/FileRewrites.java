@@ -1,6 +1,7 @@
 package dev.zaffre.table.write;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.table.metadata.Manifest;
@@ -30,6 +31,9 @@ public final class FileRewrites {
         }
     }
 
+    /** One unit searches this many files, because sending a long filter costs more than reading a file. */
+    private static final int MAX_SEARCH_FILE_COUNT = 64;
+
     private final WriteJob job;
     private final WriteServices services;
 
@@ -43,7 +47,7 @@ public final class FileRewrites {
         DistributedWrite write = createWrite(tables, table, keepAllRows(table).removeRows(removal));
         return runRewrites(Lists.transform(files, List::of), inputs -> {
             List<InputSlice> slices = InputSlice.ofEntries(inputs);
-            if (write.hasMatchingRow(slices.getFirst(), removal)) {
+            if (write.hasMatchingRow(slices, removal)) {
                 return rewriteInOrder(write, slices.getFirst(), inputs.getFirst());
             }
             job.addCompletedRows(Manifest.countRows(inputs));
@@ -78,11 +82,14 @@ public final class FileRewrites {
     /** Returns whether the filter of {@code scan} is true for any row of {@code files}. */
     public boolean hasMatchingRow(TableSet tables, TableVersion table, List<Manifest.Entry> files, PlanNode.Scan scan) {
         DistributedWrite write = createWrite(tables, table, keepAllRows(table));
+        List<List<Manifest.Entry>> groups =
+                Multimaps.asMap(Multimaps.index(files, Manifest.Entry::workerIds)).values().stream()
+                        .flatMap(group -> Lists.partition(group, MAX_SEARCH_FILE_COUNT).stream())
+                        .toList();
         return job.runUnits(
-                        files,
-                        file -> file.workerIds().getFirst(),
-                        file -> write.hasMatchingRow(
-                                InputSlice.ofEntries(List.of(file)).getFirst(), scan))
+                        groups,
+                        group -> group.getFirst().workerIds().getFirst(),
+                        group -> write.hasMatchingRow(InputSlice.ofEntries(group), scan))
                 .contains(true);
     }
 

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Each release in {@code loads-of-releases} imported the source {@code base} (ids from 0) as table t. Those with appends then
@@ -174,7 +173,6 @@ class EarlierLoadsTest {
     }
 
     @Test
-    @ExpectedToFail("Only a sample of the rows of a file that was created after the upgrade is compared")
     void aCopiedFileIsAmbiguousAlthoughTheTableLacksItsSampledRows() throws IOException {
         startCluster("compacted-appends-format-4", 2);
         assertThat(temporary.readIds()).contains(201L);
@@ -182,6 +180,22 @@ class EarlierLoadsTest {
 
         assertThatThrownBy(() -> temporary.appendFiles("inbox"))
                 .hasMessageContaining(TableAdministration.AMBIGUOUS_APPEND_REASON);
+    }
+
+    @Test
+    void onlyAnEqualRowMakesALargeOverlappingFileAmbiguous() throws IOException {
+        startCluster("compacted-appends-format-4", 2);
+        TestTable table = new TestTable(cluster, "t", root, true);
+        int rowCount = 3 * RowHashes.RESPONSE_ROW_COUNT / 2;
+        table.writeFile(
+                "inbox/a.parquet",
+                "SELECT IF(range = %d, 201, 5000 + range) AS id FROM range(%d)".formatted(rowCount - 1, rowCount));
+
+        assertThatThrownBy(() -> table.appendNewFiles("inbox", null))
+                .hasMessageContainingAll("has a few rows that an earlier release loaded", "--request-id");
+
+        table.deleteRows("id = 201");
+        assertThat(table.appendFiles("inbox").appendedRowCount()).isEqualTo(rowCount);
     }
 
     private void startCluster(String fixture, int workerCount) throws IOException {
