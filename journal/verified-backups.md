@@ -46,6 +46,18 @@ copy, one of which may be the original's only backup. The history cannot decide 
 `catalog.copied` has its own inode number and creation time, so a copy of it is invalid. Each backup records the time of the copying for the other coordinators.
 A move by copying looks like a copy, and leaves the earlier backups to the operator, which costs space and loses nothing.
 
+### Clones of whole file systems
+
+A clone keeps the inode numbers and creation times. Two other signs remain, and both are used.
+
+- **The mount.** `catalog.copied` has the host name, the path, and the device with the kernel's boot id. Another host name or path makes a copy, unless the directory is on the same device and has left its former path.
+  So neither `mv` nor a new container on the same machine does. The device alone was rejected: it changes at each reboot, and whenever a volume follows its pod.
+- **A backup of another history.** Each backup lists the ancestors of its position. One that a backup of another history continues stays, unless that history knows itself to be a later copy.
+  Keeping all that are older than the other history's backups needs no ancestors, but two clusters that take turns with `--keep 1` would then keep every backup.
+
+**What cannot be decided.** Take a cluster with the backup A, and stop it. In one case it restarts; in the other a clone starts at the same paths and host names, and the original writes no backup meanwhile.
+The nodes read the same bytes from their disks and the location in both. `--keep 1` must delete A in the first, so it does in the second. Addresses and hardware ids may differ, but also do when a pod restarts.
+
 Backups of cluster version 10 have no origin, because that release refuses unknown fields, and count by their cluster id.
 
 ## Locks

@@ -10,13 +10,26 @@ public record HistoryPosition(GroupId groupId, long groupFingerprint, long revis
                 group.id(), group.computeFingerprint(), version.revision().number());
     }
 
+    /** Returns the last position of each recorded group that has led to {@code group}. */
+    public static List<HistoryPosition> listAncestors(VoterGroup group) {
+        return group.ancestors().stream()
+                .map(ancestor -> new HistoryPosition(
+                        ancestor.id(),
+                        ancestor.fingerprint(),
+                        ancestor.revision().number()))
+                .toList();
+    }
+
+    /** Returns whether {@code other} is this position, or a later one of the same group. */
+    public boolean leadsTo(HistoryPosition other) {
+        return groupFingerprint == other.groupFingerprint && revisionNumber <= other.revisionNumber;
+    }
+
     /** Returns whether the history of {@code group} leads through this position, as that of a copy's original does not. */
     public boolean isInHistoryOf(VoterGroup group) {
         List<Ancestor> ancestors = group.ancestors();
         return groupFingerprint == group.computeFingerprint()
-                || ancestors.stream()
-                        .anyMatch(ancestor -> ancestor.fingerprint() == groupFingerprint
-                                && ancestor.revision().number() >= revisionNumber)
+                || listAncestors(group).stream().anyMatch(this::leadsTo)
                 || (ancestors.size() == VoterGroup.MAX_ANCESTOR_COUNT && precedes(ancestors.getFirst()));
     }
 

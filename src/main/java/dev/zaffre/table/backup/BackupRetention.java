@@ -1,5 +1,6 @@
 package dev.zaffre.table.backup;
 
+import com.google.common.collect.Lists;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.consensus.VoterGroup;
@@ -12,9 +13,25 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAccumulator;
+import org.jspecify.annotations.Nullable;
 
 /** Applies {@code --keep} after the backup {@code latest}. Its methods block. */
 final class BackupRetention {
+    private record Backup(String name, @Nullable BackupOrigin origin) {
+        boolean precedes(long millis) {
+            return name.compareTo(BackupWriter.NAME_FORMAT.format(Instant.ofEpochMilli(millis))) < 0;
+        }
+
+        /** Returns whether the cluster that has written {@code other} continues this backup, and does not know itself to be a later copy. */
+        boolean mayBelongTo(Backup other) {
+            return origin != null
+                    && other.origin != null
+                    && name.compareTo(other.name) < 0
+                    && !precedes(other.origin.copyMillis())
+                    && other.origin.continuesHistoryOf(origin);
+        }
+    }
+
     private final BackupRepository repository;
     private final Summary latest;
     private final List<String> deletedNames = new ArrayList<>();
@@ -55,26 +72,31 @@ final class BackupRetention {
     private List<String> listEarlierNames(BackupOrigin origin, VoterGroup group) {
         // A coordinator that has joined a copy learns of the copying from the backups of the others.
         LongAccumulator copyMillis = new LongAccumulator(Math::max, origin.copyMillis());
-        List<String> ownNames = new ArrayList<>();
-        List<String> otherNames = new ArrayList<>();
+        List<Backup> ownHistory = new ArrayList<>();
+        List<Backup> otherHistories = new ArrayList<>();
         var _ = repository.visitRoots(root -> {
-            Summary backup = root.summary();
-            if (backup.clusterId() == latest.clusterId() && backup.name().compareTo(latest.name()) < 0) {
-                BackupOrigin earlier = root.origin();
-                if (earlier != null && !earlier.position().isInHistoryOf(group)) {
-                    otherNames.add(backup.name());
-                } else {
-                    ownNames.add(backup.name());
-                    copyMillis.accumulate(earlier == null ? 0 : earlier.copyMillis());
-                }
+            Backup backup = new Backup(root.summary().name(), root.origin());
+            if (root.summary().clusterId() != latest.clusterId()) {
+                return;
+            }
+            if (backup.origin() != null && !backup.origin().position().isInHistoryOf(group)) {
+                otherHistories.add(backup);
+            } else if (backup.name().compareTo(latest.name()) < 0) {
+                ownHistory.add(backup);
+                copyMillis.accumulate(
+                        backup.origin() == null ? 0 : backup.origin().copyMillis());
             }
         });
-        String firstOwnName = BackupWriter.NAME_FORMAT.format(Instant.ofEpochMilli(copyMillis.get()));
-        ownNames.stream().filter(name -> name.compareTo(firstOwnName) < 0).forEach(otherNames::add);
-        ownNames.removeAll(Set.copyOf(otherNames));
+        List<String> ownNames = new ArrayList<>();
+        List<String> otherNames = new ArrayList<>(Lists.transform(otherHistories, Backup::name));
+        for (Backup backup : ownHistory) {
+            boolean isShared =
+                    backup.precedes(copyMillis.get()) || otherHistories.stream().anyMatch(backup::mayBelongTo);
+            (isShared ? otherNames : ownNames).add(backup.name());
+        }
         if (!otherNames.isEmpty()) {
             warnings.add(
-                    "%d backups up to %s stay, because they are of another copy or an abandoned history of this cluster, or precede the copying of its directory"
+                    "%d backups up to %s stay, because they belong to another copy or an abandoned history of this cluster, or precede the copying or the move of its directory"
                             .formatted(otherNames.size(), Collections.max(otherNames)));
         }
         return ownNames;

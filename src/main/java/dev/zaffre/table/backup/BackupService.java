@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.consensus.HistoryPosition;
 import dev.zaffre.consensus.VoterGroup;
 import dev.zaffre.storage.file.BlockingHandlers;
 import dev.zaffre.storage.file.StorageDirectory;
@@ -59,7 +60,9 @@ public record BackupService(
             catalog.awaitLease();
             BackupOrigin origin = new BackupOrigin(
                     catalog.getHistoryPosition(),
-                    new CopyMarker(new StorageDirectory(options.directory())).readCopyMillis());
+                    new CopyMarker(new StorageDirectory(options.directory())).readCopyMillis(),
+                    HistoryPosition.listAncestors(
+                            requireNonNull(catalog.getNode().findGroup())));
             BackupResult result;
             try (TableSnapshot snapshot = pins.pinWithBlobs()) {
                 BackupWriter writer =

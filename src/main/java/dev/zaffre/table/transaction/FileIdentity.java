@@ -9,7 +9,19 @@ import java.util.function.Function;
 
 /** The inode number and the creation time of a file, which a copy of it does not keep. A snapshot of its file system does. */
 final class FileIdentity {
+    private static final Path HOST_NAME_PATH = Path.of("/proc/sys/kernel/hostname");
+
     private FileIdentity() {}
+
+    /** Only Linux gives the name without a lookup in the DNS. */
+    static String readHostName() throws IOException {
+        return readKernelValue(HOST_NAME_PATH);
+    }
+
+    /** Returns an empty string on a system without {@code path}. */
+    static String readKernelValue(Path path) throws IOException {
+        return Files.exists(path) ? Files.readString(path).strip() : "";
+    }
 
     static String readIdentity(Path path) throws IOException {
         return Files.getAttribute(path, "unix:ino") + " " + Files.getAttribute(path, "creationTime");

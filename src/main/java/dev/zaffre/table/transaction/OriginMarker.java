@@ -4,7 +4,6 @@ import dev.zaffre.consensus.DiskOrigin;
 import dev.zaffre.consensus.GroupId;
 import dev.zaffre.storage.file.StorageDirectory;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,7 +15,6 @@ import org.slf4j.LoggerFactory;
 record OriginMarker(StorageDirectory directory) {
     private static final Logger LOGGER = LoggerFactory.getLogger(OriginMarker.class);
     private static final String NAME = "catalog.origin";
-    private static final Path HOST_NAME_PATH = Path.of("/proc/sys/kernel/hostname");
 
     /** A stored format. */
     private record Content(String identity, String location, GroupId firstGroupId) {}
@@ -46,9 +44,8 @@ record OriginMarker(StorageDirectory directory) {
         }
     }
 
-    /** Returns the host's name and the directory's path. Only Linux gives the name without a lookup in the DNS. */
+    /** Returns the host's name and the directory's path. */
     private String readLocation() throws IOException {
-        return (Files.exists(HOST_NAME_PATH) ? Files.readString(HOST_NAME_PATH).strip() : "") + ":"
-                + directory.getRoot().toRealPath();
+        return FileIdentity.readHostName() + ":" + directory.getRoot().toRealPath();
     }
 }

@@ -51,8 +51,33 @@ class BackupOriginTest {
     void aCopyAtThePathOfItsOriginalDeletesOnlyItsOwnBackups() throws IOException {
         createBackup("original", 0);
         copyState();
-        Files.move(root.resolve("original"), root.resolve("stopped"));
-        Files.move(root.resolve("copy"), root.resolve("original"));
+        replaceOriginalByCopy();
+
+        BackupResult first = createBackup("original", 1);
+
+        assertThat(first.deletedNames()).isEmpty();
+        assertThat(createBackup("original", 1).deletedNames())
+                .containsExactly(first.backup().name());
+    }
+
+    @Test
+    void aCloneOfWholeFileSystemsKeepsTheBackupsOfItsOriginal() throws IOException {
+        createBackup("original", 0);
+        cloneState();
+
+        BackupResult first = createBackup("copy", 1);
+
+        assertThat(first.deletedNames()).isEmpty();
+        assertThat(createBackup("copy", 1).deletedNames())
+                .containsExactly(first.backup().name());
+    }
+
+    @Test
+    void aCloneAtTheSamePathKeepsTheBackupsThatALaterOneOfItsOriginalContinues() throws IOException {
+        createBackup("original", 0);
+        cloneState();
+        createBackup("original", 0);
+        replaceOriginalByCopy();
 
         BackupResult first = createBackup("original", 1);
 
@@ -63,18 +88,14 @@ class BackupOriginTest {
 
     @Test
     @ExpectedToFail(
-            value = "A clone of a file system has the inodes of its original, as after a restart",
+            value = "The disks, paths, host names and backups are those of a restart",
             withExceptions = AssertionError.class)
-    void aCloneOfWholeFileSystemsKeepsTheBackupsOfItsOriginal() throws IOException {
+    void aCloneAtTheSamePathKeepsTheLatestBackupOfItsOriginal() throws IOException {
         createBackup("original", 0);
-        copyState();
-        // A hard link has the inode number and the creation time that a clone preserves.
-        Path marker = Path.of(TestCluster.COORDINATOR, "tables", "catalog.copied");
-        Files.delete(root.resolve("copy").resolve(marker));
-        Files.createLink(
-                root.resolve("copy").resolve(marker), root.resolve("original").resolve(marker));
+        cloneState();
+        replaceOriginalByCopy();
 
-        assertThat(createBackup("copy", 1).deletedNames()).isEmpty();
+        assertThat(createBackup("original", 1).deletedNames()).isEmpty();
     }
 
     @Test
@@ -92,6 +113,20 @@ class BackupOriginTest {
         try (TestCluster target = startCluster("target")) {
             assertThat(fetchRows(target, query)).containsExactly(List.of("[10]"));
         }
+    }
+
+    private void replaceOriginalByCopy() throws IOException {
+        Files.move(root.resolve("original"), root.resolve("stopped"));
+        Files.move(root.resolve("copy"), root.resolve("original"));
+    }
+
+    private void cloneState() throws IOException {
+        copyState();
+        // A hard link has the inode number and the creation time that a clone preserves.
+        Path marker = Path.of(TestCluster.COORDINATOR, "tables", "catalog.copied");
+        Files.delete(root.resolve("copy").resolve(marker));
+        Files.createLink(
+                root.resolve("copy").resolve(marker), root.resolve("original").resolve(marker));
     }
 
     private void copyState() throws IOException {
