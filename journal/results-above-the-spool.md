@@ -18,7 +18,7 @@ bound their need, both may reach a point where each needs the other's space. So 
 
 1. The last steps that accumulate rows read all their input, and spill their output meanwhile (`OutputBuffers`). The attempt is still restartable, so it competes for space by age, like any other.
    A plan without such steps, such as a scan that lookups filter, skips this.
-2. Each node bounds the further growth by eight times that input (`SpillGrowth`). Unless all claims together then stay within half of its spill space, the steps run to their end, and the growth is zero.
+2. Each node bounds the further growth by at most eight times that input (`SpillGrowth`). Unless that fits in half of its unclaimed spill space or [in memory](#smaller-claims), the steps run to their end, and the growth is zero.
    So do those in a scan's task, whose input is not measured, and recursions. A sort or aggregation that only emits rows [has no growth](bugs/deferred-results-waited-for-unused-claims.md).
 3. Each node records the claim and exempts the attempt from preemption, and the first page leaves. Restartable queries may use claimed space, because they can be preempted.
 4. The root task reads the remainder into the coordinator's spill space, one result at a time and up to half of the limit. After the last row it releases the workers.
@@ -31,6 +31,24 @@ do not actually hold, which is at least half unless some of them are complete.
 
 An [earlier version of step 4](bugs/idle-unrepeatable-results.md) began only when a drain or a rejected query asked for it. Beginning at once needs no signal, also between coordinators, and lets
 the result survive the loss of its workers.
+
+## Smaller claims
+
+The first bound was eight times the input for every window and join, so [one result could exclude all others](bugs/windows-claimed-all-spill-space.md).
+
+| option | verdict |
+| --- | --- |
+| Deliver without a claim after a timeout | Results would fail each other again, also those whose clients read independently |
+| Refuse the next result at its submission | Neither its size nor that of its state is known then. It would refuse every unordered aggregation, dashboards included |
+| Run the query once without output, and claim its measured peak | Doubles the work, and a second attempt may place its partitions differently. Not built |
+| Only a smaller bound | One partition of the test's window has 300 KB, and its spill limit is 64 KB. The results fit only because they are in memory |
+| **A smaller bound, which memory may cover** | Chosen |
+
+- The input of a task's last sort is counted in 1,024 buckets by the keys that all later windows partition by (`InputMeter`). The largest bucket bounds the largest partition.
+- A window that has all its rows needs only the states of its sliding frames, and a join that has built its last image needs nothing.
+- Claims of memory total at most 30% of the limit, and 78% with what the delivering queries hold. Within its claim, an operator allocates instead of spilling, and preempts restartable queries.
+
+A join or an aggregation with partitions on disk keeps the factor of eight, because its file keeps every partition that it splits again. So does a task with a scan, whose bound is unknown.
 
 ## Measured
 

@@ -9,7 +9,6 @@ It happened on full disks, and beside a result above `execution.spill_limit`, al
 
 **Cost.** Results that still grow on a full disk share only memory, which claims do not cover.
 
-**What remains.** Windows, partitioned joins, and aggregations in a scan's task still claim what they might need. If that is most of a node's spill space, the next such result waits for their client, even if it is the same client.
-Ending that wait after a timeout would let them fail each other again. A bound on a window's largest partition would shorten most claims.
+Windows and partitioned joins [had the same fault](windows-claimed-all-spill-space.md).
 
-**Tests.** `SpillSpaceTest` and `DeferredResultTest`, which has an expected failure for windows.
+**Tests.** `SpillSpaceTest` and `DeferredResultTest`.

@@ -110,6 +110,7 @@ public final class LocalAttempt {
                 ? fragment.spillAccount().tryMarkDelivering(growth.computeMaxGrowth())
                 : fragment.queryMemory().tryMarkDelivering();
         if (isMarked) {
+            var _ = growth.whenBounded().thenRun(() -> fragment.spillAccount().reduceClaim(growth.computeMaxGrowth()));
             var _ = CompletableFuture.anyOf(growth.whenComplete(), end)
                     .whenComplete((_, _) -> fragment.spillAccount().recordGrowthEnd());
         }

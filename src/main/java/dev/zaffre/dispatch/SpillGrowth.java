@@ -17,25 +17,19 @@ import java.util.concurrent.CompletableFuture;
  * journal/results-above-the-spool.md. Thread-safe once all groups are added.
  */
 final class SpillGrowth {
-    /**
-     * A task that has read all its input spills at most this multiple of it. The largest case is a window with one partition: its
-     * buffers double, the old and the new one overlap, and its functions have states.
-     */
-    private static final int MAX_SPILL_PER_INPUT_BYTE = 8;
-
-    /** {@code inputBytes} completes when every task only emits rows. */
-    private record Group(int fragmentId, OutputBuffers output, CompletableFuture<Long> inputBytes) {
+    /** {@code growthBytes} completes when every task only emits rows. */
+    private record Group(int fragmentId, OutputBuffers output, CompletableFuture<Long> growthBytes) {
         long computeMaxGrowth() {
             if (output.whenComplete().isDone()) {
                 return 0;
             }
-            return LongMath.saturatedMultiply(inputBytes.getNow(Long.MAX_VALUE), MAX_SPILL_PER_INPUT_BYTE);
+            return growthBytes.getNow(Long.MAX_VALUE);
         }
 
         CompletableFuture<?> whenGrowthEnds() {
             return CompletableFuture.anyOf(
                     output.whenComplete(),
-                    inputBytes.thenCompose(byteCount ->
+                    growthBytes.thenCompose(byteCount ->
                             byteCount == 0 ? CompletableFuture.completedFuture(null) : output.whenComplete()));
         }
     }
@@ -50,19 +44,20 @@ final class SpillGrowth {
     /** Adds a group that accumulates rows, before its {@code tasks} start. */
     void addGroup(TaskGroup group, OutputBuffers output, List<Task> tasks) {
         // Measuring would slow every scan, and a recursion is not bounded by its input.
-        boolean isMeasured = group.root().listSteps().stream()
+        List<PlanNode> steps = group.root().listSteps();
+        boolean isMeasured = steps.stream()
                 .noneMatch(step -> step instanceof PlanNode.Scan || step instanceof PlanNode.RecursionStart);
-        CompletableFuture<Long> inputBytes =
+        CompletableFuture<Long> growthBytes =
                 isMeasured ? CompletableFuture.completedFuture(0L) : new CompletableFuture<>();
         if (isMeasured) {
             for (Task task : tasks) {
-                inputBytes = inputBytes.thenCombine(task.addInputMeter().whenEmitting(), Long::sum);
+                growthBytes = growthBytes.thenCombine(task.addInputMeter(steps).whenEmitting(), Long::sum);
             }
         }
-        groups.add(new Group(group.fragmentId(), output, inputBytes));
+        groups.add(new Group(group.fragmentId(), output, growthBytes));
     }
 
-    /** Returns the bytes that the tasks may add to their spill files, which is Long.MAX_VALUE while that is unknown. */
+    /** Returns the bytes that the tasks may add to their memory or spill files, which is Long.MAX_VALUE while that is unknown. */
     long computeMaxGrowth() {
         return groups.stream().mapToLong(Group::computeMaxGrowth).reduce(0, LongMath::saturatedAdd);
     }
@@ -80,10 +75,7 @@ final class SpillGrowth {
         List<Group> buffered = groups.stream()
                 .filter(group -> fragmentIds.contains(group.fragmentId()))
                 .toList();
-        CompletableFuture<?> inputEnd = Futures.whenAllEnd(buffered.stream()
-                .map(group -> CompletableFuture.anyOf(
-                        group.inputBytes(), group.output().whenComplete()))
-                .toList());
+        CompletableFuture<?> inputEnd = whenBounded(buffered);
         if (!inputEnd.isDone()) {
             setMode(buffered, OutputBuffers.Mode.REQUIRED);
         }
@@ -92,6 +84,18 @@ final class SpillGrowth {
             setMode(buffered, hasRoom ? OutputBuffers.Mode.DISABLED : OutputBuffers.Mode.REQUIRED);
             return hasRoom ? CompletableFuture.completedFuture(null) : whenComplete(buffered);
         });
+    }
+
+    /** Returns a future that completes when {@link #computeMaxGrowth} is known. */
+    CompletableFuture<?> whenBounded() {
+        return whenBounded(groups);
+    }
+
+    private static CompletableFuture<?> whenBounded(List<Group> awaited) {
+        return Futures.whenAllEnd(awaited.stream()
+                .map(group -> CompletableFuture.anyOf(
+                        group.growthBytes(), group.output().whenComplete()))
+                .toList());
     }
 
     private static void setMode(List<Group> buffered, OutputBuffers.Mode mode) {

@@ -57,9 +57,9 @@ public interface Operator {
      */
     default void releaseBuffers() {}
 
-    /** Returns whether the operator, which has begun to emit rows, may be unable to finish without further spill space. */
-    default boolean mayRequireSpill() {
-        return false;
+    /** Returns the further memory or spill space that the operator, which has begun to emit rows, may need to finish. */
+    default long computeMaxGrowth(InputMeter input) {
+        return 0;
     }
 
     /**

@@ -3,6 +3,7 @@ package dev.zaffre.execution;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.common.Futures;
 import dev.zaffre.execution.spill.SwappedMemory;
+import dev.zaffre.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -24,11 +25,12 @@ public final class Pipeline {
 
     private @Nullable InputMeter inputMeter;
 
-    InputMeter addInputMeter(int operatorCount) {
+    InputMeter addInputMeter(List<PlanNode> steps) {
         inputMeter = new InputMeter(
-                operatorCount,
-                () -> stages.subList(firstOpenIndex, stages.size()).stream()
-                        .anyMatch(stage -> stage.operator.mayRequireSpill()));
+                steps,
+                meter -> stages.subList(firstOpenIndex, stages.size()).stream()
+                        .mapToLong(stage -> stage.operator.computeMaxGrowth(meter))
+                        .sum());
         return inputMeter;
     }
 

@@ -122,8 +122,8 @@ public final class StepMeter {
         }
 
         @Override
-        public boolean mayRequireSpill() {
-            return operator.mayRequireSpill();
+        public long computeMaxGrowth(InputMeter input) {
+            return operator.computeMaxGrowth(input);
         }
 
         @Override

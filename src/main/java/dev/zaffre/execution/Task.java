@@ -2,6 +2,7 @@ package dev.zaffre.execution;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.common.Cancellation;
+import dev.zaffre.plan.PlanNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -65,9 +66,9 @@ public final class Task {
         return completion;
     }
 
-    /** Measures the input of the task's operators. Call it before the first {@link #wake}. */
-    public InputMeter addInputMeter() {
-        return pipeline.addInputMeter(factories.size());
+    /** Measures the input of the task's operators, which run {@code steps}. Call it before the first {@link #wake}. */
+    public InputMeter addInputMeter(List<PlanNode> steps) {
+        return pipeline.addInputMeter(steps);
     }
 
     /** Lets the task run. A call without a reason is harmless. */

@@ -41,6 +41,9 @@ public final class MemoryArbiter {
     /** The fraction of the pool beyond which the minimum memory of the tasks makes the node ask for fewer of them. */
     private static final double FEW_TASKS_THRESHOLD = 0.15;
 
+    /** The fraction of a limit that queries which deliver rows may claim together for their growth. */
+    private static final double MAX_CLAIM_FRACTION = 0.3;
+
     /** Memory counts as scarce for this many ticks after a rejection. */
     private static final int SCARCE_TICK_COUNT = 20;
 
@@ -50,6 +53,7 @@ public final class MemoryArbiter {
     private final AtomicLong tickCount = new AtomicLong();
     private final Set<QueryMemory> queries = ConcurrentHashMap.newKeySet();
     private final Object externalReservationLock = new Object();
+    private final AtomicLong claimedGrowth = new AtomicLong();
     private volatile long scarcityEndTick;
 
     /** The future that resumes each paused query, oldest query first. */
@@ -189,6 +193,47 @@ public final class MemoryArbiter {
                 && !tryPreempt(query, neededBytes, pool.getUsedBytes() + addedBytes, pool.getLimit(), _ -> true)) {
             throw createCeilingException(neededBytes, pool.getLimit(), allUsers.getQueryCount(), describePoolLimit());
         }
+    }
+
+    /** Returns whether {@code query} could grow by {@code growthBytes} in memory, beside the queries that it cannot preempt. */
+    synchronized boolean canClaimGrowth(QueryMemory query, long growthBytes) {
+        return fitsClaim(query, growthBytes, pool.getLimit(), _ -> true)
+                && fitsClaim(query, growthBytes, query.workload.memoryLimit(), other -> other.user.equals(query.user));
+    }
+
+    /** Lets a query without a claim grow by {@code growthBytes} without spilling, until {@link #releaseClaim}, if that fits. */
+    synchronized boolean tryClaimGrowth(QueryMemory query, long growthBytes) {
+        if (!canClaimGrowth(query, growthBytes)) {
+            return false;
+        }
+        query.claimedGrowth = growthBytes;
+        query.claimedSize = query.getContext().getUsedBytes() + growthBytes;
+        claimedGrowth.addAndGet(growthBytes);
+        return true;
+    }
+
+    synchronized void releaseClaim(QueryMemory query) {
+        claimedGrowth.addAndGet(-query.claimedGrowth);
+        query.claimedGrowth = 0;
+        query.claimedSize = 0;
+    }
+
+    /** Returns the memory that {@code query} must leave to the claims of others, because they cannot preempt it. */
+    long countClaimsOfOthers(QueryMemory query) {
+        return query.isRestartable() ? 0 : claimedGrowth.get() - query.claimedGrowth;
+    }
+
+    private boolean fitsClaim(QueryMemory query, long growthBytes, long limit, Predicate<QueryMemory> sharesLimit) {
+        long heldBytes = 0;
+        long claimedBytes = 0;
+        for (QueryMemory other : queries) {
+            if (other.equals(query) || (!other.isRestartable() && sharesLimit.test(other))) {
+                heldBytes += Math.max(other.claimedSize, other.getContext().getUsedBytes());
+                claimedBytes += other.claimedGrowth;
+            }
+        }
+        return growthBytes <= MAX_CLAIM_FRACTION * limit - claimedBytes
+                && growthBytes <= PressureThreshold.PAUSE.aboveShare * limit - heldBytes;
     }
 
     /** The lock keeps large simultaneous reservations from all passing the check. */

@@ -208,11 +208,15 @@ public final class MemoryContext implements AutoCloseable {
         if (query != null && query.isEvicted()) {
             return false;
         }
+        if (query != null && query.getContext().getUsedBytes() + byteCount <= query.claimedSize) {
+            return true;
+        }
         double fraction = query == null
                 ? PressureThreshold.SPILL.aboveShare
                 : query.getArbiter().getFraction(PressureThreshold.SPILL, query, byteCount);
         long bufferReserve = Math.min(pool.getLimit() / 4, MAX_BUFFER_RESERVE);
-        return pool.getUsedBytes() + byteCount + bufferReserve <= pool.getLimit() * fraction
+        long claimedBytes = query == null ? 0 : query.getArbiter().countClaimsOfOthers(query);
+        return pool.getUsedBytes() + claimedBytes + byteCount + bufferReserve <= pool.getLimit() * fraction
                 && (query == null || !query.exceedsUserLimit(fraction, byteCount + bufferReserve));
     }
 

@@ -31,6 +31,11 @@ public final class QueryMemory implements AutoCloseable {
 
     volatile boolean mayExceedPauseThreshold;
 
+    /** These two are written under the arbiter's lock: the growth that the query has claimed, and the size that it may reach by that. */
+    volatile long claimedGrowth;
+
+    volatile long claimedSize;
+
     private final MemoryArbiter arbiter;
     private final MemoryContext context;
     private final long openingTick;

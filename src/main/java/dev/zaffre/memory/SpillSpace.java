@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * The disk space for the spill files of a node's queries. Thread-safe.
  *
  * <p>A query that delivers rows cannot start again, so it must always get the space that it would get alone. It takes that of the
- * restartable queries. Each that delivers has a <em>claim</em>, the most that it may need, and all claims fit together.
+ * restartable queries. Each that delivers has a <em>claim</em>, the most that it may need, and all claims fit together. Growth that
+ * would take much of the space is claimed in memory instead, if it fits there.
  */
 public final class SpillSpace {
     /** Beyond this fraction of the limit, only users who hold less than an equal share may spill. */
@@ -118,17 +119,38 @@ public final class SpillSpace {
         }
         long heldBytes = getClaim(query);
         long maxClaim = Math.max(heldBytes, (long) (FAIR_SHARE_THRESHOLD * capacity));
-        long claim = Math.min(LongMath.saturatedAdd(heldBytes, growthBytes), maxClaim);
+        long claim = Math.min(LongMath.saturatedAdd(heldBytes, placeGrowth(query, growthBytes, capacity)), maxClaim);
         long otherBytes = sumClaimsExcept(query);
         if ((claim > 0 && otherBytes > 0 && claim > capacity - otherBytes) || !query.tryMarkDelivering()) {
+            query.getArbiter().releaseClaim(query);
             return false;
         }
         claimsByQuery.put(query, claim);
         return true;
     }
 
-    private synchronized long countUnclaimedBytes(QueryMemory query, long capacity) {
-        return capacity - sumClaimsExcept(query) - getClaim(query);
+    private synchronized boolean isSmallGrowth(QueryMemory query, long growthBytes, long capacity) {
+        long unclaimedBytes = capacity - sumClaimsExcept(query) - bytesByQuery.getOrDefault(query, 0L);
+        return growthBytes == 0 || growthBytes <= unclaimedBytes / 2;
+    }
+
+    /** Returns the part of {@code growthBytes} that needs spill space, after claiming memory for the rest. */
+    @GuardedBy("this")
+    private long placeGrowth(QueryMemory query, long growthBytes, long capacity) {
+        return !isSmallGrowth(query, growthBytes, capacity)
+                        && query.getArbiter().tryClaimGrowth(query, growthBytes)
+                ? 0
+                : growthBytes;
+    }
+
+    private synchronized void reduceClaimTo(QueryMemory query, long growthBytes, long capacity) {
+        Long claim = claimsByQuery.get(query);
+        if (claim != null && query.claimedGrowth == 0) {
+            long heldBytes = bytesByQuery.getOrDefault(query, 0L);
+            claimsByQuery.put(
+                    query,
+                    Math.min(claim, LongMath.saturatedAdd(heldBytes, placeGrowth(query, growthBytes, capacity))));
+        }
     }
 
     /** Returns the bytes that the other delivering queries hold or may need. */
@@ -181,6 +203,7 @@ public final class SpillSpace {
         CompletableFuture<Void> end;
         synchronized (this) {
             claimsByQuery.remove(query);
+            query.getArbiter().releaseClaim(query);
             if (!query.equals(readAheadQuery)) {
                 return;
             }
@@ -252,9 +275,10 @@ public final class SpillSpace {
             return tryReserveSpare(query, byteCount);
         }
 
-        /** Returns whether {@code growthBytes} is 0, or a claim for that much more would leave half of the space unclaimed. */
+        /** Returns whether {@code growthBytes} is at most half of the unclaimed space, or can be claimed in memory. */
         public boolean hasRoomForGrowth(long growthBytes) {
-            return growthBytes == 0 || growthBytes <= countUnclaimedBytes(query, computeCapacity() / 2);
+            return isSmallGrowth(query, growthBytes, computeCapacity())
+                    || query.getArbiter().canClaimGrowth(query, growthBytes);
         }
 
         /**
@@ -263,6 +287,11 @@ public final class SpillSpace {
          */
         public boolean tryMarkDelivering(long growthBytes) {
             return tryStartDelivery(query, growthBytes, computeCapacity());
+        }
+
+        /** Records that a query which has been marked with an unknown growth needs at most {@code growthBytes} more. */
+        public void reduceClaim(long growthBytes) {
+            reduceClaimTo(query, growthBytes, computeCapacity());
         }
 
         /** Returns null if the query may spill more of its result only to release its workers, or else a future after which it might. */

@@ -70,12 +70,15 @@ class DeferredResultTest {
         startCluster(Map.of("spool.memory_limit", "8MB"));
         try (Query query = client.submit(QueryRequest.of(WINDOW))) {
             List<String> rows = fetchFirstPage(query);
-            // The page needs the last row, but SPOOLED may still wait for writes to the disk.
-            assertThat(query.fetchStatus().rowCount()).isEqualTo(ROW_COUNT);
-            QueryRows.waitUntilSpooled(query);
+            // All rows have been appended, but the last segment may still wait for its space.
+            long byteCount =
+                    query.fetchStatus().statistics().get("result_bytes").asLong();
 
             List.of("worker-0", "worker-1").forEach(cluster::stopNode);
 
+            QueryRows.waitUntilSpooled(query);
+            assertThat(query.fetchStatus().statistics().get("result_bytes").asLong())
+                    .isEqualTo(byteCount);
             assertEachRowOnce(query, rows);
         }
     }
@@ -120,15 +123,7 @@ class DeferredResultTest {
 
     @Test
     void resultsThatGrowAfterTheyFillTheSpoolDoNotFailEachOther() throws Exception {
-        startCluster(Map.of(
-                "spool.memory_limit",
-                "16MB",
-                "spool.disk_limit",
-                "0",
-                "worker.memory_limit",
-                "32MB",
-                "execution.spill_limit",
-                "48MB"));
+        startClusterWithSmallWorkers("48MB");
         List<Callable<Boolean>> readers = new ArrayList<>();
         for (int index = 0; index < 5; index++) {
             Query query = client.submit(QueryRequest.of(UNION));
@@ -159,37 +154,60 @@ class DeferredResultTest {
     }
 
     @Test
-    @ExpectedToFail("The first window claims the spill space that it might need, although it spills nothing")
     void windowsAboveTheSpillLimitCanBeReadInTurn() throws IOException {
         assertResultsAreOpenTogether(WINDOW);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, token, max(id) OVER (ORDER BY id ROWS 9 PRECEDING) FROM %s v",
+                "SELECT id, repeat(md5((v.id + w.id)::text), 4) FROM %1$s v FULL JOIN %1$s w USING (id)"
+            })
+    void singlePartitionsAboveTheSpillLimitCanBeReadInTurn(String select) throws IOException {
+        assertResultsAreOpenTogether(select.formatted(
+                "(SELECT id + 1 AS id, token FROM visits WHERE id * 0 = 0 AND length(token) * 0 = 0)"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The earlier results have the only copy of their rows, which fill the nodes",
+            withExceptions = AssertionError.class)
+    void resultsThatTogetherExceedTheNodesCanBeReadInTurn() throws IOException {
+        startClusterWithSmallWorkers("40MB");
+        assertThat(fetchFirstPages(WINDOW, 20)).hasSize(20);
+    }
+
     /** There is one result more than workers, so two of them share one. */
     private void assertResultsAreOpenTogether(String sql) throws IOException {
-        startCluster(Map.of("spool.memory_limit", "8MB", "spool.disk_limit", "0", "execution.spill_limit", "64KB"));
+        startCluster(Map.of(
+                "spool.memory_limit",
+                "8MB",
+                "spool.disk_limit",
+                "0",
+                "execution.spill_limit",
+                "64KB",
+                "planner.partitioned_join_rows",
+                "1"));
+        for (Map.Entry<Query, List<String>> entry : fetchFirstPages(sql, 3).entrySet()) {
+            assertEachRowOnce(entry.getKey(), entry.getValue());
+        }
+    }
+
+    private Map<Query, List<String>> fetchFirstPages(String sql, int queryCount) throws IOException {
         Map<Query, List<String>> rowsByQuery = new LinkedHashMap<>();
-        for (int index = 0; index < 3; index++) {
+        for (int index = 0; index < queryCount; index++) {
             Query query = client.submit(QueryRequest.of(sql));
             CompletableFuture<List<String>> page = startFirstFetch(query);
             assertThat(waitForPageOrRejections(query, page, 2)).isTrue();
             rowsByQuery.put(query, page.join());
         }
-        for (Map.Entry<Query, List<String>> entry : rowsByQuery.entrySet()) {
-            assertEachRowOnce(entry.getKey(), entry.getValue());
-        }
+        return rowsByQuery;
     }
 
     @Test
     void idleOverflowedResultsDelayLargeQueriesButNoDashboardAndAreNotDropped() throws Exception {
-        startCluster(Map.of(
-                "spool.memory_limit",
-                "16MB",
-                "spool.disk_limit",
-                "0",
-                "worker.memory_limit",
-                "32MB",
-                "execution.spill_limit",
-                "40MB"));
+        startClusterWithSmallWorkers("40MB");
         List<Callable<Boolean>> readers = new ArrayList<>();
         boolean hasPage;
         do {
@@ -208,6 +226,18 @@ class DeferredResultTest {
                 .containsExactly("[0,100000]", "[1,100000]");
 
         assertThat(QueryRows.runConcurrently(readers)).hasSizeGreaterThan(1);
+    }
+
+    private void startClusterWithSmallWorkers(String spillLimit) {
+        startCluster(Map.of(
+                "spool.memory_limit",
+                "16MB",
+                "spool.disk_limit",
+                "0",
+                "worker.memory_limit",
+                "32MB",
+                "execution.spill_limit",
+                spillLimit));
     }
 
     private void startCluster(Map<String, String> settings) {

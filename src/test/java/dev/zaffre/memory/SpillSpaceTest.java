@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SpillSpaceTest {
     private final SpillSpace space = new SpillSpace(Path.of("."), "execution.spill_limit", 1_000);
-    private final MemoryArbiter arbiter = new MemoryArbiter(new MemoryPool("worker.memory_limit", 1 << 30));
+    private final MemoryArbiter arbiter = new MemoryArbiter(new MemoryPool("worker.memory_limit", 100));
 
     @Test
     void onlyAQueryThatAloneExceedsTheLimitFailsForGood() {
@@ -134,12 +134,62 @@ class SpillSpaceTest {
         SpillSpace.Account third = createAccount("user");
         assertThat(first.tryMarkDelivering(/* growthBytes= */ 400)).isTrue();
         assertThat(second.tryMarkDelivering(/* growthBytes= */ 400)).isTrue();
-        assertThat(third.hasRoomForGrowth(100)).isFalse();
+        assertThat(third.hasRoomForGrowth(100)).isTrue();
+        assertThat(third.hasRoomForGrowth(101)).isFalse();
         assertThat(third.tryMarkDelivering(/* growthBytes= */ 400)).isFalse();
 
         first.recordGrowthEnd();
 
-        assertThat(third.hasRoomForGrowth(100)).isTrue();
+        assertThat(third.hasRoomForGrowth(101)).isTrue();
+    }
+
+    @Test
+    void aClaimShrinksOnceTheGrowthIsKnown() {
+        SpillSpace.Account first = createAccount("user");
+        SpillSpace.Account second = createAccount("user");
+        assertThat(first.tryMarkDelivering(Long.MAX_VALUE)).isTrue();
+        assertThat(second.tryMarkDelivering(/* growthBytes= */ 400)).isFalse();
+
+        first.reduceClaim(/* growthBytes= */ 400);
+
+        assertThat(second.tryMarkDelivering(/* growthBytes= */ 400)).isTrue();
+    }
+
+    @Test
+    void growthBeyondTheSpillSpaceIsClaimedInMemoryAtTheCostOfRestartableQueries() {
+        MemoryArbiter largeArbiter = new MemoryArbiter(new MemoryPool("worker.memory_limit", 100 << 20));
+        try (QueryMemory first = largeArbiter.openQuery(Workload.SYSTEM, 1);
+                QueryMemory second = largeArbiter.openQuery(Workload.SYSTEM, 1);
+                QueryMemory third = largeArbiter.openQuery(Workload.SYSTEM, 1);
+                QueryMemory restartable = largeArbiter.openQuery(Workload.SYSTEM, 1)) {
+            restartable.getContext().addExternalBytes(89 << 20);
+            assertThat(space.createAccount(first).tryMarkDelivering(14 << 20)).isTrue();
+            assertThat(space.createAccount(second).tryMarkDelivering(14 << 20)).isTrue();
+            assertThat(space.createAccount(third).hasRoomForGrowth(14 << 20)).isFalse();
+
+            assertThat(first.getContext().canGrow(15 << 20)).isFalse();
+            assertThat(first.getContext().canGrow(12 << 20)).isTrue();
+            first.reserveSharedBytes("partition", 12 << 20);
+            assertThat(restartable.isAborted()).isTrue();
+
+            space.createAccount(first).recordGrowthEnd();
+            assertThat(space.createAccount(third).hasRoomForGrowth(14 << 20)).isTrue();
+        }
+    }
+
+    @Test
+    void aDeliveringQueryLeavesTheMemoryThatAnotherHasClaimed() {
+        MemoryArbiter largeArbiter = new MemoryArbiter(new MemoryPool("worker.memory_limit", 100 << 20));
+        try (QueryMemory claiming = largeArbiter.openQuery(Workload.SYSTEM, 1);
+                QueryMemory other = largeArbiter.openQuery(Workload.SYSTEM, 1)) {
+            assertThat(space.createAccount(claiming).tryMarkDelivering(25 << 20))
+                    .isTrue();
+            assertThat(other.getContext().canGrow(50 << 20)).isTrue();
+
+            assertThat(other.tryMarkDelivering()).isTrue();
+
+            assertThat(other.getContext().canGrow(50 << 20)).isFalse();
+        }
     }
 
     @Test

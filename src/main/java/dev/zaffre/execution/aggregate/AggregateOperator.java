@@ -2,6 +2,7 @@ package dev.zaffre.execution.aggregate;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.ScratchVector;
+import dev.zaffre.execution.InputMeter;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.spill.SpillFile;
@@ -77,8 +78,8 @@ abstract class AggregateOperator implements Operator {
     }
 
     @Override
-    public boolean mayRequireSpill() {
-        return true;
+    public long computeMaxGrowth(InputMeter meter) {
+        return meter.computeMaxGrowth();
     }
 
     @Override

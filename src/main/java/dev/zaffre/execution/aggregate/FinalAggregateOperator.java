@@ -1,6 +1,7 @@
 package dev.zaffre.execution.aggregate;
 
 import dev.zaffre.columnar.Batch;
+import dev.zaffre.execution.InputMeter;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.rows.RowCursor;
 import dev.zaffre.execution.spill.SpillReader;
@@ -80,11 +81,15 @@ final class FinalAggregateOperator extends AggregateOperator {
 
     @Override
     public boolean isFinished() {
-        return super.isFinished() && !mayRequireSpill();
+        return super.isFinished() && !hasRemainingGroups();
     }
 
     @Override
-    public boolean mayRequireSpill() {
+    public long computeMaxGrowth(InputMeter meter) {
+        return hasRemainingGroups() ? meter.computeMaxGrowth() : 0;
+    }
+
+    private boolean hasRemainingGroups() {
         return packedTable != null || writer != null || reader != null || !pendingPartitions.isEmpty();
     }
 

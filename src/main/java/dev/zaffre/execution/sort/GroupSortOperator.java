@@ -9,6 +9,7 @@ import dev.zaffre.columnar.BatchEncoder;
 import dev.zaffre.columnar.CountingSort;
 import dev.zaffre.columnar.LongBounds;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.execution.InputMeter;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.rows.ScratchArrays;
@@ -136,8 +137,8 @@ public final class GroupSortOperator implements Operator {
     }
 
     @Override
-    public boolean mayRequireSpill() {
-        return true;
+    public long computeMaxGrowth(InputMeter meter) {
+        return meter.computeMaxGrowth();
     }
 
     @Override

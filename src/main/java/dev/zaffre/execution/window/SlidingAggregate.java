@@ -4,6 +4,7 @@ import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.plan.WindowCall;
+import dev.zaffre.plan.WindowFrame;
 
 /**
  * Aggregates frames in constant amortized time, as a queue of two stacks. A frame is the rows before {@link #splitRow},
@@ -51,6 +52,11 @@ final class SlidingAggregate implements WindowFunction {
                     aggregateFrame(argument, frames.starts[index], frames.ends[index]), argument, results, index);
         }
         return results.build();
+    }
+
+    @Override
+    public long computeMaxGrowth(int rowCount) {
+        return call.frame().start().kind() == WindowFrame.Kind.PARTITION ? 0 : 2 * (rowCount + 1L) * stateSize;
     }
 
     /** Returns the address of the state of the rows from {@code start} to {@code end}. */

@@ -9,6 +9,11 @@ interface WindowFunction {
     /** Returns the results of the rows of {@code slice}, which are valid until the next call. */
     Vector evaluate(WindowSlice slice, RowRanges frames);
 
+    /** Returns the most bytes that the function takes from its {@link SpillableMemory} to evaluate {@code rowCount} buffered rows. */
+    default long computeMaxGrowth(int rowCount) {
+        return 0;
+    }
+
     static WindowFunction create(WindowCall call, MemoryContext scratchMemory, SpillableMemory memory) {
         ResultColumn results = new ResultColumn(call.type(), scratchMemory);
         return switch (call.function()) {

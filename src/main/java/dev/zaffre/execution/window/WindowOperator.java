@@ -6,6 +6,7 @@ import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.execution.InputMeter;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.rows.RowCursor;
@@ -120,8 +121,13 @@ public final class WindowOperator implements Operator {
     }
 
     @Override
-    public boolean mayRequireSpill() {
-        return true;
+    public long computeMaxGrowth(InputMeter input) {
+        if (!inputFinished || remainingInput != null || !pendingAppend.isDone()) {
+            return input.computeMaxWindowGrowth();
+        }
+        return functions.stream()
+                .mapToLong(function -> function.computeMaxGrowth(buffer.getRowCount()))
+                .sum();
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.execution.InputMeter;
 import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.SourceOperator;
@@ -109,8 +110,8 @@ public final class PartitionedJoinOperator implements Operator {
     }
 
     @Override
-    public boolean mayRequireSpill() {
-        return true;
+    public long computeMaxGrowth(InputMeter input) {
+        return hasImage && pendingPartitions.isEmpty() ? 0 : input.computeMaxGrowth();
     }
 
     @Override
