@@ -45,8 +45,25 @@ Eighteen kinds of statement on 6 million rows took at most 2.6 times as long bes
 after the mistakes below at most 2.8 times beside appends, in one run each. Inserts alone through two coordinators ran at 20 to 25 a second, and before at 21 to 28.
 With 32 clients, the slowest took 4.2 s instead of 2.8 s.
 
-**Open.** Appends to a source still invalidate a statement. If its user may write that source, they wait for the whole repetition. Otherwise the statement fails after 20 attempts.
-Reading sources as a snapshot, as `INSERT` does, would end both, but would remove a documented conflict.
+## Sources that a user may only read
+
+Appends to a source invalidate a statement. If its user may write that source, they wait for the whole repetition. Otherwise the statement fails after 20 attempts, because three documented rules cannot all hold:
+
+1. A statement conflicts with any change of a source before its commit.
+2. A user who may only read a table delays no append to it.
+3. Steady appends cannot starve a statement.
+
+Take `UPDATE report SET total = (SELECT sum(amount) FROM sales)`. Reading the newest rows and committing takes some time, and by rule 2 an append can commit within any such time. By rule 1 that attempt then fails, and so does each next one, against rule 3.
+Ordering the statement before the append does not help: a query, which never waits, could see the appended row and the old total, and the total that commits later would lack that row.
+
+That last step needs a query that can see the statement's effect. So a statement that commits by itself [succeeds](bugs/invisible-changes-conflicted-with-sources.md) if it changes no row, or a temporary table. For the rest:
+
+| option | gives up | decision |
+| --- | --- | --- |
+| A repetition reads such sources as a snapshot, as `INSERT` and PostgreSQL do | Rule 1. `DELETE FROM parents WHERE id NOT IN (SELECT parent_id FROM children)` could remove the parent of a confirmed child, without an error | Not built |
+| Reserve such sources for a bounded time | Rule 2, and rule 3 for every longer statement | Not built |
+| Ignore appended files whose bounds exclude the source's condition | Nothing, but it helps no statement that reads the new rows | Not built: it needs the conditions of all scans, images and materialized views of a plan |
+| **Fail with `WRITE_CONFLICT`** | Rule 3. The error is explicit, and `INSERT` into a temporary table takes a snapshot that the statement can read instead | Chosen |
 
 ## Mistakes
 

@@ -129,6 +129,11 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         return operations.size();
     }
 
+    /** Returns whether the statement of {@code ticket} commits, and no earlier one has written. */
+    public boolean isOnlyStatement(Ticket ticket) {
+        return ticket.commitsStatement() && !hasWrites();
+    }
+
     @Override
     public boolean hasWrites() {
         return getOperationCount() > 0;

@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.plan.RelationName;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableVersion;
@@ -94,8 +95,16 @@ record RowEffects(
                 .toList();
     }
 
-    PreparedWrite toWrite() {
-        return new PreparedWrite(this, change.table().name(), this::rowCount);
+    /**
+     * A statement that {@code isOnlyStatement} of its transaction, and changes nothing that another session can read, takes effect
+     * when it reads its sources. So their later changes are no conflict.
+     */
+    PreparedWrite toWrite(boolean isOnlyStatement) {
+        String tableName = change.table().name();
+        boolean isPrivate =
+                isOnlyStatement && (rowCount == 0 || RelationName.parseKey(tableName).isTemporary());
+        return new PreparedWrite(
+                isPrivate ? new RowEffects(change, decided, filter, Map.of(), rowCount) : this, tableName, this::rowCount);
     }
 
     private void requireSameSources(TableSet latest, CatalogUpdate update) {

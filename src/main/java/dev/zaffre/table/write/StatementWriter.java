@@ -76,7 +76,7 @@ public final class StatementWriter {
             TableIdentity table = TableIdentity.read(first.tables().getTables(), layout.tableName());
             // The files that each batch replaces must not outlive it.
             first.tables().close();
-            changeLayout(table, layout, context, ticket.commitsStatement() && transaction.getOperationCount() == 0);
+            changeLayout(table, layout, context, transaction.isOnlyStatement(ticket));
             return 0;
         }
         transaction.beginChange(ticket);
@@ -246,7 +246,7 @@ public final class StatementWriter {
                 case WritePlan.Truncation truncation -> rows.truncateTables(truncation, ticket.commitsStatement());
                 case WritePlan.FilteredUpdate _, WritePlan.RowIdChange _ -> {
                     effects = effects == null ? rows.decideRows((WritePlan.RowChange) plan) : effects;
-                    yield effects.toWrite();
+                    yield effects.toWrite(transaction.isOnlyStatement(ticket));
                 }
                 case WritePlan.ColumnAddition addition ->
                     new PreparedWrite(

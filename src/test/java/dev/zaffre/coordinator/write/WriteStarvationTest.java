@@ -5,6 +5,7 @@ import static dev.zaffre.coordinator.write.SqlSessions.fetchLong;
 import static dev.zaffre.coordinator.write.SqlSessions.fetchRows;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.zaffre.testing.Polling;
@@ -149,10 +150,11 @@ final class WriteStarvationTest {
         execute(
                 session,
                 "CREATE TABLE visits AS SELECT g AS id FROM generate_series(1, 1000) g; GRANT SELECT ON visits TO bob");
+        execute(session, "CREATE TABLE visit_report AS SELECT '' AS digest; GRANT ALL ON visit_report TO bob");
         try (Connection bob = connect("bob")) {
-            execute(bob, "CREATE TEMP TABLE report AS SELECT '' AS digest; SET statement_timeout = '3s'");
+            execute(bob, "SET statement_timeout = '3s'");
             String update =
-                    "UPDATE report SET digest = (SELECT max(md5((id * g)::text)) FROM visits, generate_series(1, 1000) g)";
+                    "UPDATE visit_report SET digest = (SELECT max(md5((id * g)::text)) FROM visits, generate_series(1, 1000) g)";
 
             int appendCount = runBeside(
                     (connection, _) -> execute(connection, "SET lock_timeout = 1; INSERT INTO visits VALUES (0)"),
@@ -171,11 +173,41 @@ final class WriteStarvationTest {
     @Test
     @ExpectedToFail(value = "Each append to a source invalidates the statement", withExceptions = AssertionError.class)
     void aStatementSucceedsBesideAppendsToASourceThatItsUserMayOnlyRead() throws Exception {
-        assertThat((Throwable) findReaderConflict("readable")).isNull();
+        execute(session, "CREATE TABLE shared_report AS SELECT '' AS digest; GRANT ALL ON shared_report TO bob");
+
+        assertThat((Throwable) findReaderConflict(
+                        "readable", 30, "UPDATE shared_report SET digest = (SELECT max(md5(id::text)) FROM readable)"))
+                .isNull();
     }
 
-    /** Returns the first WRITE_CONFLICT of 30 updates that read {@code tableName}, whose user has only SELECT on it. */
-    private @Nullable SQLException findReaderConflict(String tableName) throws Exception {
+    @Test
+    void aStatementWithoutAVisibleEffectSucceedsBesideAppendsToAnySource() throws Exception {
+        execute(session, "CREATE TABLE unchanged AS SELECT '' AS digest; GRANT ALL ON unchanged TO bob");
+
+        assertThat((Throwable) findReaderConflict(
+                        "growing",
+                        2,
+                        "UPDATE report SET digest = (SELECT max(md5(id::text)) FROM growing)",
+                        "MERGE INTO report USING growing ON digest = md5(id::text) WHEN NOT MATCHED AND id = 7 THEN INSERT VALUES ('')",
+                        "DELETE FROM unchanged USING growing WHERE digest = md5(id::text)"))
+                .isNull();
+    }
+
+    @Test
+    void aTransactionThatChangesATemporaryTableConflictsWithAnAppendToItsSource() throws Exception {
+        execute(session, "CREATE TABLE origin AS SELECT 1 AS id");
+        try (Connection other = connect("root")) {
+            execute(other, "CREATE TEMP TABLE total AS SELECT 0 AS id");
+            execute(other, "BEGIN; UPDATE total SET id = (SELECT max(id) FROM origin)");
+            execute(session, "INSERT INTO origin VALUES (2)");
+
+            assertThatThrownBy(() -> execute(other, "COMMIT")).hasFieldOrPropertyWithValue("SQLState", "40001");
+        }
+    }
+
+    /** Returns the first WRITE_CONFLICT of {@code statements}, whose user has only SELECT on {@code tableName}, and a temporary table. */
+    private @Nullable SQLException findReaderConflict(String tableName, int repetitionCount, String... statements)
+            throws Exception {
         execute(
                 session,
                 "CREATE TABLE %1$s AS SELECT g AS id FROM generate_series(1, 50000) g; GRANT SELECT ON %1$s TO bob"
@@ -183,8 +215,8 @@ final class WriteStarvationTest {
         try (Connection bob = connect("bob")) {
             execute(bob, "CREATE TEMP TABLE report AS SELECT '' AS digest");
             runBeside((connection, _) -> execute(connection, "INSERT INTO " + tableName + " VALUES (0)"), () -> {
-                for (int index = 0; index < 30; index++) {
-                    execute(bob, "UPDATE report SET digest = (SELECT max(md5(id::text)) FROM " + tableName + ")");
+                for (int index = 0; index < repetitionCount * statements.length; index++) {
+                    execute(bob, statements[index % statements.length]);
                 }
             });
             return null;
