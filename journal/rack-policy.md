@@ -32,6 +32,15 @@ and it outweighs the promise that a full disk fails no statement. With an absent
 that a row change during the outage leaves the other rows of its files in one rack until the repair, so the loss of that rack too loses them,
 even if the first returns intact.
 
+## Why no design keeps both promises
+
+The promises are that one full or lost worker fails no statement, and that the loss of a rack loses nothing that was confirmed. Let rack b have one worker, which is absent or has space for n more bytes,
+and let an `UPDATE` set values that take more than n bytes. If the statement fails or waits, the first promise is broken. If it is confirmed, rack b cannot have the new values, so the loss of rack a breaks the second.
+For an absent worker n is 0, so this holds for a one-row `DELETE` too: rack b is the same whether or not it has happened. Only a further worker outside rack a keeps both.
+
+That argument covers the changed rows, not the unchanged rows of their files. Deletion vectors would keep those in rack b, and so reduce both cases to that of an `INSERT`. They would need a new manifest format, and a change to
+every scan, bound, count, view and backup, and were not built. Keeping the replaced files in rack b without them serves no query, because they have the deleted rows. A layout change has no such remedy: its output is a new copy of every row.
+
 ## Wrong guesses
 
 - Treating every absent worker as one of another rack, as the earlier fix did, made `ALTER TABLE SET` fail after one worker's loss in a cluster
