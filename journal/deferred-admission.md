@@ -46,7 +46,7 @@ Ten seeds of the simulation pass its first limits again: a p99 under 1.3 s at 1.
 - A statement that has never completed runs at most 16 at a time until one has. If those take over 10 s, for example in a stall, its further queries are `BUSY`.
 - In a steep surge the newest deferred query goes first, so some queries of a pool's start wait up to 3 s longer than others.
 - A pool that keeps growing by a tenth every 2 s for 3 s, while its queries are delayed, is still taken for an overload.
-- Writes, and the queries of users with `max_running_queries`, are not deferred. They are refused only once admitted ones have waited for two thirds of the limit.
+- Writes, and the queries of users with `max_running_queries`, are not deferred. They are refused only once admitted ones have waited for two thirds of the limit, or [a sixth for a steady excess of writes](bugs/queued-writes-exceeded-their-limits.md).
 
 ## What it does not bound
 

@@ -103,6 +103,11 @@ public final class CatalogClient {
         return leases.hasLease() && !node.getBranches().blocksStatements();
     }
 
+    /** Returns whether this coordinator's commands wait for a quorum. */
+    public boolean isAwaitingQuorum() {
+        return commands.isStalled();
+    }
+
     /** See {@link LeaseManager#isResuming}. */
     public boolean isResuming() {
         return leases.isResuming();

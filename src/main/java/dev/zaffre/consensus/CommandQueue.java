@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class CommandQueue {
     private static final Duration BATCH_TIMEOUT = Duration.ofSeconds(12);
 
+    /** Longer than an election. */
+    private static final Duration STALL_TIME = Duration.ofSeconds(8);
+
     private final CatalogNode node;
     private final LogClient log;
     private final Function<LogState, CatalogClient.Outcome> createOutcome;
@@ -25,7 +28,8 @@ final class CommandQueue {
     /** The result of the queued commands. Absent if no caller waits for the next batch. */
     private @Nullable CompletableFuture<CatalogClient.Outcome> nextResult;
 
-    private boolean isBatchRunning;
+    /** When the running batch has started. Absent if none runs. */
+    private volatile @Nullable Long batchStartNanos;
 
     /** {@code createOutcome} takes a state whose receipt for this coordinator is that of the batch. */
     CommandQueue(CatalogNode node, LogClient log, Function<LogState, CatalogClient.Outcome> createOutcome) {
@@ -45,17 +49,23 @@ final class CommandQueue {
         return result;
     }
 
+    /** Returns whether the running batch has waited for {@link #STALL_TIME}. Thread-safe. */
+    boolean isStalled() {
+        Long startNanos = batchStartNanos;
+        return startNanos != null && node.getEnvironment().getNanos() - startNanos > STALL_TIME.toNanos();
+    }
+
     private void startBatch() {
         CompletableFuture<CatalogClient.Outcome> result = nextResult;
-        if (isBatchRunning || result == null) {
+        if (batchStartNanos != null || result == null) {
             return;
         }
-        isBatchRunning = true;
+        batchStartNanos = node.getEnvironment().getNanos();
         nextResult = null;
         List<CatalogCommand> commands = List.copyOf(queuedCommands);
         queuedCommands.clear();
         var _ = runBatch(commands).thenApply(createOutcome).whenComplete((outcome, failure) -> {
-            isBatchRunning = false;
+            batchStartNanos = null;
             if (failure == null) {
                 result.complete(outcome);
             } else {

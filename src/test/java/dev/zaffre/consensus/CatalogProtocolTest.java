@@ -62,6 +62,20 @@ class CatalogProtocolTest {
     }
 
     @Test
+    void aCoordinatorReportsThatItAwaitsAQuorumBeforeItsCommitFails() {
+        startCluster(2, 3, 0);
+        CatalogClient client = getCoordinator(1).getClient();
+        cluster.partitionNetwork(List.of(getCoordinator(1)));
+
+        CompletableFuture<?> commit = client.submitCommands(List.of());
+
+        assertThat(history.runUntil(Duration.ofSeconds(5), client::isAwaitingQuorum))
+                .isFalse();
+        assertThat(history.runUntil(RESUMPTION_LIMIT, client::isAwaitingQuorum)).isTrue();
+        assertThat(commit).isNotDone();
+    }
+
+    @Test
     void aMinorityOfTheVotersExtendsNoLease() {
         startCluster(2, 3, 0);
 

@@ -45,6 +45,9 @@ public final class Backlog {
     /** An overload ends this long after its last refusal. */
     private static final double RECOVERY_SECONDS = 4;
 
+    /** Without deferrals, a steady excess is refused once a query has waited for the limit divided by this. */
+    private static final double STEADY_EXTRAPOLATION_FACTOR = 6;
+
     private static final int MAX_APPLICATION_COUNT = 10_000;
 
     /**
@@ -91,6 +94,9 @@ public final class Backlog {
     private MinCounts minCounts = new MinCounts(MIN_COUNT);
 
     @GuardedBy("this")
+    private boolean refusesSteadyExcess;
+
+    @GuardedBy("this")
     private double overloadEndSeconds;
 
     @GuardedBy("this")
@@ -109,6 +115,15 @@ public final class Backlog {
         maxWaitSeconds = maxWait.toNanos() / 1e9;
         maxDelaySeconds = maxDelay.toNanos() / 1e9;
         total = new BacklogMeter(maxDelaySeconds);
+    }
+
+    /** Creates a backlog that defers no query, and so refuses one as soon as the rate of completions shows that it would be late. */
+    static Backlog createForWrites(EventClock clock, Duration maxWait) {
+        Backlog backlog = new Backlog(clock, maxWait);
+        synchronized (backlog) {
+            backlog.refusesSteadyExcess = true;
+        }
+        return backlog;
     }
 
     synchronized void setMinCounts(MinCounts counts) {
@@ -233,7 +248,11 @@ public final class Backlog {
 
     @GuardedBy("this")
     private boolean isOverdue(BacklogMeter meter, double nowSeconds) {
-        return meter.getCount() >= minCounts.refusal() && meter.estimateConfirmedResponse(nowSeconds) > maxWaitSeconds;
+        return meter.getCount() >= minCounts.refusal()
+                && (meter.estimateConfirmedResponse(nowSeconds) > maxWaitSeconds
+                        || (refusesSteadyExcess
+                                && meter.estimateSteadyResponse(STEADY_EXTRAPOLATION_FACTOR, nowSeconds)
+                                        > maxWaitSeconds));
     }
 
     /** Returns whether {@code account} has at least half of the mean demand of users and of its user's applications. */

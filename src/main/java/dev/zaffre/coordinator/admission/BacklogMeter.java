@@ -27,6 +27,9 @@ final class BacklogMeter {
     /** The rate of a stall or a start says little about the time after it, so it predicts only this multiple of an observed wait. */
     private static final double MAX_EXTRAPOLATION_FACTOR = 1.5;
 
+    /** A longer interval between completions may be a stall, which says nothing about the rate after it. */
+    private static final double MAX_STEADY_INTERVAL_SECONDS = 2;
+
     private final double maxDelaySeconds;
 
     private record Arrival(double seconds, boolean isUndelayed, long completionCount) {}
@@ -39,6 +42,9 @@ final class BacklogMeter {
     private double intervalStartSeconds;
 
     private double recentIntervalSeconds;
+
+    /** Like {@link #recentIntervalSeconds}, with each interval limited to {@link #MAX_STEADY_INTERVAL_SECONDS}. */
+    private double steadyIntervalSeconds;
 
     /** The completions per second at the last one. It starts at 0, and does not decay while no query runs. */
     private double sustainedRate;
@@ -81,6 +87,8 @@ final class BacklogMeter {
         }
         intervalStartSeconds = nowSeconds;
         recentIntervalSeconds += (intervalSeconds - recentIntervalSeconds) / RECENT_WINDOW;
+        steadyIntervalSeconds +=
+                (Math.min(intervalSeconds, MAX_STEADY_INTERVAL_SECONDS) - steadyIntervalSeconds) / RECENT_WINDOW;
         if (arrival.isUndelayed()) {
             double sampleSeconds = Math.min(responseSeconds, STALL_DELAY_FACTOR * maxDelaySeconds + baselineSeconds);
             baselineSeconds += (sampleSeconds - baselineSeconds) / Math.min((double) ++baselineCount, RECENT_WINDOW);
@@ -98,6 +106,11 @@ final class BacklogMeter {
         return completionCount > 0
                 ? Math.min(MAX_EXTRAPOLATION_FACTOR * waitSeconds, estimateCurrentResponse(nowSeconds))
                 : waitSeconds;
+    }
+
+    /** Like {@link #estimateConfirmedResponse} without the stalls, so it may be {@code maxFactor} times the wait of the oldest query. */
+    double estimateSteadyResponse(double maxFactor, double nowSeconds) {
+        return Math.min(maxFactor * getOldestWait(nowSeconds), getCount() * steadyIntervalSeconds);
     }
 
     /** Returns whether the response time at the current rate exceeds that without a backlog by {@code fraction} of the maximum delay. */

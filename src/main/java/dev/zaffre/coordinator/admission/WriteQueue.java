@@ -35,7 +35,7 @@ public final class WriteQueue {
 
     private record Write(CompletableFuture<Boolean> turn, BooleanSupplier isAwaitingReservation) {}
 
-    private record Group(Limit limit, Set<Write> writes) {}
+    private record Group(Limit limit, Set<Write> writes, Set<Write> queuedWrites) {}
 
     private final EventClock clock;
     private final Duration maxWait;
@@ -69,10 +69,15 @@ public final class WriteQueue {
     public CompletableFuture<?> admitWrite(
             QueryOwner owner, Object key, BooleanSupplier isAwaitingReservation, CompletableFuture<?> end) {
         Group group = groupsByKey.computeIfAbsent(
-                key, _ -> new Group(createLimit(MAX_COUNT_PER_KEY), ConcurrentHashMap.newKeySet()));
+                key,
+                _ -> new Group(
+                        createLimit(MAX_COUNT_PER_KEY), ConcurrentHashMap.newKeySet(), ConcurrentHashMap.newKeySet()));
         Write write = new Write(new CompletableFuture<>(), isAwaitingReservation);
         group.writes().add(write);
         var _ = end.thenRun(() -> group.writes().remove(write));
+        group.queuedWrites().add(write);
+        var _ = CompletableFuture.anyOf(write.turn(), end)
+                .whenComplete((_, _) -> group.queuedWrites().remove(write));
         var _ = group.limit()
                 .awaitPermit(owner, end)
                 .thenCompose(_ -> allWrites.awaitPermit(owner, end))
@@ -88,17 +93,17 @@ public final class WriteQueue {
                         .anyMatch(write -> write.isAwaitingReservation().getAsBoolean());
     }
 
-    /** Records that an outage has failed a write of {@code key}. The queued ones start, so that they wait for it together, not in turns. */
+    /** Records that an outage blocks or has failed a write of {@code key}. The queued ones start, so that they wait for it together, not in turns. */
     public void recordOutage(Object key) {
         Group group = groupsByKey.get(key);
-        if (group != null && !isBehindReservation(key)) {
-            group.writes().forEach(write -> write.turn().complete(true));
+        if (group != null && !group.queuedWrites().isEmpty() && !isBehindReservation(key)) {
+            group.queuedWrites().forEach(write -> write.turn().complete(true));
         }
     }
 
     private Limit createLimit(int count) {
         AdmissionQueue queue = new AdmissionQueue(clock, /* permitTimeout= */ null);
         queue.setLimits(count, 2 * count);
-        return new Limit(queue, new Backlog(clock, maxWait));
+        return new Limit(queue, Backlog.createForWrites(clock, maxWait));
     }
 }

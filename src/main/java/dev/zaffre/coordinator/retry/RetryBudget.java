@@ -240,6 +240,11 @@ public final class RetryBudget {
         return isCurrent(blockage);
     }
 
+    /** Returns whether the query waits for files without a live copy, or for the lookup store. */
+    public synchronized boolean isAwaitingRecovery() {
+        return isBlocked() || findOpenSeries(FailureRule.LOOKUP_TIMEOUT) != null;
+    }
+
     public synchronized boolean isPossiblyBlocked() {
         return isCurrent(possibleBlockage);
     }

@@ -71,6 +71,11 @@ public final class InternalExecution {
         return monitor.fetchProgress();
     }
 
+    /** Returns whether an outage keeps the plan from running. */
+    public boolean isAwaitingRecovery() {
+        return !rows.isDone() && scope.getRetries().isAwaitingRecovery();
+    }
+
     public int getRetryCount() {
         return scope.getRetryCount();
     }

@@ -158,6 +158,15 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
         }
     }
 
+    /** A running write that waits for an outage starts the queued ones, whose timeouts would otherwise begin only at its failure. */
+    @Override
+    public void checkOutage() {
+        if (executor.storage().isAwaitingQuorum()
+                || (!executions.isEmpty() && executions.getLast().isAwaitingRecovery())) {
+            engine.queue().recordOutage(queueKey);
+        }
+    }
+
     @Override
     public void start(String queryId, ResultWriter writer) {
         // The running writes may be waiting for this transaction.

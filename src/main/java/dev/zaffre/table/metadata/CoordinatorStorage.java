@@ -132,6 +132,10 @@ public final class CoordinatorStorage implements AutoCloseable {
         return catalog.hasLease();
     }
 
+    public boolean isAwaitingQuorum() {
+        return catalog.isAwaitingQuorum();
+    }
+
     public boolean hasOwnDiskStalled() {
         return disk.hasStalled();
     }

@@ -129,6 +129,10 @@ public final class CoordinatorCatalog implements AutoCloseable {
         return !bootstrap.isClusterUnknown() && client.hasLease();
     }
 
+    public boolean isAwaitingQuorum() {
+        return client.isAwaitingQuorum();
+    }
+
     /** Throws BUSY unless {@link #hasLease}. A sole coordinator first awaits the renewal after a pause: its clients have no other. */
     public void requireLease() {
         var _ = waitUntil(WAIT_TIMEOUT, () -> hasLease() || !client.isResuming());

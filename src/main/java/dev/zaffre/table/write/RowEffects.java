@@ -101,10 +101,12 @@ record RowEffects(
      */
     PreparedWrite toWrite(boolean isOnlyStatement) {
         String tableName = change.table().name();
-        boolean isPrivate =
-                isOnlyStatement && (rowCount == 0 || RelationName.parseKey(tableName).isTemporary());
+        boolean isPrivate = isOnlyStatement
+                && (rowCount == 0 || RelationName.parseKey(tableName).isTemporary());
         return new PreparedWrite(
-                isPrivate ? new RowEffects(change, decided, filter, Map.of(), rowCount) : this, tableName, this::rowCount);
+                isPrivate ? new RowEffects(change, decided, filter, Map.of(), rowCount) : this,
+                tableName,
+                this::rowCount);
     }
 
     private void requireSameSources(TableSet latest, CatalogUpdate update) {

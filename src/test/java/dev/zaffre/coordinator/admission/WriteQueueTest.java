@@ -2,18 +2,29 @@ package dev.zaffre.coordinator.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.SimulatedClock;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class WriteQueueTest {
     private record Write(CompletableFuture<?> start, CompletableFuture<Boolean> end) {}
+
+    private record Outcome(Duration maxWait, int refusedCount) {}
 
     private final SimulatedClock clock = new SimulatedClock();
     private final WriteQueue queue = new WriteQueue(Configuration.DEFAULTS, clock);
@@ -89,6 +100,53 @@ final class WriteQueueTest {
         assertThatThrownBy(() -> queue.checkCapacity(Owners.createOwner("ann", 0), "events"))
                 .hasMessageContaining("max_queue_wait");
         queue.checkCapacity(Owners.createOwner("bob", 0), "events");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4, 6})
+    void aSteadyOverloadIsRefusedBeforeAWriteWaitsForMuchMoreThanTheLimit(int arrivalsPerCommit) {
+        assertThat(simulateWrites(3_000, _ -> arrivalsPerCommit, _ -> true).maxWait())
+                .isBetween(Duration.ofSeconds(50), Duration.ofSeconds(65));
+    }
+
+    @Test
+    void aStallOfFifteenSecondsRefusesNoWrite() {
+        assertThat(simulateWrites(1_000, _ -> 1, step -> step < 200 || step >= 350)
+                        .refusedCount())
+                .isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Writes are not deferred until their rate is known", withExceptions = AssertionError.class)
+    void aBurstIsRefusedBeforeAWriteWaitsForMuchMoreThanTheLimit() {
+        assertThat(simulateWrites(3_000, step -> step == 0 ? 2_000 : 0, _ -> true)
+                        .maxWait())
+                .isLessThan(Duration.ofSeconds(65));
+    }
+
+    /** In each step of 100 ms, {@code getArrivalCount} writes to one table arrive, and the oldest one ends if {@code hasCommit}. */
+    private Outcome simulateWrites(int stepCount, IntUnaryOperator getArrivalCount, IntPredicate hasCommit) {
+        QueryOwner owner = new QueryOwner("ann", ResourceGroup.DEFAULT, 0, 0, 0);
+        Queue<Write> admitted = new ArrayDeque<>();
+        LongAccumulator maxWaitNanos = new LongAccumulator(Math::max, 0);
+        int refusedCount = 0;
+        for (int step = 0; step < stepCount; step++) {
+            long submissionNanos = clock.getNanos();
+            for (int index = 0; index < getArrivalCount.applyAsInt(step); index++) {
+                if (catchThrowable(() -> queue.checkCapacity(owner, "events")) != null) {
+                    refusedCount++;
+                    continue;
+                }
+                Write write = submitWrites(1, owner.user(), _ -> "events").getFirst();
+                var _ = write.start().thenRun(() -> maxWaitNanos.accumulate(clock.getNanos() - submissionNanos));
+                admitted.add(write);
+            }
+            clock.advanceTime(Duration.ofMillis(100));
+            if (hasCommit.test(step) && !admitted.isEmpty()) {
+                admitted.remove().end().complete(true);
+            }
+        }
+        return new Outcome(Duration.ofNanos(maxWaitNanos.get()), refusedCount);
     }
 
     private List<Write> submitWrites(int count, String user, IntFunction<Object> createKey) {

@@ -9,6 +9,8 @@ import dev.zaffre.client.Query;
 import dev.zaffre.client.QueryRequest;
 import dev.zaffre.client.QueryStatus;
 import dev.zaffre.common.BlockingTasks;
+import dev.zaffre.table.load.TableAdministration;
+import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.QueryRows;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -25,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -55,11 +59,40 @@ final class WriteContentionTest {
     void waitingWritesHoldNoThreads() throws Exception {
         Callable<Long> insertion = () -> {
             cluster.fetchRows("INSERT INTO events VALUES (0)");
-            return countCommittingThreads();
+            return countThreadsIn("RevisionCommitter");
         };
 
         assertThat(QueryRows.runConcurrently(Collections.nCopies(100, insertion)))
                 .allMatch(threadCount -> threadCount < 10);
+    }
+
+    @Test
+    void queuedWritesStartBeforeAnOutageFailsTheRunningOnes(@TempDir Path directory) throws Exception {
+        Path file = directory.resolve("source.parquet");
+        DuckDb.writeParquet(file, "SELECT 1 AS id");
+        cluster.startCommand(
+                        TableAdministration.CHANGE_TABLE,
+                        new TableAdministration.TableChange(
+                                TableAdministration.Action.ADD,
+                                "source",
+                                new TableAdministration.Source(file.toString(), false, /* replicaCount= */ 1)))
+                .join();
+        WriteCluster.WORKER_IDS.stream()
+                .filter(id -> !cluster.listCopies("source", List.of(id)).isEmpty())
+                .forEach(cluster.nodes::stopNode);
+
+        List<Query> writes = new ArrayList<>();
+        while (writes.size() < 20) {
+            writes.add(cluster.client.submit(
+                    QueryRequest.of("INSERT INTO events SELECT id FROM source WHERE id % 2 = 1")));
+        }
+
+        BooleanSupplier hasFailed =
+                () -> QueryRows.fetchStatus(writes.getFirst()).state() == QueryStatus.State.FAILED;
+        Polling.waitUntil(
+                "all writes run, or one has failed",
+                () -> countThreadsIn("StatementWriter") >= writes.size() || hasFailed.getAsBoolean());
+        assertThat(hasFailed.getAsBoolean()).isFalse();
     }
 
     @Test
@@ -178,10 +211,10 @@ final class WriteContentionTest {
         return trace.contains("dev.zaffre.protocol.") && trace.contains("CompletableFuture.waitingGet");
     }
 
-    private static long countCommittingThreads() {
+    private static long countThreadsIn(String className) {
         return Thread.getAllStackTraces().values().stream()
                 .filter(frames -> Arrays.stream(frames)
-                        .anyMatch(frame -> frame.getClassName().endsWith("RevisionCommitter")))
+                        .anyMatch(frame -> frame.getClassName().endsWith(className)))
                 .count();
     }
 }
