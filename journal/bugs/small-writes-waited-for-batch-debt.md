@@ -27,6 +27,10 @@ because a load of many small files would take half of the dashboards' share. A c
 minute did not improve (5.9 and 6.6 s): the machine is saturated, most of all by the compilers, and the other steps wait for the kernel. Changes
 still exceed 15 s there. `StarvedWorkerWriteTest`, which is expected to fail, shows one remaining cause: no unit leaves a worker that responds but is starved.
 
+**Why units stay.** That test blocks the worker's only execution thread. On separate processes, one of three workers shared its core with 30 and with 250 busy loops. A `DELETE`, an `UPDATE` and two `INSERT`s on 3 million rows
+then took at most 3.4 s and 7.6 s, against 1.0 s without them (three rounds each). So one slow worker did not reach 15 s, and with all cores saturated a unit has no faster worker to move to. Two remedies were not built:
+a second attempt of a late unit covers no statement's query, and adds load when all are late; suspecting a worker whose tasks pause would restart long queries after one long slice.
+
 **Wrong guess.** Units logged "worker-1 is not available" 13 s after its loss. They had not waited: in both logs the worker joined under 0.1 s later, and the
 unit had chosen it between its first report and its join.
 
