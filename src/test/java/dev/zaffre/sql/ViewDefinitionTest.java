@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ViewDefinitionTest {
     private static final String MONTHLY_QUERY = """
@@ -145,6 +146,19 @@ class ViewDefinitionTest {
 
     @Test
     void anEarlierFormOfAFunctionIsBoundAgainWhenAColumnIsWidened() {
+        assertRebindsEarlierForm(ViewPlanner.SourceCatalog::new);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "The binder gives only the current form of the function, which the previous release cannot evaluate",
+            withExceptions = ZaffreException.class)
+    void anEarlierFormOfAFunctionIsBoundAgainInClusterVersion10() {
+        assertRebindsEarlierForm(Version10Catalog::new);
+    }
+
+    private void assertRebindsEarlierForm(Function<List<TableSchema>, Catalog> createCatalog) {
         ViewDefinition current = catalog.defineView(
                         "v AS SELECT channel ~ '[[:punct:]]' AS k, sum(quantity) FROM sales GROUP BY 1")
                 .withBinding(null);
@@ -152,11 +166,12 @@ class ViewDefinitionTest {
         assertThat(stored).isNotEqualTo(current);
         List<TableSchema> widened =
                 List.of(setColumn(catalog.findTables("sales").getFirst(), "quantity", Type.DOUBLE));
-        QueryPlanner planner = new QueryPlanner(new ViewPlanner.SourceCatalog(widened), Configuration.DEFAULTS);
+        QueryPlanner planner = new QueryPlanner(createCatalog.apply(widened), Configuration.DEFAULTS);
 
         ViewDefinition rebound = new ViewPlanner(planner).rebindView(stored, widened);
 
-        assertThat(rebound.keys()).isEqualTo(current.keys());
+        assertThat(rebound.keys())
+                .isEqualTo((planner.getCatalog().supportsVersion(ClusterVersions.SECOND) ? current : stored).keys());
         assertThat(rebound.listOutputColumns().getLast().type()).isEqualTo(Type.DOUBLE);
     }
 

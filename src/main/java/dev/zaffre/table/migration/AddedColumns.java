@@ -1,6 +1,7 @@
 package dev.zaffre.table.migration;
 
 import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.table.metadata.Lineage;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestPart;
@@ -15,6 +16,7 @@ import java.util.stream.Collectors;
 /**
  * The release of cluster version 10 did not record that {@code ADD COLUMN} declared a type. A load only widens a column that has values,
  * but replaces the type of one that has none. So such a column becomes declared, unless the table's first load evidently had it.
+ * A REAL stays inferred and can only widen, because a declared one would round the values of a load.
  */
 public final class AddedColumns {
     private AddedColumns() {}
@@ -33,6 +35,7 @@ public final class AddedColumns {
     public static Manifest declareTypes(Manifest table) {
         List<String> emptyNames = Manifest.listStoredColumns(table.schema().columns()).stream()
                 .filter(column -> table.isModified()
+                        && !column.type().equals(Type.REAL)
                         && !table.properties().isTypeDeclared(column.name())
                         && !ManifestPart.computeUnion(table.parts(), column).mayHaveValues())
                 .map(Column::name)

@@ -12,6 +12,7 @@ import dev.zaffre.storage.external.FileSummary;
 import dev.zaffre.table.StorageCluster;
 import dev.zaffre.table.backup.BackupMessages;
 import dev.zaffre.table.migration.ClusterUpgrade;
+import dev.zaffre.testing.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,10 +39,7 @@ class Version10CatalogTest {
 
     @Test
     void addedColumnsAreDeclaredBeforeAndAfterFinalizing() throws IOException {
-        StorageCluster disks = new StorageCluster(root.resolve("state"));
-        for (String nodeId : List.of("coordinator-0", "worker-0")) {
-            disks.copyDisk(FIXTURE.resolve(nodeId).toString(), nodeId);
-        }
+        copyDisks();
         try (LoadCluster cluster = startCluster()) {
             assertKeepsAddedTypes(cluster, "inserted");
             assertThatThrownBy(() -> cluster.fetchRows(CREATE_VIEW)).hasMessageContaining("zaffre cluster finalize");
@@ -52,6 +50,26 @@ class Version10CatalogTest {
             cluster.fetchRows(CREATE_VIEW);
             assertKeepsAddedTypes(cluster, "added");
             assertKeepsAddedTypes(cluster, "rewritten");
+        }
+    }
+
+    @Test
+    void aRealColumnWithoutValuesOnlyWidens() throws IOException {
+        copyDisks();
+        Path nulls = root.resolve("nulls.parquet");
+        DuckDb.writeParquet(nulls, "SELECT range AS id, NULL::REAL AS price FROM range(2)");
+        try (LoadCluster cluster = startCluster()) {
+            for (String table : List.of("before", "after")) {
+                cluster.addTable(table, nulls);
+                cluster.fetchRows("ALTER TABLE " + table + " SET (cluster_by = 'id')");
+                cluster.fetchRows("INSERT INTO " + table + " (id) VALUES (2)");
+            }
+            assertWidensReal(cluster, "before");
+
+            cluster.runCommand(
+                    ClusterUpgrade.FINALIZE_CLUSTER, new ClusterUpgrade.Request(ClusterVersions.SECOND, false));
+
+            assertWidensReal(cluster, "after");
         }
     }
 
@@ -95,6 +113,25 @@ class Version10CatalogTest {
                 .containsExactlyInAnyOrder("id BIGINT", "refund BIGINT", "code VARCHAR", "ratio DOUBLE");
         assertThat(cluster.fetchRows("SELECT code, ratio FROM " + table + " WHERE id = 8"))
                 .containsExactly("[\"007\",0.5]");
+    }
+
+    private void assertWidensReal(LoadCluster cluster, String table) throws IOException {
+        Path source = root.resolve(table);
+        DuckDb.writeParquet(source.resolve("a.parquet"), "SELECT 3 AS id, 5 AS price");
+        cluster.appendFiles(table, source);
+        assertThat(cluster.describeTable(table)).contains("price REAL");
+
+        DuckDb.writeParquet(source.resolve("b.parquet"), "SELECT 4 AS id, 19.99::DOUBLE AS price");
+        cluster.appendFiles(table, source);
+        assertThat(cluster.fetchRows("SELECT price::float8 FROM " + table + " WHERE id = 4"))
+                .containsExactly("[19.99]");
+    }
+
+    private void copyDisks() throws IOException {
+        StorageCluster disks = new StorageCluster(root.resolve("state"));
+        for (String nodeId : List.of("coordinator-0", "worker-0")) {
+            disks.copyDisk(FIXTURE.resolve(nodeId).toString(), nodeId);
+        }
     }
 
     private LoadCluster startCluster() throws IOException {
