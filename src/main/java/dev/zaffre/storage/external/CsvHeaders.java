@@ -1,11 +1,15 @@
 package dev.zaffre.storage.external;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.math.DoubleMath;
+import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import dev.zaffre.plan.external.CsvOptions;
 import dev.zaffre.storage.external.CsvValues.ValueKind;
 import dev.zaffre.storage.file.ColumnNames;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -35,10 +39,15 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
                     + "|title|label|value|comments?|notes?|tags?|city|country|region|location|department|language|currency)"
                     + "|\\w+[a-z]I[dD]");
 
+    /** Those of them whose columns are expected to have other such words as values. */
+    private static final Pattern KIND_NAME = Pattern.compile(
+            "(?i).*(name|id|code|key|type|description|category|status|title|label|value|tags?|department)");
+
     /** Usual names of columns that are also usual values of a column of categories. */
     private static final Pattern NAME_OR_CATEGORY = Pattern.compile(
             "(?i)(e-?mail|phone|text|state|product|item|customer|client|user|company|group|source|target|supplier|vendor|partner"
-                    + "|employee|manager|owner|author|contact|team|role|store|brand|model|segment|channel|colou?r|size|question|answer)s?");
+                    + "|employee|manager|owner|author|contact|team|role|store|brand|model|segment|channel|colou?r|size|question|answer"
+                    + "|town|village|county|district|province|metric|measure|statistic)s?");
 
     /** The sum of {@link SampledColumn#weighHeaderEvidence} at which a line of several texts is a header. */
     private static final int CONCLUSIVE_EVIDENCE = 2;
@@ -50,6 +59,14 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
     private static final Predicate<String> HAS_UPPER_CASE =
             Pattern.compile("\\p{Lu}").asPredicate();
     private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
+
+    /** A percentile, a quantile, or one significant digit with an optional 5 after it. */
+    private static final Pattern ROUND_NUMBER = Pattern.compile("[015]|[1-9](5|5?0+)|(0\\.|99\\.)?99*|0\\.0*[1-9]5?");
+
+    private static final int MIN_ROUND_SCALE_LENGTH = 3;
+
+    /** One row of 720 has this many independent numbers in rising order. */
+    private static final int MIN_SCALE_LENGTH = 6;
 
     /** A record of the start of a file. */
     record Line(List<String> fields, long number) {
@@ -81,7 +98,7 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
 
         /** Returns how strongly {@code name} suggests a header. A first row may have one weak sign by chance, such as a rare category. */
         int weighHeaderEvidence() {
-            if (NAME_TEXT.matcher(name).matches()
+            if ((NAME_TEXT.matcher(name).matches() && !isAmongUsualNames())
                     || (!HAS_VALUE_MARK.test(name) && isTrueOfMost(values, HAS_VALUE_MARK))) {
                 return CONCLUSIVE_EVIDENCE;
             }
@@ -92,6 +109,12 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
             return Stream.of(NAME_TEXT, NAME_OR_CATEGORY)
                     .map(Pattern::asMatchPredicate)
                     .anyMatch(isName -> isName.test(name) && values.stream().noneMatch(isName));
+        }
+
+        /** Returns whether {@code name} is one of several such words in a column of categories, as {@code City} is above {@code Town}. */
+        private boolean isAmongUsualNames() {
+            return !KIND_NAME.matcher(name).matches()
+                    && isTrueOfMost(values, NAME_TEXT.asMatchPredicate().or(NAME_OR_CATEGORY.asMatchPredicate()));
         }
 
         private boolean differsInForm() {
@@ -235,15 +258,27 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
                 .min()
                 .orElseThrow();
         List<String> names = Lists.transform(typedColumns, SampledColumn::name);
+        List<List<String>> rows = IntStream.range(0, rowCount)
+                .mapToObj(row ->
+                        Lists.transform(typedColumns, column -> column.values().get(row)))
+                .toList();
         return columns.stream().anyMatch(SampledColumn::hasUsualName)
                 || typedColumns.stream()
                         .allMatch(column -> YEAR.matcher(column.name()).matches()
                                 && !isTrueOfMost(column.values(), YEAR.asMatchPredicate()))
-                || (isSequence(names)
-                        && !isTrueOfMost(
-                                IntStream.range(0, rowCount).boxed().toList(),
-                                row -> isSequence(Lists.transform(
-                                        typedColumns, column -> column.values().get(row)))));
+                || Stream.<Predicate<List<String>>>of(CsvHeaders::isSequence, CsvHeaders::isScale)
+                        .anyMatch(isRegular -> isRegular.test(names) && !isTrueOfMost(rows, isRegular));
+    }
+
+    /** Returns whether {@code values} rise like percentiles, sizes or thresholds: they are many, or round numbers. */
+    private static boolean isScale(List<String> values) {
+        List<Double> numbers =
+                values.stream().map(Doubles::tryParse).filter(Objects::nonNull).toList();
+        return numbers.size() >= Math.max(MIN_ROUND_SCALE_LENGTH, values.size())
+                && Comparators.isInStrictOrder(numbers, Comparator.naturalOrder())
+                && (numbers.size() >= MIN_SCALE_LENGTH
+                        || values.stream().allMatch(ROUND_NUMBER.asMatchPredicate())
+                        || numbers.stream().allMatch(DoubleMath::isPowerOfTwo));
     }
 
     /** Returns whether {@code values} are the column indexes of pandas, or three or more integers that rise in equal steps. */

@@ -142,6 +142,13 @@ class CsvLoadTest {
                 Arguments.of("Land,2024\nFR,67\nDE,83\n", "line 1: it may be a header or a row"),
                 Arguments.of("Shop,1,2,3\nRome,5,9,7\n", "line 1: it may be a header or a row"),
                 Arguments.of("Metric,10,50,90\nWait,3,8,41\n", "line 1: it may be a header or a row"),
+                Arguments.of("Metric,50,90,99\nWait,12,45,93\nLoad,31,77,140\n", "line 1: it may be a header or a row"),
+                Arguments.of("Endpoint,50,95,99.9\nLogin,12,45,93\n", "line 1: it may be a header or a row"),
+                Arguments.of("Run,0.25,0.5,0.9\nFirst,0.12,0.47,0.93\n", "line 1: it may be a header or a row"),
+                Arguments.of("Threads,1,2,4,8\nSort,93,48,26,17\n", "line 1: it may be a header or a row"),
+                Arguments.of("Week,3,7,8,12,19,21\nRome,5,9,7,2,8,4\n", "line 1: it may be a header or a row"),
+                Arguments.of("Leeds,City\nOtley,Town\nEsholt,Village\n", "line 1: it may be a header or a row"),
+                Arguments.of("Al,Address\nBo,Phone\nCy,Email\n", "line 1: it may be a header or a row"),
                 Arguments.of("0,1\n0.5,0.25\n", "line 1: it may be a header or a row"),
                 Arguments.of("Acme,Customer\nBolt,Lead\n", "line 1: it may be a header or a row"),
                 Arguments.of("Store,Customer\nBolt,Supplier\n", "line 1: it may be a header or a row"),
@@ -231,6 +238,8 @@ class CsvLoadTest {
                 "First Name,Home\nAl,Rome\nBo,Oslo\n",
                 "who,where\nAl,Rome\nBo,Oslo\n",
                 "Customer,Team\nAl,Red\nBo,Blue\n",
+                "Firm,Type\nAcme,Customer\nBolt,Supplier\n",
+                "Flavour,City\nMint,Rome\nPlum,Oslo\n",
                 "Product\nChair\nDesk\n",
                 "Part,Maker\nX12,Acme\nY7,Bolt\n",
                 "Store,2026-01-01,2026-01-02\nRome,1,2\nOslo,3,4\n"
@@ -243,7 +252,15 @@ class CsvLoadTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"1,2,3\n4,5,6\n", "Al,1990\nBo,1985\n", "Email,12\nPhone,3\n", "1,2\n2,7\n"})
+    @ValueSource(
+            strings = {
+                "1,2,3\n4,5,6\n",
+                "Al,1990\nBo,1985\n",
+                "Email,12\nPhone,3\n",
+                "1,2\n2,7\n",
+                "Al,12,45,93\nBo,31,77,14\n",
+                "Al,10,20,50\nBo,15,30,40\n"
+            })
     void aFirstLineLikeTheOthersIsARow(String text) throws IOException {
         cluster.addTable(table, writeFile("a.csv", text));
 
@@ -270,7 +287,7 @@ class CsvLoadTest {
     @Test
     @ExpectedToFail("A first row of only text is taken for a header if it has a usual name of a column")
     void aFirstRowThatResemblesAHeaderIsLoadedOrRefused() throws IOException {
-        Path file = writeFile("a.csv", "Leeds,City\nOtley,Town\nEsholt,Village\n");
+        Path file = writeFile("a.csv", "Leeds,City\nOtley,Borough\nEsholt,Hamlet\n");
 
         Throwable refusal = catchThrowable(() -> cluster.addTable(table, file));
 
@@ -284,7 +301,7 @@ class CsvLoadTest {
     @Test
     @ExpectedToFail("A header of a word and irregular numbers has the form of a row")
     void aHeaderThatResemblesARowIsNotLoaded() throws IOException {
-        Path file = writeFile("a.csv", "Metric,50,90,99\nWait,12,45,93\nLoad,31,77,140\n");
+        Path file = writeFile("a.csv", "Depot,17,23,42\nWait,12,45,93\nLoad,31,77,140\n");
 
         Throwable refusal = catchThrowable(() -> cluster.addTable(table, file));
 
