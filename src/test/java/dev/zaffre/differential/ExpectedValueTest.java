@@ -16,6 +16,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -296,6 +298,33 @@ class ExpectedValueTest {
     @Test
     void groupByAllDoesNotGroupByAnUncorrelatedDerivedTable() throws IOException {
         groupByAllGroupsOnlyByACorrelatedSubquery("SELECT max(n) FROM (SELECT 2 AS n) u", 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT n FROM w# WHERE n > (SELECT min(n) FROM w#)                        | 25 | 99
+            SELECT a.n + 1 AS n FROM w# a JOIN w# b ON b.n = a.n                      | 25 | 124
+            SELECT (SELECT min(t.n) FROM generate_series(0, 200) t(n) WHERE t.n > w.n) AS n FROM w# w | 25 | 124
+            SELECT n FROM w# WHERE n IN (SELECT n FROM w# ORDER BY n LIMIT 99 - #)    | 0  | 74
+            """)
+    void aLongChainOfWithQueriesIsAnswered(String step, int expectedMin, int expectedMax) throws IOException {
+        statementReturnsTrue(createChain(step)
+                + " SELECT (min(n), max(n), count(*)) = (%d, %d, %d) FROM w25"
+                        .formatted(expectedMin, expectedMax, expectedMax - expectedMin + 1));
+    }
+
+    @Test
+    void aLongChainOfWithQueriesReportsTheErrorOfARow() {
+        String chain = createChain("SELECT n + 1 / (n - 50) AS n FROM w# WHERE n > (SELECT min(n) FROM w#)");
+
+        assertThatThrownBy(() -> QueryRows.fetchAll(client, chain + " SELECT count(*) FROM w25"))
+                .hasMessageContaining("by zero");
+    }
+
+    private static String createChain(String step) {
+        return IntStream.range(0, 25)
+                .mapToObj(index -> ", w" + (index + 1) + " AS (" + step.replace("#", String.valueOf(index)) + ")")
+                .collect(Collectors.joining("", "WITH w0 AS (SELECT n FROM numbers WHERE n < 100)", ""));
     }
 
     @Test

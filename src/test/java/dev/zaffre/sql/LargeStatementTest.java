@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeStatementTest {
     private static final QueryPlanner PLANNER = new QueryPlanner(new RetailCatalog(), Configuration.DEFAULTS);
@@ -153,13 +152,11 @@ class LargeStatementTest {
     }
 
     @Test
-    @ExpectedToFail("The binder copies a WITH query for each reference")
     void chainedWithQueriesWithTwoReferencesAreNotCopiedExponentiallyOften() {
         assertChainIsSmall("SELECT x FROM w# WHERE x > (SELECT avg(x) FROM w#)");
     }
 
     @Test
-    @ExpectedToFail("A correlation without an equality copies the outer rows")
     void chainedRangeCorrelationsAreNotCopiedExponentiallyOften() {
         assertChainIsSmall("SELECT (SELECT max(store_id) FROM store WHERE store_id < x) AS x FROM w#");
     }

@@ -103,9 +103,10 @@ class RefusalTest {
                 ErrorCode.INVALID_SQL,
                 "expands");
         assertRefused(
-                "WITH c0 AS (SELECT 1 x), "
+                // A correlated WITH query has no snapshot, so each reference is a copy.
+                "SELECT (WITH c0 AS (SELECT store_id x), "
                         + join(40, ", ", i -> "c%d AS (SELECT a.x FROM c%d a, c%2$d b)".formatted(i + 1, i))
-                        + " SELECT * FROM c40",
+                        + " SELECT * FROM c40) FROM store",
                 ErrorCode.INVALID_SQL,
                 "query blocks");
         assertRefused(

@@ -73,6 +73,12 @@ record ArrayElements(BindContext context, ExpressionBinder binder) {
 
     /** Binds {@code ARRAY(query)} as an aggregation of the query's rows, in their order. */
     Expression bindSubquery(SqlExpression.ArraySubquery subquery) {
+        return binder.bind(new SqlExpression.Subquery(
+                subquery.position(),
+                context.derivedQueries.computeIfAbsent(subquery, _ -> createAggregation(subquery))));
+    }
+
+    private static Query createAggregation(SqlExpression.ArraySubquery subquery) {
         Position position = subquery.position();
         SqlExpression array = Parser.parseExpression("coalesce(array_agg(element), '{}')", List.of());
         FromItem rows = new FromItem.DerivedTable(
@@ -80,10 +86,8 @@ record ArrayElements(BindContext context, ExpressionBinder binder) {
                 subquery.query(),
                 /* isLateral= */ false,
                 new FromItem.Alias(new Identifier(position, "elements"), List.of(new Identifier(position, "element"))));
-        return binder.bind(new SqlExpression.Subquery(
-                position,
-                new Query(new QueryBody.Select(
-                        position, List.of(new QueryBody.SelectItem(array, null)), List.of(rows), null))));
+        return new Query(
+                new QueryBody.Select(position, List.of(new QueryBody.SelectItem(array, null)), List.of(rows), null));
     }
 
     /** Binds ANY or ALL of a computed array. */

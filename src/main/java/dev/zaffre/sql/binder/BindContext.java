@@ -46,6 +46,7 @@ final class BindContext {
     final ZoneId zone;
     final Repeatability repeatability;
     final WithSnapshots withSnapshots;
+    final LargeWithQueries largeWithQueries;
     final FunctionBinder functions;
     final ParameterBinder parameters;
     final RandomSeeds randomSeeds = new RandomSeeds();
@@ -55,6 +56,9 @@ final class BindContext {
 
     final QueryProperties foundProperties = new QueryProperties();
 
+    /** The query that a node stands for, such as the name of a view. All passes share it, because they identify a query by its node. */
+    final IdentityHashMap<Object, Query> derivedQueries;
+
     /** The WITH queries that have decided the types of their parameters. Each reference to an enclosing one reaches them again. */
     final Set<Query.WithQuery> typedWithQueries = Sets.newIdentityHashSet();
 
@@ -62,6 +66,7 @@ final class BindContext {
     final IdentityHashMap<Select, Boolean> implicitKeysReadRows = new IdentityHashMap<>(0);
 
     boolean hasReadSystemCatalog;
+    boolean hasWithQuery;
     int integerDivisionCount;
 
     private final Set<Query> boundQueries = Sets.newIdentityHashSet();
@@ -69,7 +74,12 @@ final class BindContext {
     private int discardedBlockCount;
     private boolean discardsResults;
 
-    BindContext(BindInputs inputs, QueryProperties knownProperties, WithSnapshots withSnapshots) {
+    BindContext(
+            BindInputs inputs,
+            QueryProperties knownProperties,
+            WithSnapshots withSnapshots,
+            LargeWithQueries largeWithQueries,
+            IdentityHashMap<Object, Query> derivedQueries) {
         this.catalog = inputs.catalog();
         this.relations = new RelationUses(new TableResolver(catalog, inputs.session()), inputs.binding());
         this.systemCatalog = inputs.systemCatalog();
@@ -81,6 +91,8 @@ final class BindContext {
         this.zone = inputs.session().zone();
         this.repeatability = new Repeatability(columns, uniqueKeys);
         this.withSnapshots = withSnapshots;
+        this.largeWithQueries = largeWithQueries;
+        this.derivedQueries = derivedQueries;
         this.knownProperties = knownProperties;
         this.functions = new FunctionBinder(inputs.session(), systemCatalog::formatOidAlias);
         this.parameters = new ParameterBinder(inputs.parameters(), functions);
@@ -94,6 +106,10 @@ final class BindContext {
             throw createInvalidError(
                     "The query expands to more than " + MAX_QUERY_BLOCK_COUNT + " query blocks and joins");
         }
+    }
+
+    boolean discardsResults() {
+        return discardsResults;
     }
 
     /** Runs {@code binding}, whose result is not part of the plan. */

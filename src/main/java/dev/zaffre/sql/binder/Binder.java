@@ -3,6 +3,8 @@ package dev.zaffre.sql.binder;
 import static dev.zaffre.sql.logical.SqlErrors.locateErrors;
 
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.sql.ast.Query;
 import dev.zaffre.sql.ast.TypeReference;
@@ -11,6 +13,7 @@ import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.ViewBarriers;
 import dev.zaffre.sql.optimizer.SnapshotSizes;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Function;
 
@@ -24,14 +27,18 @@ public final class Binder {
 
     private final Function<BindContext, QueryResult> bindRows;
     private final BindInputs inputs;
+    private final IdentityHashMap<Object, Query> derivedQueries = new IdentityHashMap<>(0);
     private QueryProperties properties = new QueryProperties();
+    private LargeWithQueries largeWithQueries;
+    private boolean hasWithQuery;
 
-    private Binder(Function<BindContext, QueryResult> bindRows, BindInputs inputs) {
+    private Binder(Function<BindContext, QueryResult> bindRows, BindInputs inputs, boolean storesLargeQueries) {
+        largeWithQueries = LargeWithQueries.create(storesLargeQueries);
         this.bindRows = bindRows;
         this.inputs = inputs;
     }
 
-    /** If {@code inlinesWithQueries}, each reference to a WITH query evaluates it, and no result is stored. */
+    /** If {@code inlinesWithQueries}, each reference to a WITH query evaluates it, unless the copies exceed a size limit. */
     public static BoundQuery bindQuery(Query query, BindInputs inputs, boolean inlinesWithQueries) {
         return bindStatement(
                 context -> new QueryBinder(context).bind(query, Scope.createRoot()), inputs, inlinesWithQueries);
@@ -40,14 +47,24 @@ public final class Binder {
     /** Calls {@code bindRows} once for each pass. */
     static BoundQuery bindStatement(
             Function<BindContext, QueryResult> bindRows, BindInputs inputs, boolean inlinesWithQueries) {
-        Binder binder = new Binder(bindRows, inputs);
-        BoundQuery first = binder.runPass(new WithSnapshots(WithSnapshots.Policy.NONE));
-        if (binder.properties.isEmpty()) {
+        Binder binder = new Binder(bindRows, inputs, /* storesLargeQueries= */ false);
+        try {
+            return binder.runPasses(inlinesWithQueries);
+        } catch (ZaffreException e) {
+            if (!binder.hasWithQuery || e.getCode() != ErrorCode.INVALID_SQL) {
+                throw e;
+            }
+            // The copies may have exceeded a size limit. Any other error occurs again.
+            return new Binder(bindRows, inputs, /* storesLargeQueries= */ true).runPasses(inlinesWithQueries);
+        }
+    }
+
+    private BoundQuery runPasses(boolean inlinesWithQueries) {
+        BoundQuery first = runPass(new WithSnapshots(WithSnapshots.Policy.NONE));
+        if (properties.isEmpty()) {
             return first;
         }
-        return inlinesWithQueries
-                ? binder.runPass(new WithSnapshots(WithSnapshots.Policy.NONE))
-                : binder.chooseSnapshots();
+        return inlinesWithQueries ? runPass(new WithSnapshots(WithSnapshots.Policy.NONE)) : chooseSnapshots();
     }
 
     /** Returns the type of a column that is declared as {@code type}. */
@@ -86,8 +103,14 @@ public final class Binder {
     }
 
     private BoundQuery runPass(WithSnapshots snapshots) {
-        BindContext context = new BindContext(inputs, properties, snapshots);
-        QueryResult result = formatOidAliases(bindRows.apply(context));
+        BindContext context = new BindContext(inputs, properties, snapshots, largeWithQueries, derivedQueries);
+        QueryResult result;
+        try {
+            result = formatOidAliases(bindRows.apply(context));
+        } finally {
+            hasWithQuery |= context.hasWithQuery;
+        }
+        largeWithQueries = largeWithQueries.createNextPass();
         properties = context.foundProperties;
         Relations.checkSize(result.rows().relation());
         LogicalQuery logical = new LogicalQuery(

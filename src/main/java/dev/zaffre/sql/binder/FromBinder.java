@@ -133,15 +133,15 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
         context.relations.addName(name, table);
         QueryResult rows = context.access.requireRead(
                 Securable.ofTable(table),
-                context.randomSeeds.bindReference(name.position(), () -> bindRelation(table)));
+                context.randomSeeds.bindReference(name.position(), () -> bindRelation(name, table)));
         List<Column> boundColumns = context.relations.findBoundColumns(name);
         return boundColumns == null ? rows : selectBoundColumns(rows, boundColumns, table.name());
     }
 
-    private QueryResult bindRelation(TableSchema table) {
+    private QueryResult bindRelation(QualifiedName reference, TableSchema table) {
         Securable object = Securable.ofTable(table);
         if (PlainView.isView(table)) {
-            return context.access.bindAsOwner(object, () -> bindPlainView(table.name()));
+            return context.access.bindAsOwner(object, () -> bindPlainView(reference, table.name()));
         }
         MaterializedView view = context.catalog.findView(table.name());
         return view == null ? bindScan(table) : context.access.bindAsOwner(object, () -> bindMaterializedView(view));
@@ -188,9 +188,10 @@ record FromBinder(BindContext context, Scope scope, List<String> countedTables) 
     }
 
     /** In a view that cluster version 10 created, {@code *} may stand for more columns than the view has. */
-    private QueryResult bindPlainView(String key) {
+    private QueryResult bindPlainView(QualifiedName reference, String key) {
         PlainView view = requireNonNull(context.catalog.findPlainView(key));
-        Query query = (Query) Parser.parseStatement(view.queryText()).syntax();
+        Query query = context.derivedQueries.computeIfAbsent(
+                reference, _ -> (Query) Parser.parseStatement(view.queryText()).syntax());
         String literalZone = view.binding().literalZone();
         QueryResult result = context.functions.withLiteralZone(
                 literalZone == null ? context.zone : ZoneId.of(literalZone),

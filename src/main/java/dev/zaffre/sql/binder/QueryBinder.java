@@ -57,6 +57,11 @@ record QueryBinder(BindContext context) {
             return RecursionBinder.takeSelfReference(definition);
         }
         definition.isReferenced = true;
+        context.hasWithQuery = true;
+        return context.largeWithQueries.bindReference(context, definition, () -> bindCopy(definition));
+    }
+
+    private QueryResult bindCopy(WithDefinition definition) {
         Query.WithQuery syntax = definition.syntax;
         definition.isBeingBound = true;
         QueryResult result;

@@ -104,10 +104,7 @@ final class WithSnapshots {
     private BoundRelation readSnapshot(BindContext context, BoundRelation reference, Query query) {
         Relation rows = reference.relation();
         List<OrderKey> order = Relations.findOrder(rows);
-        List<ColumnReference> outputs = Stream.concat(
-                        reference.fields().stream(), order.stream().map(OrderKey::column))
-                .distinct()
-                .toList();
+        List<ColumnReference> outputs = listOutputs(reference);
         return snapshotsByQuery
                 .computeIfAbsent(query, _ -> createSnapshot(context, rows, outputs))
                 // The union hides the columns of the snapshot, which all references share.
@@ -117,8 +114,17 @@ final class WithSnapshots {
                 .orElse(reference);
     }
 
-    private static Optional<Snapshot> createSnapshot(
-            BindContext context, Relation rows, List<ColumnReference> outputs) {
+    /** Returns the fields of {@code reference}, and the other columns of its order. */
+    static List<ColumnReference> listOutputs(BoundRelation reference) {
+        return Stream.concat(
+                        reference.fields().stream(),
+                        Relations.findOrder(reference.relation()).stream().map(OrderKey::column))
+                .distinct()
+                .toList();
+    }
+
+    /** Returns nothing if a lookup of {@code rows} needs the keys of a reference. */
+    static Optional<Snapshot> createSnapshot(BindContext context, Relation rows, List<ColumnReference> outputs) {
         Relation optimized = Optimizer.applyRewrites(
                 context.views.rewriteSnapshot(
                         new ReproducibleSums(context.columns).replaceSums(Relations.removeOrder(rows))),

@@ -73,7 +73,21 @@ public sealed interface Relation {
     }
 
     /** The {@code columns} of {@code rows}, which are evaluated once however many nodes read this instance. It has no input. */
-    record Snapshot(Relation rows, List<ColumnReference> columns) implements Relation {}
+    record Snapshot(Relation rows, List<ColumnReference> columns) implements Relation {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return this == other
+                    || (other instanceof Snapshot snapshot
+                            && columns.equals(snapshot.columns)
+                            && rows.equals(snapshot.rows));
+        }
+
+        /** Hashing {@code rows} would visit an earlier snapshot once for each path to it. */
+        @Override
+        public int hashCode() {
+            return columns.hashCode();
+        }
+    }
 
     /**
      * The rows of {@code input}. No condition that can fail moves below it, and the optimizer removes it once they are placed.

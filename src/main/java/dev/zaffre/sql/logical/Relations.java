@@ -45,13 +45,17 @@ public final class Relations {
 
     /** Refuses a plan that is too large to optimize. Decorrelation repeats subtrees, so it can outgrow its text. */
     public static void checkSize(Relation relation) {
+        if (exceedsSize(relation, MAX_NODE_COUNT)) {
+            throw createInvalidError("The query expands to more than " + MAX_NODE_COUNT + " relational operators");
+        }
+    }
+
+    public static boolean exceedsSize(Relation relation, int maxNodeCount) {
         Deque<Relation> pending = new ArrayDeque<>(List.of(relation));
-        for (int nodeCount = 0; !pending.isEmpty(); nodeCount++) {
-            if (nodeCount == MAX_NODE_COUNT) {
-                throw createInvalidError("The query expands to more than " + MAX_NODE_COUNT + " relational operators");
-            }
+        for (int nodeCount = 0; nodeCount < maxNodeCount && !pending.isEmpty(); nodeCount++) {
             pending.addAll(listInputs(pending.pop()));
         }
+        return !pending.isEmpty();
     }
 
     public static Relation filter(Relation input, List<Expression> conjuncts) {

@@ -1,0 +1,65 @@
+package dev.zaffre.coordinator.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A query has the same result in a view as by itself, although some of its properties are known only after a first binding. */
+class ViewRepeatabilityTest {
+    @AutoClose
+    private static WriteCluster cluster;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path root) throws IOException {
+        cluster = new WriteCluster(root, Map.of());
+        cluster.fetchRows(
+                "CREATE TABLE numbers WITH (distribute_by = 'hash(n)') AS SELECT n FROM generate_series(1, 20000) t(n)");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            20000 | WITH w AS (SELECT n, random() AS r FROM numbers) SELECT count(*) FROM w a JOIN w b USING (n, r)
+            20000 | WITH w AS (SELECT n, row_number() OVER (ORDER BY n % 3) AS r FROM numbers) SELECT count(*) FROM w a JOIN w b USING (n, r)
+            100   | WITH w AS (SELECT n FROM numbers LIMIT 100) SELECT count(*) FROM w a JOIN w b USING (n)
+            50    | SELECT count(DISTINCT r) FROM (SELECT (SELECT random() + n % 2 * 0) AS r FROM numbers WHERE n <= 50) t
+            50    | SELECT count(DISTINCT r[1]) FROM (SELECT ARRAY(SELECT random() + n % 2 * 0) AS r FROM numbers WHERE n <= 50) t
+            50    | SELECT count(DISTINCT r[2]) FROM (SELECT ARRAY(SELECT random() FROM generate_series(1, 3) WHERE n > 0) AS r FROM numbers WHERE n <= 50) t
+            """)
+    void aQueryHasItsOwnResultInNestedViews(long expectedCount, String query) throws IOException {
+        cluster.fetchRows("CREATE OR REPLACE VIEW inner_count AS " + query);
+        cluster.fetchRows("CREATE OR REPLACE VIEW outer_count AS TABLE inner_count");
+
+        assertThat(cluster.fetchRows("TABLE inner_count UNION ALL TABLE outer_count"))
+                .containsExactly("[" + expectedCount + "]", "[" + expectedCount + "]");
+    }
+
+    @Test
+    void eachReferenceToAViewDrawsItsOwnValues() throws IOException {
+        cluster.fetchRows("""
+                CREATE VIEW drawn AS WITH w AS MATERIALIZED (SELECT n, random() AS r FROM numbers WHERE n <= 50)
+                SELECT * FROM w a JOIN w b USING (n, r)""");
+
+        assertThat(cluster.fetchRows("SELECT count(*), count(DISTINCT r) FROM (TABLE drawn UNION ALL TABLE drawn) t"))
+                .containsExactly("[100,100]");
+    }
+
+    @Test
+    void aViewMayHaveALongChainOfWithQueries() throws IOException {
+        cluster.fetchRows(IntStream.range(0, 14)
+                .mapToObj(index ->
+                        ", w%d AS (SELECT n FROM w%d WHERE n > (SELECT min(n) FROM w%2$d))".formatted(index + 1, index))
+                .collect(Collectors.joining("", "CREATE VIEW chained AS WITH w0 AS (TABLE numbers)", " TABLE w14")));
+
+        assertThat(cluster.fetchRows("SELECT min(n) FROM chained")).containsExactly("[15]");
+    }
+}
