@@ -20,7 +20,7 @@ All of the last three ended with the right row count.
 
 **Cost.** A coordinator that pauses for over 3 s now repeats its running attempts, a load's units included. It used to lose them only after 10 s.
 
-**Limits.** An attempt that spills keeps its operators' small buffers and a subquery's image, and keeps everything if the disk has no room. [Windows and joins](cut-off-worker-held-a-window.md) are swapped out.
+**Limits.** An attempt that spills keeps its operators' small buffers and the [image of a running join](cut-off-worker-held-an-image.md), and keeps everything if the disk has no room. [Windows and joins](cut-off-worker-held-a-window.md) are swapped out.
 Its query waits for that worker, so it is `SPOOLED` meanwhile only if a `LIMIT` ends it. A process that is itself stopped frees nothing until it runs, although its coordinator reports the release.
 
 **Test.** `SilentCoordinatorTest`.

@@ -129,6 +129,7 @@ public final class LocalAttempt {
         QueryMemory memory = fragment.queryMemory();
         memory.abort(cause);
         if (!memory.isAborted()) {
+            closeEndedGroups();
             memory.setEvicted(memory.isEvicted()
                     || fragment.spillAccount().hasRoomFor(memory.getContext().getUsedBytes()));
             wakeTasks();
@@ -200,6 +201,18 @@ public final class LocalAttempt {
 
     public LookupWaits getLookupWaits() {
         return fragment.cpuAccount().getLookupWaits();
+    }
+
+    /** Frees the images and other shared state that no running task uses. */
+    private void closeEndedGroups() {
+        int firstIndex = 0;
+        for (PipelineAssembler assembler : assemblers) {
+            List<Task> groupTasks = tasks.subList(firstIndex, firstIndex + assembler.getTaskCount());
+            if (groupTasks.stream().allMatch(task -> task.getCompletion().isDone())) {
+                assembler.close();
+            }
+            firstIndex += groupTasks.size();
+        }
     }
 
     private void wakeTasks() {

@@ -1,6 +1,7 @@
 package dev.zaffre.dispatch;
 
 import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.dispatch.layout.TaskGroup;
 import dev.zaffre.exchange.AttemptExchanges;
@@ -64,6 +65,9 @@ final class PipelineAssembler {
     private final AtomicBoolean hasReportedSplits = new AtomicBoolean();
     private final boolean accumulatesRows;
     private final OutputBuffers outputBuffers;
+
+    @GuardedBy("this")
+    private boolean isClosed;
 
     PipelineAssembler(
             TaskGroup group,
@@ -164,8 +168,16 @@ final class PipelineAssembler {
                 : 0;
     }
 
-    void close() {
-        sharedFactories.forEach(OperatorFactory::close);
+    int getTaskCount() {
+        return group.taskCount();
+    }
+
+    /** Releases the shared state, once the group's tasks have ended. Further calls do nothing. */
+    synchronized void close() {
+        if (!isClosed) {
+            isClosed = true;
+            sharedFactories.forEach(OperatorFactory::close);
+        }
     }
 
     private OperatorFactory createFactory(PlanNode step) {
