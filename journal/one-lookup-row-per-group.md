@@ -65,3 +65,25 @@ A2 ran alternately on three clusters of three workers, which shared four cores o
 So about two thirds of the CPU is regained, and less of the latency, because the image adds two serial steps. What remains is the second scan, the image and its probes.
 With the views, D1, D2 and A1 did not differ beyond the noise. `steady` was not repeated. The plans of A3 and D4, and of the other joins with `product` on plain tables, were not representative,
 because 30 days have fewer sales than products.
+
+## What remains of the cost
+
+`e4b84e15` and `9aa21e9a` ran A2 alternately, 40 times in each of three rounds, on the last 40 days of `host` (seed 21, with 50,000 products). Three workers shared three cores of a heavily loaded machine.
+They took 444, 440 and 448 ms of CPU for a query, against 545, 580 and 571 ms. The plans differ only by this fix, and a profile of one worker shows no single hot spot:
+
+| samples | `e4b84e15` | `9aa21e9a` |
+| --- | --- | --- |
+| Lookups | 707 | 734 |
+| The probe of the passing keys, with its Bloom filter | | 315 |
+| Aggregations | 255 | 388 |
+| Building and loading the image | | About 130 |
+| Scans | 67 | 105 |
+| Everything else | 450 | About 510 |
+
+By those samples, the image's build and load take about 30 ms of CPU in series, which further cores do not shorten.
+
+| option | verdict |
+| --- | --- |
+| Prefetch the slots of aggregations from 256 KB on, and remove NULL keys after the Bloom filter | Built. Both fell in the profile, but the workers' CPU did not: 663 ms against 674 ms, as means of five alternating rounds that ranged from 625 to 737. Dropped |
+| Broadcast only a Bloom filter of the passing keys | Exact, because every task drops the same keys and the last lookup drops the false positives. It would remove the first aggregation, its exchange and the index, but needs new plan steps and a merge of filters. Not built |
+| One scan, and repair the groups of the keys that changed meanwhile | A key that passes now is complete only if its earlier versions passed too, which a worker that had not cached it cannot know. At 1,000 changes a second, nearly every query has such a key. Not built |
