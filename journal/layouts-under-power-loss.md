@@ -13,3 +13,24 @@ each confirmed change exactly once.
 
 **Wrong at first.** After a power loss, a node found its disk still shut down. `ip netns exec` had given the surviving processes private copies of the mount, so the kernel
 reused the dead file system.
+
+## Writes, views and backups
+
+`benchmarks/faults/backups.py` has the same disks. Sixteen clients insert below a view, two transfer balances in transactions, and one updates
+the tables of a joined view. A backup starts every 15 s, onto a disk that also fills up and loses its power. At the end each confirmed backup is
+restored, and its tables are checked like a read that ran during that backup. Given the previous backup's rows, the checker reported a loss in 45 of 45 cases.
+
+Both runs had `9aa21e9a`, two coordinators and three workers, at a low priority on six cores beside two other clusters.
+
+| seed | minutes | power losses, full disks | confirmed inserts, transactions and updates | restored backups | lost or wrong | inserts over 15 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 20 | 37, 48 | 7,207, 713, 330 | 46 | None | 3 |
+| 2 | 10 | 15, 19 | 3,319, 345, 166 | 25 | None | 13 |
+
+Each slow insert met a coordinator's loss, after which commits wait about 7 s for its lease, and then for the backlog of sixteen writers.
+
+**Wrong at first.** The first run passed although no backup had succeeded, because a fault was always near enough to permit the error. The script now
+needs a confirmed backup beside the writes. In seed 1, a power loss brought back the file that had filled the backups' disk, so its deletion is now synced.
+
+**Not changed.** `catalog.origin` and `catalog.copied` are not synced, so a power loss soon after a first start left them empty. The node warns, treats
+its origin as unknown, and writes them again.

@@ -78,7 +78,7 @@ A model that wrote none of these changes reviewed those since `64e145e1`.
 | The preloaded Flight client (`2d160d3b`) | It hides no product fault. It calls a server inside the benchmark's process, so the cluster stays cold |
 | The order of `JoinTrafficIT` (`ed903062`) | As strict: no assertion changed, and the count never meant to include a restart. One restart of a shard did empty each worker's caches twice, which fits the explanation and the 2.8 reads of each key. In that run both came before the next join, so the failure was not reproduced |
 
-Not reviewed again: the test classes that were deleted with their designs, the adapted scripts, and the runs of seeds 71, 104 and 105. The history
+The deleted test classes and the runs of seeds 71, 104 and 105 were left to [the third review](#a-third-review). The adapted scripts were not reviewed again. The history
 still has only the last response of a request that the client has repeated.
 
 Eight new cases of `TableHistoryTest` and `HistoryCheckerTest` fail with the earlier checker. No run broke a restored rule, but several broke
@@ -101,10 +101,31 @@ runs of three on four cores. `WriteOutageTest` covers the wait for too few worke
 `CacheCopyTest` once read 7,545 keys instead of 5,000. Pausing one owner for 1.5 s gave 7,544: its keys were read again after the ping timeout
 of 400 ms. That test now sets the timeout to 10 minutes, and keeps its assertions.
 
-Three tests failed in one of two full runs of the same code. Each cause is inferred from that run's log, and no one but their editor has reviewed the changes.
+Three tests failed in one of two full runs of the same code. Each cause was inferred from that run's log.
 
 | test | race | change |
 | --- | --- | --- |
 | `RackRewriteTest.nothingMovesRowsOutOfAFullRack` | It listed seven files on the full worker, of which two were later deleted; the table has five | It lists them once the worker has only the table's files |
 | `DeferredResultTest.aResultThatFitsIsSpooledBeforeItsFirstPage` | The first page arrived just before the state `SPOOLED` | It requires all rows in the spool at the first page, and then waits for the state without a fetch |
 | `CoordinatorLimitsTest.waitingSubqueriesHaveNoThread` | One sample had 27 threads that were not runnable, while 500 subqueries started | A thread counts if it waits in two samples 100 ms apart |
+
+## A third review
+
+A model that wrote none of these changes reviewed those three, and the test classes that were deleted with their designs.
+
+| test | verdict |
+| --- | --- |
+| `DeferredResultTest` | The race was real, but the change did not remove it: the row count also omits a segment that waits for its space. With 200 ms for each write of the spool, it failed 3 of 5 runs. It now stops the workers right after the first page, and requires that no byte is appended later. That passed 5 of 5 such runs. If rows are not withheld, its query fails |
+| `RackRewriteTest` | As strict. In one of three runs, the workers had five further files right after the `CREATE TABLE`, before any other change of it. They were never the table's, and were soon deleted. The wait cannot hide a file that leaves the full rack later |
+| `CoordinatorLimitsTest` | As strict: a thread that waits for a subquery is in both samples. In 12 runs on saturated cores, a sample had at most 2 threads, and none was in both. The 27 threads were not reproduced |
+
+The two deleted classes of appends that still compile ran unchanged on `9aa21e9a`, and 16 of their 37 cases passed. The others were compared by reading.
+
+| deleted test | verdict |
+| --- | --- |
+| `LinkedAppendTest` | Seven cases are refused as ambiguous, four as before and three in place of a skip. Three expect an earlier precedence of linked partition values; `link-layouts.csv` has the documented one. A copy that became a link, and a request id after a link has moved, had no test; they are back in `LoadHistoryTest` |
+| `LegacyAppendTest` | Six cases are refused, two as before and four in place of a skip. One differs in a new counter. Four expect a refusal of `--replace-where`, which now applies every time. The request id and the correction of a compacted append had no test; they are back in `EarlierLoadsTest` |
+| `AppendIdentityTest` | It tested a function that is gone. `EarlierLoadsTest` requires a refusal for both of its cases |
+| `SortBoundariesTest` | It tested which plans can be repeated. That is now the delivery mode, and `DeferredResultTest` covers the others |
+| `CrashHistoryTest`, `BuildRunnerTest` | Their isolation of suspects and separate policy of subqueries are gone. `ControlSimulationTest` again requires that a query ends at most three workers, and `RetryBudgetTest` covers builds |
+| `RetryPolicyTest` | `RetryBudgetTest` and `ControlSimulationTest` have its scenarios, but two are weaker, because the product is. A disk that stays full gets four attempts instead of two, and a slow query with an absent replica no longer fails within 30 s. Both hold for a single worker too. `aSlowQueryFailsWithinThirtySecondsOfItsFirstFailure` is the expected failure |

@@ -96,13 +96,15 @@ class Recorder:
         self.repeat_attempt(name, lambda node: self.get_client(node, self.random.choice(WRITE_PROTOCOLS), user).run_write(sql))
 
     def run_table_command(self, node: Node, *arguments: str) -> None:
-        """The command prints no error code, so each failure is recorded as `COMMIT_UNKNOWN`, which needs a fault."""
+        self.run_admin_command(node, "table", *arguments)
+
+    def run_admin_command(self, node: Node, *arguments: str) -> str:
+        """Returns the output. A command prints no error code, so each failure is recorded as `COMMIT_UNKNOWN`, which needs a fault."""
         options = [self.cluster.secret_option, f"--coordinator={node.rpc_address}", f"--ca-file={self.cluster.ca_file}"]
         try:
-            result = subprocess.run(
-                [self.cluster.zaffre, "table", *arguments, *options], capture_output=True, text=True, timeout=TIMEOUT_SECONDS
-            )
+            result = subprocess.run([self.cluster.zaffre, *arguments, *options], capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
         except subprocess.TimeoutExpired as error:
             raise StatementError("CLIENT_TIMEOUT", str(error)) from error
         if result.returncode:
             raise StatementError("COMMIT_UNKNOWN", result.stderr[-280:])
+        return result.stdout

@@ -275,6 +275,27 @@ class LoadHistoryTest {
         assertThatThrownBy(() -> table.appendFiles("incoming")).hasMessageContaining("is identical");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyThatBecameALinkIsAmbiguousAndARetargetedLinkIsNoRepeatOfItsRequest(boolean isOnWorkers)
+            throws IOException {
+        TestTable appender = new TestTable(cluster, table.name(), root, isOnWorkers);
+        table.writeIds("day=1/a.parquet", 2, 3);
+        table.appendFiles("day=1");
+        List.of("incoming", "day=2/batch", "attempt=2/export/day=4")
+                .forEach(directory -> table.writeIds(directory + "/a.parquet", 3, 4));
+        appender.appendFiles("incoming");
+
+        table.createLink("incoming/a.parquet", "day=2/batch/a.parquet");
+        assertThatThrownBy(() -> appender.appendFiles("incoming")).hasMessageContaining("is identical");
+        appender.appendFiles("incoming", null, "load");
+
+        table.createLink("incoming/a.parquet", "attempt=2/export/day=4/a.parquet");
+        assertThatThrownBy(() -> appender.appendFiles("incoming", null, "load"))
+                .hasMessageContaining("a new --request-id");
+        assertThat(table.readIds()).containsExactly(0L, 1L, 2L, 3L, 3L);
+    }
+
     @Test
     void concurrentAppendsOfOverlappingSourcesLoadEachFileOnce() {
         IntStream.range(2, 6).forEach(id -> table.writeIds("base/" + id + ".parquet", id, id + 1));

@@ -137,6 +137,24 @@ class EarlierLoadsTest {
         assertThat(table.appendFiles("900").appendedRowCount()).isEqualTo(4);
     }
 
+    /** The append of the ids from 400 had the request id {@code named}. */
+    @Test
+    void aCompactedAppendKeepsItsRequestIdAndCanBeCorrected() throws IOException {
+        startCluster("compacted-appends-format-4", 2);
+        List<Long> storedIds = temporary.readIds();
+        for (int firstId : List.of(100, 400, 402, 500)) {
+            temporary.writeIds(firstId + "/a.parquet", firstId, firstId + 4);
+            assertThatThrownBy(() -> temporary.appendFiles(String.valueOf(firstId), null, "named"))
+                    .hasMessageContainingAll("already appended", "a new --request-id");
+        }
+        assertThat(temporary.readIds()).isEqualTo(storedIds);
+
+        assertThat(temporary.appendFiles("100", null, "new")).isEqualTo(new RowCounts(4, 0, false, 0, 1));
+        temporary.writeIds("correction/a.parquet", 301, 305);
+        assertThat(temporary.appendFiles("correction", "id BETWEEN 300 AND 399", null))
+                .isEqualTo(new RowCounts(4, 8, false));
+    }
+
     @Test
     void aFileOfACompactedAppendIsAmbiguousIfItIsWrittenAgainAfterTheUpgrade() throws IOException {
         startCluster("compacted-appends-format-4", 2);
