@@ -15,3 +15,4 @@ emptied a permanent table after a refused `CREATE TEMP TABLE` of the same name, 
 
 **Rejected.** Ending a script before its next write after any error would need no list of statements. It would also break scripts of the previous
 release that drop a table which may not exist. A temporary table counts with any error code, because an unknown type in it is `INVALID_SQL`.
+[One rule](shell-ran-fragments-of-statements.md) has since replaced the list.

@@ -3,11 +3,13 @@ package dev.zaffre.cli.shell;
 import dev.zaffre.client.Query;
 import dev.zaffre.client.QueryRequest;
 import dev.zaffre.client.ZaffreClient;
-import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Futures;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.sql.ast.SessionStatement;
 import dev.zaffre.sql.ast.SessionStatement.Reset;
 import dev.zaffre.sql.ast.SessionStatement.SetParameter;
+import dev.zaffre.sql.ast.WriteStatement;
+import dev.zaffre.sql.binder.TableResolver;
 import dev.zaffre.sql.parser.Parser;
 import dev.zaffre.sql.parser.StatementBoundary;
 import java.io.IOException;
@@ -15,13 +17,11 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The effect of a shell's SET and RESET statements. HTTP has no session, so each submission carries it. */
 final class SessionSettings {
-    private static final Pattern TEMPORARY_WORD = Pattern.compile("(?i)\\b(temp|temporary|pg_temp)\\b");
-
     private Map<String, String> values = Map.of();
 
     Map<String, String> getValues() {
@@ -59,23 +59,26 @@ final class SessionSettings {
         return Set.of("set", "reset").contains(StatementBoundary.readFirstWord(sql));
     }
 
-    /** Returns whether {@code sql}, which has failed with {@code code}, may be meant to affect later statements, as {@code set_config} is. */
-    static boolean mayChangeSession(String sql, ErrorCode code) {
-        return isSetting(sql)
-                || StatementBoundary.readFirstWord(sql).equals("use")
-                || mayCreateTemporaryObject(sql)
-                || (code == ErrorCode.UNSUPPORTED && !Parser.startsWriteStatement(sql));
-    }
-
-    /** Later statements would mean the temporary object, but reach a permanent one of its name. The parser may not support {@code sql}. */
-    private static boolean mayCreateTemporaryObject(String sql) {
-        return StatementBoundary.readFirstWord(sql).equals("create")
-                && TEMPORARY_WORD.matcher(sql).find();
+    /**
+     * Returns whether {@code sql} is known to be one whole statement that needs no session. Otherwise its failure may change the meaning of
+     * the following text, which can be its body or its data, or rely on a setting or a temporary table.
+     */
+    static boolean isSelfContained(String sql) {
+        return switch (tryParseStatement(sql)) {
+            case null -> false;
+            case SessionStatement _ -> false;
+            case WriteStatement.CopyFrom copy -> copy.url() != null;
+            case WriteStatement write -> !TableResolver.createsTemporaryRelation(write);
+            default -> true;
+        };
     }
 
     private static @Nullable Object tryParseStatement(String sql) {
         try {
-            return Parser.parseStatement(sql).syntax();
+            return Futures.getResult(CompletableFuture.supplyAsync(
+                            () -> Parser.parseStatement(sql),
+                            Thread.ofPlatform().stackSize(Parser.STACK_BYTES)::start))
+                    .syntax();
         } catch (ZaffreException _) {
             // The coordinator reports the error.
             return null;

@@ -37,8 +37,8 @@ public final class Shell {
     /** True from a BEGIN to its COMMIT or ROLLBACK, which an interactive shell reads as scripts of their own. */
     private boolean isInRefusedTransaction;
 
-    /** True after a refused SET, unknown command or unsupported query of the current script. Without its effect, a write could change other rows. */
-    private boolean hasRefusedSetting;
+    /** True once the current script has had a command or a statement that Zaffre cannot interpret. A later write may not mean what it says. */
+    private boolean hasUnsupportedInput;
 
     private volatile boolean isCancelled;
 
@@ -50,7 +50,7 @@ public final class Shell {
     /** Runs each statement of {@code input}, also after a failed one, until {@code exit}, a cancellation or a refused BEGIN. */
     public void runScript(BufferedReader input) throws IOException {
         isCancelled = false;
-        hasRefusedSetting = false;
+        hasUnsupportedInput = false;
         StatementSplitter splitter = new StatementSplitter();
         String text;
         while (!hasExited && (text = readTerminatedLine(input)) != null) {
@@ -157,7 +157,7 @@ public final class Shell {
             hasExited = true;
         } else {
             reportError("Unknown command '" + line.strip() + "'; \\? lists the commands");
-            hasRefusedSetting = true;
+            hasUnsupportedInput = true;
         }
     }
 
@@ -170,9 +170,10 @@ public final class Shell {
             return;
         }
         try {
-            if (hasRefusedSetting && Parser.startsWriteStatement(statement.text())) {
+            if (hasUnsupportedInput && Parser.startsWriteStatement(statement.text())) {
                 isCancelled = true;
-                reportError("The rest of the script is skipped, because it would write without a refused setting");
+                reportError(
+                        "The rest of the script is skipped, because it would write after an unsupported statement or a syntax error");
             } else if (exportFile == null) {
                 runner.runStatement(statement.text(), destination);
                 if (commitsEachResult) {
@@ -184,7 +185,8 @@ public final class Shell {
         } catch (ZaffreException e) {
             String hint = e.getCode() == ErrorCode.UNAUTHENTICATED ? " (use --token-file or ZAFFRE_TOKEN)" : "";
             reportError(e.getCode() + ": " + statement.locateError(e.getMessage()) + hint);
-            hasRefusedSetting |= SessionSettings.mayChangeSession(statement.text(), e.getCode());
+            hasUnsupportedInput |= e.getCode() == ErrorCode.UNSUPPORTED;
+            recordFailure(statement);
             if (isSetting && e.getCode().isRetryable()) {
                 skipAfterSetting();
             }
@@ -194,12 +196,18 @@ public final class Shell {
                 throw e.getFailure();
             }
             reportError(FailureText.describeFailure(e.getFailure()));
+            recordFailure(statement);
         } catch (IOException e) {
             reportError(FailureText.describeFailure(e));
+            recordFailure(statement);
             if (isSetting) {
                 skipAfterSetting();
             }
         }
+    }
+
+    private void recordFailure(Statement statement) {
+        hasUnsupportedInput = hasUnsupportedInput || !SessionSettings.isSelfContained(statement.text());
     }
 
     /** Returns whether {@code statement} belongs to a transaction, none of which is sent. Its BEGIN ends the script. */

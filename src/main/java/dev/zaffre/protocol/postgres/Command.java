@@ -137,22 +137,13 @@ sealed interface Command {
                 case WriteStatement.CopyFrom _, WriteStatement.CopyToUrl _ -> "COPY";
                 default -> null;
             };
-            boolean createsTemporary = switch (statement) {
-                case WriteStatement.CreateTable create ->
-                    create.isTemporary() || TableResolver.isTemporaryName(create.name());
-                case WriteStatement.CreateTableAs create ->
-                    create.isTemporary() || TableResolver.isTemporaryName(create.name());
-                case WriteStatement.CreateView create ->
-                    create.isTemporary() || TableResolver.isTemporaryName(create.name());
-                default -> false;
-            };
             return new Write(
                     text,
                     name,
                     requireNonNullElse(
                             countedTag, statement instanceof WriteStatement.Truncate ? "TRUNCATE TABLE" : name),
                     countedTag != null,
-                    createsTemporary,
+                    TableResolver.createsTemporaryRelation(statement),
                     statement instanceof WriteStatement.AlterTable alter
                             && alter.alteration() instanceof WriteStatement.SetProperties,
                     statement instanceof WriteStatement.CopyToUrl,

@@ -13,6 +13,7 @@ import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.ast.Identifier;
 import dev.zaffre.sql.ast.Position;
 import dev.zaffre.sql.ast.QualifiedName;
+import dev.zaffre.sql.ast.WriteStatement;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.system.SystemRelation;
 import java.util.Iterator;
@@ -138,6 +139,15 @@ public record TableResolver(Catalog catalog, Session session) {
 
     public static boolean isTemporaryName(QualifiedName name) {
         return TEMPORARY_SCHEMA_ALIAS.equals(name.findQualifier());
+    }
+
+    public static boolean createsTemporaryRelation(WriteStatement statement) {
+        return switch (statement) {
+            case WriteStatement.CreateTable create -> create.isTemporary() || isTemporaryName(create.name());
+            case WriteStatement.CreateTableAs create -> create.isTemporary() || isTemporaryName(create.name());
+            case WriteStatement.CreateView create -> create.isTemporary() || isTemporaryName(create.name());
+            default -> false;
+        };
     }
 
     /** Returns the text of the name of a new schema or relation. */

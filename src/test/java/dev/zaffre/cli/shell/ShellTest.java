@@ -211,13 +211,29 @@ class ShellTest {
                 "CREATE TEMP TABLE sales (id int);",
                 "CREATE TEMP TABLE sales (id inet);",
                 "CREATE VIEW pg_temp.sales AS SELECT 1;",
-                "\\set AUTOCOMMIT off\n"
+                "\\set AUTOCOMMIT off\n",
+                "CREATE PROCEDURE purge() LANGUAGE sql BEGIN ATOMIC SELECT 1;",
+                "COPY missing FROM STDIN;",
+                "DROP TABLE staging\nBEGIN;",
+                "SELECT 2; \\c staging\nSELECT 3;"
             })
     void aRefusedSettingEndsTheScriptBeforeItsNextWrite(String setting) throws IOException {
         runScript(OutputFormat.TABLE, setting + " empty; DELETE FROM sales; rows");
 
         assertThat(output).hasToString("id | name\n---+-----\n(0 rows)\n");
-        assertThat(errorOutput.toString()).contains("it would write without a refused setting");
+        assertThat(errorOutput.toString()).contains("it would write after an unsupported statement");
+    }
+
+    @Test
+    void aScriptWritesAfterFailedStatementsThatAreSelfContained() throws IOException {
+        String deepQuery = "SELECT " + "(".repeat(900) + "a" + ")".repeat(900) + ";";
+
+        runScript(
+                OutputFormat.TABLE,
+                "DROP TABLE missing; CREATE TABLE readings (temp int); " + deepQuery + " DELETE FROM sales; empty");
+
+        assertThat(output).hasToString("id | name\n---+-----\n(0 rows)\n");
+        assertThat(errorOutput.toString()).contains("DELETE FROM sales").doesNotContain("skipped");
     }
 
     @Test
