@@ -90,11 +90,7 @@ final class CommandExecutor {
     void commitTransaction(Runnable action) {
         if (transaction.hasWrites()) {
             transaction.beginCommit();
-            runner.startQuery(
-                    Write.COMMIT,
-                    List.of(),
-                    runner.getZone(),
-                    result -> result.readUpdateCount(/* commits= */ true, _ -> {}));
+            runner.startQuery(Write.COMMIT, List.of(), runner.getZone(), result -> result.readUpdateCount(_ -> {}));
         }
         steps.addStep(() -> {
             transaction.endTransaction(/* isCommitted= */ true);
@@ -193,19 +189,18 @@ final class CommandExecutor {
     }
 
     private void executeWrite(Portal portal, Write write, boolean isLastStatement, LongConsumer rowCountConsumer) {
-        boolean commits = transaction.beginWrite(write, isLastStatement);
+        var _ = transaction.beginWrite(write, isLastStatement);
         if (portal.isStarted()) {
             throw SqlState.INVALID_CURSOR_NAME.createError(
                     "The portal has already executed its " + write.commandName());
         }
         CopyOptions options = write.inputOptions();
         if (options == null) {
-            runWrite(portal, commits, rowCountConsumer);
+            runWrite(portal, rowCountConsumer);
             return;
         }
         runner.bindUpload(
-                write.query(),
-                target -> receiveUpload(options, target, () -> runWrite(portal, commits, rowCountConsumer)));
+                write.query(), target -> receiveUpload(options, target, () -> runWrite(portal, rowCountConsumer)));
     }
 
     private void receiveUpload(CopyOptions options, UploadTarget target, Runnable writeRows) {
@@ -254,9 +249,9 @@ final class CommandExecutor {
         }
     }
 
-    private void runWrite(Portal portal, boolean commits, LongConsumer rowCountConsumer) {
+    private void runWrite(Portal portal, LongConsumer rowCountConsumer) {
         portal.startQuery(runner);
-        steps.addStep(() -> portal.getResult().readUpdateCount(commits, rowCountConsumer));
+        steps.addStep(() -> portal.getResult().readUpdateCount(rowCountConsumer));
     }
 
     private void executeSelect(Portal portal, long maxRowCount) {

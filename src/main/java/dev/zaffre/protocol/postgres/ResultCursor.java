@@ -87,15 +87,14 @@ final class ResultCursor implements AutoCloseable {
     }
 
     /** Adds the step that waits for a write, and passes its row count on. Any other error than COMMIT_UNKNOWN has had no effect. */
-    void readUpdateCount(boolean commits, LongConsumer rowCountConsumer) {
+    void readUpdateCount(LongConsumer rowCountConsumer) {
         CompletableFuture<Page> request = cancellation.watchFuture(awaitPage(1));
         steps.addStepAfter(request, () -> {
             long rowCount;
             try (var _ = this) {
                 rowCount = query.readUpdateCount(cancellation.takeResult(request));
             } catch (RuntimeException e) {
-                if (commits
-                        && query.mayHaveCommitted()
+                if (query.mayHaveCommitted()
                         && ClientErrors.convertFailure(e).getState() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
                     throw new PostgresException(
                             SqlState.STATEMENT_COMPLETION_UNKNOWN,

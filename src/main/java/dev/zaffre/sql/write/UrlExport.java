@@ -44,9 +44,4 @@ public record UrlExport(NewRows rows, ExportSpec spec) implements WritePlan {
                 new NewRows(query, TargetColumns.convertValues(query, columns, statement.session())),
                 new ExportSpec(directory, columns, csv, csv == null ? options.values() : null));
     }
-
-    @Override
-    public boolean isRepeatable() {
-        return false;
-    }
 }

@@ -79,6 +79,9 @@ public final class StatementWriter {
             changeLayout(table, layout, context, transaction.isOnlyStatement(ticket));
             return 0;
         }
+        if (first.plan() instanceof UrlExport export) {
+            return exportRows(export, context, transaction, ticket);
+        }
         transaction.beginChange(ticket);
         TableReservations reservations = transaction.getReservations(ticket);
         reservations.setCancellationCheck(job::checkCancellation);
@@ -92,6 +95,32 @@ public final class StatementWriter {
             reservations.releaseAll();
             throw e;
         }
+    }
+
+    /** An export takes effect with its manifest, and needs no change of the catalog. No later error may deny that effect. */
+    private long exportRows(
+            UrlExport export, StatementContext context, WriteTransaction transaction, WriteTransaction.Ticket ticket) {
+        long rowCount = exporter.exportRows(export, context.getJob());
+        if (ticket.commitsStatement() && transaction.hasWrites()) {
+            try {
+                UpdateExtension viewUpdater = createViewUpdater.apply(context.getJob());
+                transaction.commitOperations(
+                        ticket, (_, _) -> {}, Set.of(), change -> prepareCommit(change, context, viewUpdater));
+            } catch (RuntimeException e) {
+                throw new ZaffreException(
+                        ErrorCode.COMMIT_UNKNOWN,
+                        "The export is complete, but the commit of the earlier statements has failed: "
+                                + e.getMessage(),
+                        e);
+            }
+        }
+        return rowCount;
+    }
+
+    private static void prepareCommit(CatalogChange change, StatementContext context, UpdateExtension viewUpdater) {
+        context.configureChange(change);
+        change.addPrecondition(context.getJob()::beginCommit);
+        change.addUpdateExtension(viewUpdater);
     }
 
     private void changeLayout(
@@ -212,11 +241,11 @@ public final class StatementWriter {
                     addTemporarySchema(plan.findNewRelation(), write.operation()),
                     attempt.tables().getTables().getState());
             if (ticket.commitsStatement()) {
-                transaction.commitOperations(ticket, operation, write.listLockNames(), change -> {
-                    context.configureChange(change);
-                    change.addPrecondition(context.getJob()::beginCommit);
-                    change.addUpdateExtension(viewUpdater);
-                });
+                transaction.commitOperations(
+                        ticket,
+                        operation,
+                        write.listLockNames(),
+                        change -> prepareCommit(change, context, viewUpdater));
             } else {
                 context.getJob().checkCancellation();
                 transaction.stageOperation(ticket, operation, write.listLockNames());
@@ -238,10 +267,6 @@ public final class StatementWriter {
                             upload,
                             ticket.upload() == null ? null : ticket.upload().file(),
                             createLoader.apply(context.getJob()));
-                case UrlExport export -> {
-                    long rowCount = exporter.exportRows(export, context.getJob());
-                    yield new PreparedWrite((_, _) -> {}, "", () -> rowCount);
-                }
                 case WritePlan.Deletion deletion -> rows.deleteRows(deletion, ticket.commitsStatement());
                 case WritePlan.Truncation truncation -> rows.truncateTables(truncation, ticket.commitsStatement());
                 case WritePlan.FilteredUpdate _, WritePlan.RowIdChange _ -> {

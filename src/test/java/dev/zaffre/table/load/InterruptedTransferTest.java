@@ -1,6 +1,7 @@
 package dev.zaffre.table.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.common.BlockingTasks;
@@ -10,22 +11,29 @@ import dev.zaffre.storage.external.ExportManifest;
 import dev.zaffre.storage.object.FaultyProxy;
 import dev.zaffre.storage.object.FaultyProxy.Fault;
 import dev.zaffre.storage.object.S3Server;
+import dev.zaffre.table.StorageCluster;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.testing.QueryRows;
 import dev.zaffre.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +128,65 @@ class InterruptedTransferTest {
         } else {
             assertThatThrownBy(() -> cluster.addTable("copied", prefix)).hasMessageContaining("is incomplete");
         }
+    }
+
+    @Test
+    void aCompleteExportSucceedsWithoutACatalogQuorum() {
+        runAtManifestUpload(() -> StorageCluster.listWorkerIds(3).forEach(cluster.nodes::stopNode));
+
+        assertThat(cluster.fetchRows("COPY (SELECT 1 AS id) TO '" + prefix + "'"))
+                .containsExactly("[1]");
+    }
+
+    @Test
+    void anExportThatIsCancelledAtItsManifestIsInDoubtInATransactionBlock() throws SQLException {
+        CompletableFuture<Boolean> response = new CompletableFuture<>();
+        try (Connection connection = connectSession();
+                Statement statement = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            runAtManifestUpload(() -> {
+                assertThatCode(statement::cancel).doesNotThrowAnyException();
+                response.join();
+            });
+
+            assertExportIsInDoubt(statement, "");
+        } finally {
+            response.complete(true);
+        }
+    }
+
+    @Test
+    void anExportCommitsTheEarlierStatementsOfItsQueryOrIsInDoubt() throws SQLException {
+        cluster.fetchRows("CREATE TABLE t (id int)");
+        try (Connection connection = connectSession();
+                Statement statement = connection.createStatement()) {
+            statement.execute("INSERT INTO t VALUES (1); COPY t TO '" + server.createPrefix() + "'");
+            assertThat(cluster.fetchRows("TABLE t")).containsExactly("[1]");
+            runAtManifestUpload(() -> cluster.fetchRows("DROP TABLE t"));
+
+            assertExportIsInDoubt(statement, "INSERT INTO t VALUES (2);");
+        }
+    }
+
+    private Connection connectSession() throws SQLException {
+        return DriverManager.getConnection(cluster.nodes.getUrl().replace("http:", "jdbc:postgresql:")
+                + "/zaffre?user=ann&preferQueryMode=simple");
+    }
+
+    private void runAtManifestUpload(Runnable action) {
+        AtomicBoolean hasRun = new AtomicBoolean();
+        proxy.setPolicy(request -> {
+            if (request.startsWith("PUT") && request.contains(ExportManifest.NAME) && !hasRun.getAndSet(true)) {
+                action.run();
+            }
+            return FaultyProxy.Fault.NONE;
+        });
+    }
+
+    private void assertExportIsInDoubt(Statement statement, String earlierSql) {
+        assertThatThrownBy(() -> statement.execute(earlierSql + "COPY (SELECT 1 AS id) TO '" + prefix + "'"))
+                .isInstanceOfSatisfying(
+                        SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("40003"));
     }
 
     /** The expiry deletes the data files, the delete files and the manifests, while the nodes have read only some of them. */
