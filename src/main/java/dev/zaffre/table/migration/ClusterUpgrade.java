@@ -97,8 +97,9 @@ public final class ClusterUpgrade {
                                 < Math.min(request.version(), ClusterVersions.SUPPORTED.newest()))
                         .toList(),
                 SILENCE_TIMEOUT);
-        while (true) {
-            try (CatalogChange change = beginChange.get()) {
+        // All attempts share the change, whose reservations end the conflicts.
+        try (CatalogChange change = beginChange.get()) {
+            while (true) {
                 TableSet tables = change.readLatestTables();
                 CatalogState state = tables.getState();
                 Result result = new Result(

@@ -49,6 +49,9 @@ public final class CatalogUpdate {
     /** Each commit that is large for the {@link CatalogLimits} expects and fences this key, so that none overlooks another. */
     private static final String USAGE_KEY = EntryKind.CLUSTER.createKey("");
 
+    /** The plain views are reserved together, like one table with this key. */
+    private static final String VIEWS_KEY = new Dependency(EntryKind.REVISION, Definitions.VIEW_GRAPH).createKey();
+
     /** Stands for the entries of this name in any letter case, so that two commits cannot both create it. */
     private record Dependency(EntryKind<?> kind, String name) {
         String createKey() {
@@ -56,6 +59,11 @@ public final class CatalogUpdate {
             name.codePoints()
                     .forEach(point -> folded.appendCodePoint(Character.toLowerCase(Character.toUpperCase(point))));
             return kind.createKey(folded.toString());
+        }
+
+        boolean concernsViews() {
+            return kind.equals(EntryKind.VIEW)
+                    || (kind.equals(EntryKind.REVISION) && name.equals(Definitions.VIEW_GRAPH));
         }
 
         Map<String, ?> selectEntries(CatalogState state) {
@@ -227,13 +235,19 @@ public final class CatalogUpdate {
                 .collect(Collectors.toSet());
     }
 
-    /** Returns the keys of at most {@code maxCount} of the tables that the update reads or writes, first those that differ in {@code latest}. */
+    /**
+     * Returns the keys of at most {@code maxCount} of the tables that the update reads or writes, first those that differ in {@code latest}.
+     * {@link #VIEWS_KEY} precedes them if the update has lost to a change of the plain views.
+     */
     List<String> listTableKeys(CatalogState latest, int maxCount) {
-        return dependencies.stream()
+        boolean hasChangedViews =
+                dependencies.stream().anyMatch(entry -> entry.concernsViews() && hasChanged(entry, latest));
+        Stream<String> tableKeys = dependencies.stream()
                 .filter(entry -> entry.kind().equals(EntryKind.TABLE))
                 .sorted(Comparator.comparing(entry -> !hasChanged(entry, latest)))
                 .map(Dependency::createKey)
-                .filter(key -> fencedKeys.contains(key) || !sourceKeys.contains(key))
+                .filter(key -> fencedKeys.contains(key) || !sourceKeys.contains(key));
+        return Stream.concat(hasChangedViews ? Stream.of(VIEWS_KEY) : Stream.empty(), tableKeys)
                 .limit(maxCount)
                 .toList();
     }
@@ -329,6 +343,8 @@ public final class CatalogUpdate {
         entriesByKey.put(key, Optional.ofNullable(entry));
         if (kind.equals(EntryKind.TABLE)) {
             setEffect(name, TableEffect.REPLACEMENT);
+        } else if (new Dependency(kind, name).concernsViews()) {
+            effectsByKey.put(VIEWS_KEY, TableEffect.REPLACEMENT);
         }
         fenceEntry(kind, name);
     }

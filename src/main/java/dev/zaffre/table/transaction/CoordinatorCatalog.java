@@ -110,8 +110,12 @@ public final class CoordinatorCatalog implements AutoCloseable {
         handlers.register(CatalogAdministration.ABANDON_VOTERS, (_, request) -> recoverCluster(request.voterIds()));
         handlers.register(
                 ClusterUpgrade.FINALIZE_CLUSTER,
-                (_, request) -> ClusterUpgrade.finalizeCluster(
-                        request, handlers.transport(), getNode().listParticipantIds(), this::beginChange));
+                (command, request) -> ClusterUpgrade.finalizeCluster(
+                        request, handlers.transport(), getNode().listParticipantIds(), () -> {
+                            CatalogChange change = beginChange();
+                            change.setClient(command);
+                            return change;
+                        }));
 
         temporarySchemas = new TemporarySchemas(self, client, pins);
         client.start();

@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  */
 public record Definitions(CatalogUpdate update) {
     /** The {@link EntryKind#REVISION} of which views read which relations. That of a schema's members has the schema's name. */
-    private static final String VIEW_GRAPH = "/views";
+    static final String VIEW_GRAPH = "/views";
 
     /** Returns the spelling of the key of an existing table or view. */
     public static Optional<String> findRelationKey(CatalogState state, String key) {

@@ -1,0 +1,139 @@
+package dev.zaffre.table.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ClusterVersions;
+import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.PlainView;
+import dev.zaffre.plan.ViewBinding;
+import dev.zaffre.storage.file.StorageDirectory;
+import dev.zaffre.table.StorageCluster;
+import dev.zaffre.table.migration.ClusterUpgrade;
+import dev.zaffre.table.transaction.CatalogChange;
+import dev.zaffre.table.transaction.CatalogFile;
+import dev.zaffre.table.transaction.CatalogState;
+import dev.zaffre.table.transaction.CatalogUpdate;
+import dev.zaffre.table.transaction.Definitions;
+import dev.zaffre.table.transaction.EntryKind;
+import dev.zaffre.table.transaction.TerminatedClients;
+import dev.zaffre.table.transaction.UpdateExtension;
+import dev.zaffre.testing.Polling;
+import dev.zaffre.transport.TestNodes;
+import dev.zaffre.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ContendedFinalizeTest {
+    private static final int MAX_ATTEMPT_COUNT = 4;
+    private static final ClusterUpgrade.Request REQUEST = new ClusterUpgrade.Request(ClusterVersions.SECOND, false);
+
+    private StorageCluster cluster;
+
+    @BeforeEach
+    void startCluster(@TempDir Path root) throws IOException {
+        cluster = new StorageCluster(root);
+        cluster.startNodes(1);
+        commitUpdate(update ->
+                update.putEntry(EntryKind.CLUSTER, "version", new ClusterUpgrade.VersionEntry(ClusterVersions.FIRST)));
+        commitUpdate(update -> createView(update, "base", Map.of()));
+        for (int index = 1; index <= MAX_ATTEMPT_COUNT; index++) {
+            String name = "old" + index;
+            commitUpdate(update -> createView(update, name, Map.of("base", "base")));
+        }
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void changesOfViewsWaitForAFinalizationThatHasLost(boolean dropsViews) throws IOException {
+        AtomicInteger attemptCount = new AtomicInteger();
+        UpdateExtension competitor = (_, _) -> {
+            int number = attemptCount.incrementAndGet();
+            assertThat(number).isLessThanOrEqualTo(MAX_ATTEMPT_COUNT);
+            try {
+                commitUpdate(
+                        dropsViews
+                                ? update -> new Definitions(update).dropRelations(List.of("old" + number), false)
+                                : update -> createView(update, "new" + number, Map.of("base", "base")));
+            } catch (ZaffreException e) {
+                assertThat(e.getCode()).isEqualTo(ErrorCode.QUERY_TIMEOUT);
+            }
+        };
+
+        try (Transport transport = TestNodes.startTransport("unconnected")) {
+            ClusterUpgrade.finalizeCluster(REQUEST, transport, Set.of(), () -> {
+                CatalogChange change = cluster.getWriter().getCatalog().beginChange();
+                change.addUpdateExtension(competitor);
+                return change;
+            });
+        }
+
+        assertThat(attemptCount).hasValueGreaterThan(1);
+        assertThat(ClusterUpgrade.readVersion(readState())).isEqualTo(ClusterVersions.SECOND);
+        assertThat(readState().getEntries(EntryKind.VIEW))
+                .allSatisfy((_, view) -> assertThat(view.columnListsByName()).hasSameSizeAs(view.keysByName()));
+    }
+
+    @Test
+    void aTerminatedCommandDoesNotFinalizeLater() {
+        try (Transport client = TestNodes.startTransport("client")) {
+            AtomicInteger probeCount = TerminatedClients.terminateAfterFirstProbe(
+                    client, () -> commitUpdate(update -> createView(update, "new", Map.of())));
+
+            assertThatThrownBy(() -> client.connect(cluster.getWriterAddress())
+                            .call(ClusterUpgrade.FINALIZE_CLUSTER, REQUEST, Duration.ofMinutes(1))
+                            .join())
+                    .hasCauseInstanceOf(ZaffreException.class);
+            assertThat(probeCount).hasValue(2);
+        }
+
+        CatalogFile log = new CatalogFile(new StorageDirectory(cluster.getNodeDirectory(StorageCluster.WRITER)));
+        Polling.waitUntil(
+                "the change has ended",
+                () -> log.readGroup().computeLastVersion().openChanges().isEmpty());
+        assertThat(ClusterUpgrade.readVersion(readState())).isEqualTo(ClusterVersions.FIRST);
+    }
+
+    private CatalogState readState() {
+        try (TableSnapshot snapshot = cluster.getWriter().pinTables()) {
+            return snapshot.getTables().getState();
+        }
+    }
+
+    private static void createView(CatalogUpdate update, String name, Map<String, String> keysByName) {
+        List<PlainView.ViewColumn> columns = List.of(new PlainView.ViewColumn("id", "id", Type.BIGINT));
+        PlainView view = new PlainView("ann", "SELECT 1", columns, new ViewBinding(keysByName));
+        new Definitions(update).createView(name, view, keysByName.values(), /* orReplace= */ false);
+    }
+
+    /** Throws QUERY_TIMEOUT if another change has reserved the views. */
+    private void commitUpdate(Consumer<CatalogUpdate> fillUpdate) throws IOException {
+        try (CatalogChange change = cluster.getWriter().getCatalog().beginChange()) {
+            change.getReservations().setLockTimeout(Duration.ofMillis(1));
+            CatalogUpdate update;
+            do {
+                update = new CatalogUpdate(change.readLatestTables().getState());
+                fillUpdate.accept(update);
+            } while (!change.commitUpdate(update));
+        }
+    }
+}
