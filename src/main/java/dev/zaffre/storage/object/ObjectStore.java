@@ -38,6 +38,11 @@ public interface ObjectStore {
     /** Does nothing if there is no such object. */
     void deleteObject(String location);
 
+    /** Returns whether an attempt of {@link #deleteObject} has had no definite response. The server may still apply it, even after a successful repetition. */
+    default boolean hasUnconfirmedDeletion() {
+        return false;
+    }
+
     default StoredObject getObject(String location) {
         return findObject(location)
                 .orElseThrow(() -> new ZaffreException(ErrorCode.DATA_CORRUPT, location + " does not exist"));

@@ -63,6 +63,11 @@ public final class ObjectStores implements ObjectStore, AutoCloseable {
     }
 
     @Override
+    public synchronized boolean hasUnconfirmedDeletion() {
+        return s3 != null && s3.hasUnconfirmedDeletion();
+    }
+
+    @Override
     public synchronized void close() {
         if (s3 != null) {
             s3.close();

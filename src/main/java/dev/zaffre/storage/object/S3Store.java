@@ -35,6 +35,7 @@ public final class S3Store implements ObjectStore, AutoCloseable {
     private static final int PAGE_KEY_COUNT = 1_000;
 
     private final S3Requests requests;
+    private volatile boolean hasUnconfirmedDeletion;
 
     S3Store(S3Requests requests) {
         this.requests = requests;
@@ -124,11 +125,23 @@ public final class S3Store implements ObjectStore, AutoCloseable {
 
     @Override
     public void deleteObject(String location) {
-        requests.repeatRequest(
-                "delete",
-                location,
-                client -> client.deleteObject(
-                        request -> request.bucket(Locations.getBucket(location)).key(Locations.getKey(location))));
+        requests.repeatRequest("delete", location, client -> {
+            try {
+                return client.deleteObject(
+                        request -> request.bucket(Locations.getBucket(location)).key(Locations.getKey(location)));
+            } catch (RuntimeException e) {
+                // A gateway sends 502 or 504 if it has no response of the server.
+                if (!(e instanceof S3Exception error) || error.statusCode() == 502 || error.statusCode() == 504) {
+                    hasUnconfirmedDeletion = true;
+                }
+                throw e;
+            }
+        });
+    }
+
+    @Override
+    public boolean hasUnconfirmedDeletion() {
+        return hasUnconfirmedDeletion;
     }
 
     @Override

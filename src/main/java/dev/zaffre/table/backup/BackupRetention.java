@@ -60,12 +60,26 @@ final class BackupRetention {
                 repository.deleteRoot(name);
                 deletedNames.add(name);
             }
+            deleteUnreferencedObjects(lock);
+        } catch (ZaffreException e) {
+            warnings.add("The old backups are not all deleted. " + e.getMessage());
+        }
+    }
+
+    private void deleteUnreferencedObjects(RepositoryLock lock) throws IOException {
+        try {
             ParallelTasks.runAll(listUnreferencedPaths(), ParallelTasks.SMALL_OBJECT_THREAD_COUNT, path -> {
                 lock.requireHeld();
                 repository.store().deleteObject(repository.resolvePath(path));
             });
-        } catch (ZaffreException e) {
-            warnings.add("The old backups are not all deleted. " + e.getMessage());
+        } finally {
+            // A late request would delete an object that the next backup has verified or written again.
+            if (repository.store().hasUnconfirmedDeletion()) {
+                lock.keepUntilExpiry();
+                warnings.add(
+                        "A request to delete an object had no response, so backups and restores of %s wait for up to %d minutes"
+                                .formatted(repository.location(), RepositoryLock.EXPIRY.toMinutes()));
+            }
         }
     }
 
@@ -99,7 +113,10 @@ final class BackupRetention {
                     "%d backups up to %s stay, because they belong to another copy or an abandoned history of this cluster, or precede the copying or the move of its directory"
                             .formatted(otherNames.size(), Collections.max(otherNames)));
         }
-        return ownNames;
+        // A root that was copied to another name still has that of its original. It does not count, and stays.
+        return repository.listBackupNames().stream()
+                .filter(Set.copyOf(ownNames)::contains)
+                .toList();
     }
 
     /** Throws unless it knows what every backup refers to. */

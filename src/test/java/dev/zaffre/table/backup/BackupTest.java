@@ -271,6 +271,20 @@ class BackupTest {
     }
 
     @Test
+    void aCopiedRootDoesNotCountAsAKeptBackup() throws IOException {
+        Path location = directory.resolve("backups");
+        Path roots = location.resolve("backups");
+        String first = createBackup(location, 0).backup().name();
+        String second = createBackup(location, 0).backup().name();
+        Files.copy(roots.resolve(first), roots.resolve("saved"));
+
+        assertThat(createBackup(location, 3).deletedNames()).isEmpty();
+        assertThat(createBackup(location, 3).deletedNames()).containsExactly(first);
+        assertThat(createBackup(location, 3).deletedNames()).containsExactly(second);
+        assertThat(roots.resolve("saved")).exists();
+    }
+
+    @Test
     void aRestoreSkipsItsOwnEmptyBackupAndCountsAnAbsentWorker() throws IOException {
         Path location = directory.resolve("backups");
         Summary expected = createBackup(location, 0).backup();
