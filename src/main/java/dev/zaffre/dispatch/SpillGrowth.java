@@ -98,7 +98,8 @@ final class SpillGrowth {
                 .toList());
     }
 
-    private static void setMode(List<Group> buffered, OutputBuffers.Mode mode) {
+    private void setMode(List<Group> buffered, OutputBuffers.Mode mode) {
+        account.setBuffersOutput(mode == OutputBuffers.Mode.REQUIRED);
         buffered.forEach(group -> group.output().setMode(mode));
     }
 

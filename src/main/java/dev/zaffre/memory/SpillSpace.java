@@ -10,9 +10,12 @@ import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +59,10 @@ public final class SpillSpace {
     @GuardedBy("this")
     private final Map<QueryMemory, Long> claimsByQuery = new HashMap<>();
 
+    /** It may include closed queries, which hold nothing. */
+    @GuardedBy("this")
+    private final Set<QueryMemory> deliveringQueries = Collections.newSetFromMap(new WeakHashMap<>());
+
     /** Results are read ahead one at a time, because only a complete one frees its workers. */
     @GuardedBy("this")
     private @Nullable QueryMemory readAheadQuery;
@@ -91,7 +98,7 @@ public final class SpillSpace {
         return Math.min(MIN_FREE_BYTES, directory.toFile().getTotalSpace() / 10);
     }
 
-    private synchronized void reserveWithinLimit(QueryMemory query, long byteCount) {
+    private synchronized void reserveWithinLimit(QueryMemory query, long byteCount, boolean buffersOutput) {
         String user = query.workload.user();
         long neededBytes = bytesByQuery.getOrDefault(query, 0L) + byteCount;
         boolean mayUseAll = !query.isRestartable()
@@ -103,7 +110,8 @@ public final class SpillSpace {
             String limitDescription = "the %s of %s".formatted(limitName, Units.formatSize(limit));
             ZaffreException busy = new ZaffreException(ErrorCode.BUSY, "Other queries use " + limitDescription);
             if (neededBytes > maxBytes || !tryPreempt(query, missingBytes, busy)) {
-                throw neededBytes > (query.isRestartable() ? maxBytes : FAIR_SHARE_THRESHOLD * limit)
+                boolean mayFitLater = query.isRestartable() && !buffersOutput && isMemoryHeldByDeliveries();
+                throw neededBytes > (query.isRestartable() ? maxBytes : FAIR_SHARE_THRESHOLD * limit) && !mayFitLater
                         ? new ZaffreException(
                                 ErrorCode.MEMORY_LIMIT_EXCEEDED,
                                 "The query fits neither in memory nor in " + limitDescription)
@@ -111,6 +119,15 @@ public final class SpillSpace {
             }
         }
         addBytes(query, byteCount);
+    }
+
+    /** Returns whether the delivering queries hold so much memory that another may exceed the limit only for lack of it. */
+    @GuardedBy("this")
+    private boolean isMemoryHeldByDeliveries() {
+        long heldBytes = deliveringQueries.stream()
+                .mapToLong(other -> other.getContext().getUsedBytes())
+                .sum();
+        return heldBytes > (1 - FAIR_SHARE_THRESHOLD) * limit;
     }
 
     private synchronized boolean tryStartDelivery(QueryMemory query, long growthBytes, long capacity) {
@@ -126,6 +143,7 @@ public final class SpillSpace {
             return false;
         }
         claimsByQuery.put(query, claim);
+        deliveringQueries.add(query);
         return true;
     }
 
@@ -256,6 +274,7 @@ public final class SpillSpace {
     /** The spill files of one query. */
     public final class Account {
         private final QueryMemory query;
+        private volatile boolean buffersOutput;
 
         private Account(QueryMemory query) {
             this.query = query;
@@ -267,7 +286,12 @@ public final class SpillSpace {
 
         /** Throws MEMORY_LIMIT_EXCEEDED if the query cannot fit by itself, and BUSY if it cannot fit now. */
         public void reserveBytes(long byteCount) {
-            reserveWithinLimit(query, byteCount);
+            reserveWithinLimit(query, byteCount, buffersOutput);
+        }
+
+        /** Sets whether the query spills its whole output. If that exceeds the limit, it runs again without doing so instead of waiting. */
+        public void setBuffersOutput(boolean isBuffering) {
+            buffersOutput = isBuffering;
         }
 
         /** Reserves {@code byteCount} for a spill that could be left out, unless that could take space which a query needs. */

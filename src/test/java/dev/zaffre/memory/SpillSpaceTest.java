@@ -178,6 +178,24 @@ class SpillSpaceTest {
     }
 
     @Test
+    void aQueryThatLacksTheMemoryOfDeliveringOnesWaitsForThem() {
+        SpillSpace.Account account = createAccount("user");
+        try (QueryMemory delivering = openQuery("user", 0)) {
+            delivering.getContext().addExternalBytes(101);
+            assertFailure(() -> account.reserveBytes(1_001), ErrorCode.MEMORY_LIMIT_EXCEEDED, "execution.spill_limit");
+            assertThat(space.createAccount(delivering).tryMarkDelivering(/* growthBytes= */ 0))
+                    .isTrue();
+
+            assertFailure(() -> account.reserveBytes(1_001), ErrorCode.BUSY, "execution.spill_limit");
+
+            account.setBuffersOutput(true);
+            assertFailure(() -> account.reserveBytes(1_001), ErrorCode.MEMORY_LIMIT_EXCEEDED, "execution.spill_limit");
+            account.setBuffersOutput(false);
+        }
+        assertFailure(() -> account.reserveBytes(1_001), ErrorCode.MEMORY_LIMIT_EXCEEDED, "execution.spill_limit");
+    }
+
+    @Test
     void aDeliveringQueryLeavesTheMemoryThatAnotherHasClaimed() {
         MemoryArbiter largeArbiter = new MemoryArbiter(new MemoryPool("worker.memory_limit", 100 << 20));
         try (QueryMemory claiming = largeArbiter.openQuery(Workload.SYSTEM, 1);
