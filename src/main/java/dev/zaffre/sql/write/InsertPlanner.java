@@ -1,5 +1,6 @@
 package dev.zaffre.sql.write;
 
+import java.util.stream.IntStream;
 import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
@@ -32,8 +33,14 @@ final class InsertPlanner {
     WritePlan planInsertion(QueryPlanner planner, SqlStatement statement) {
         QueryPlan query = planner.planQuery(createTypedQuery(), statement, this::checkValues)
                 .plan();
+        TargetColumns targets = selectTargets(query.columns().size());
+        boolean hasCastValues = insert.query().body() instanceof QueryBody.Values;
+        List<Column> convertedColumns = IntStream.range(0, targets.columns().size())
+                .filter(index -> hasCastValues || !query.columns().get(index).type().equals(targets.columns().get(index).type()))
+                .mapToObj(targets.columns()::get)
+                .toList();
         return new WritePlan.Insertion(
-                table.name(), selectTargets(query.columns().size()).createRows(query, statement.session()));
+                table.name(), targets.createRows(query, statement.session()).withConvertedColumns(convertedColumns));
     }
 
     /** Returns the query. In a list of VALUES, each value has the type of its column instead of one that all rows share. */

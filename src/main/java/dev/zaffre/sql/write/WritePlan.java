@@ -53,8 +53,20 @@ public interface WritePlan {
         return false;
     }
 
-    /** {@code values} computes each column of the table from a row of {@code query}. */
-    record NewRows(QueryPlan query, List<Expression> values) {
+    /**
+     * {@code values} computes each column of the table from a row of {@code query}.
+     *
+     * @param convertedColumns the columns of an existing table whose values may have had another type, here or in {@code query}
+     */
+    record NewRows(QueryPlan query, List<Expression> values, List<Column> convertedColumns) {
+        public NewRows(QueryPlan query, List<Expression> values) {
+            this(query, values, List.of());
+        }
+
+        public NewRows withConvertedColumns(List<Column> columns) {
+            return new NewRows(query, values, columns);
+        }
+
         public static NewRows of(QueryPlan query) {
             List<Expression> values = new ArrayList<>();
             query.columns().forEach(column -> values.add(new Expression.ColumnReference(values.size(), column.type())));

@@ -103,10 +103,13 @@ final class CsvSplits implements SplitStream {
 
     private @Nullable String normalizeField(@Nullable String field, int columnIndex, long line) {
         Column column = columns.get(columnIndex);
-        if (field != null && column.type().kind() == Type.Kind.VARBINARY) {
+        if (field == null || (!range.isStrict() && isMissingString(field, column, line))) {
+            return null;
+        }
+        if (column.type().kind() == Type.Kind.VARBINARY) {
             return normalizeBytes(field, column, line);
         }
-        if (field == null || column.type().getLayout() == Layout.STRING || range.isStrict()) {
+        if (column.type().getLayout() == Layout.STRING || range.isStrict()) {
             return field;
         }
         String value = field.strip();
@@ -122,6 +125,23 @@ final class CsvSplits implements SplitStream {
                                     .formatted(column.name(), column.type().getCastName()));
         }
         return normalized;
+    }
+
+    /** Returns whether {@code field} is a missing value of a {@code column} that is stored as a string, but is not text. */
+    private static boolean isMissingString(String field, Column column, long line) {
+        Type type = column.type();
+        if (type.getLayout() != Layout.STRING || type.equals(Type.VARCHAR)) {
+            return false;
+        }
+        String value = field.strip();
+        if (type.equals(Type.VARBINARY) && CsvValues.isMissing(value) && !value.isEmpty() && Base64Fields.isBase64(value)) {
+            throw CsvText.createError(
+                    line,
+                    "the value %s of column %s may be NULL or Base64. Write an empty field or \\N for NULL, and \\x and hexadecimal digits for bytes"
+                            .formatted(value, column.name()));
+        }
+        boolean isValid = (type.equals(Type.VARBINARY) && value.isEmpty()) || (type.isJson() && value.equals("null"));
+        return CsvValues.isMissing(value) && !isValid;
     }
 
     /** See {@link Base64Fields}. */

@@ -27,7 +27,7 @@ final class CsvValues {
     private static final Pattern COMMA_NUMBER = compileNumber(",", ".");
     private static final String TIME =
             "(?:(?:T|,? +)(?<hour>\\d\\d?):(?<minute>\\d\\d)(?<second>:[0-5]\\d(?:[.,]\\d{1,9})?)?"
-                    + "(?: ?(?<half>[AaPp])[Mm])?(?: ?(?<zone>Z|UTC|[+-](?:0\\d|1[0-5])(?::?[0-5]\\d)?))?)?";
+                    + "(?: ?(?<half>[AaPp])[Mm])?(?: ?(?<zone>Z|UTC|[+-](?:0\\d|1[0-5])(?::?[0-5]\\d|:[0-5]\\d:[0-5]\\d)?))?)?";
     private static final List<Pattern> DATES = Stream.of(
                     "(?<year>\\d{4})([-/.])(?<month>\\d\\d?)\\2(?<day>\\d\\d?)",
                     "(?<day>\\d\\d?)([-/.])(?<month>\\d\\d?)\\2(?<year>\\d{4})",

@@ -1,5 +1,9 @@
 package dev.zaffre.table.write;
 
+import dev.zaffre.table.metadata.TableProperties;
+import com.google.common.collect.Lists;
+import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import dev.zaffre.common.ErrorCode;
@@ -46,6 +50,9 @@ record FileChange(
         }
         if (!appended.isEmpty()) {
             Manifest files = concatenateManifests();
+            if (!Manifest.listStoredColumns(latest.getManifest().schema().columns()).containsAll(listDeclaredReals())) {
+                throw table.createConflict("got other column types");
+            }
             revision.appendFiles(files);
             quota.reserveSpace(
                     tables,
@@ -109,6 +116,15 @@ record FileChange(
                         appended.stream()
                                 .mapToLong(files -> files.schema().rowCount())
                                 .sum());
-        return Manifest.of(schema, first.replicaCount(), List.of()).withParts(all.parts());
+        return Manifest.of(schema, first.replicaCount(), List.of()).withParts(all.parts())
+            .withProperties(TableProperties.NONE.withDeclaredTypes(Lists.transform(listDeclaredReals(), Column::name)));
+    }
+
+    /** Returns the columns whose appended values would change if a load widened them. */
+    private List<Column> listDeclaredReals() {
+        return table.columns().stream()
+                .filter(column -> column.type().equals(Type.REAL)
+                        && appended.stream().anyMatch(files -> files.properties().isTypeDeclared(column.name())))
+                .toList();
     }
 }

@@ -3,6 +3,8 @@ package dev.zaffre.table.write;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.table.metadata.ManifestPart;
+import dev.zaffre.columnar.Type;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -242,7 +244,7 @@ record RowWriter(
         TableIdentity table = TableIdentity.read(tables.getTables(), change.tableName());
         try (ScratchTable effects = writeScratchTable(table, change.rows())) {
             RowIdRewrite.Result result = new RowIdRewrite(table, effects, change.assignedColumns(), context, services)
-                    .applyEffects(rows -> writeRows(table, rows));
+                    .applyEffects(rows -> writeRows(table, rows.withConvertedColumns(change.assignedColumns())));
             return createEffects(
                     table,
                     null,
@@ -307,9 +309,14 @@ record RowWriter(
                 getQuota());
     }
 
+    /** Declares each REAL column that takes converted values: 19.99 would read as 19.989999771118164 if a load widened it. */
     private Manifest writeRows(TableIdentity table, WritePlan.NewRows rows) {
-        return createQueryWriter(getOwner(table))
+        Manifest files = createQueryWriter(getOwner(table))
                 .writeRows(WriteTarget.forExistingTable(getVersion(table), getDrainedIds()), table.columns(), rows);
+        return files.withProperties(files.properties().withDeclaredTypes(rows.convertedColumns().stream()
+                .filter(column -> column.type().equals(Type.REAL) && ManifestPart.computeUnion(files.parts(), column).mayHaveValues())
+                .map(Column::name)
+                .toList()));
     }
 
     private WriteTarget createScratchTarget(TableIdentity table) {

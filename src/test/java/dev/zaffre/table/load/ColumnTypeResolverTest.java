@@ -3,6 +3,11 @@ package dev.zaffre.table.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.coordinator.write.SqlSessions;
+import org.postgresql.PGConnection;
+import java.io.StringReader;
+import java.sql.SQLException;
+import java.sql.Connection;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.testing.DuckDb;
 import java.io.IOException;
@@ -153,6 +158,78 @@ class ColumnTypeResolverTest {
                 .hasMessageContaining("'1234567.89' of column price is not a REAL");
         assertThat(cluster.fetchRows("SELECT price::TEXT FROM " + table + " ORDER BY 1"))
                 .containsExactly("[\"1.5\"]", "[\"19.99\"]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "INSERT INTO %s VALUES (2, 19.99)",
+        "INSERT INTO %s SELECT 2, 19.99",
+        "INSERT INTO %s VALUES (3, NULL); INSERT INTO %1$s VALUES (2, 19.99)",
+        "UPDATE %s SET id = 2, price = 19.99",
+        "MERGE INTO %s t USING (SELECT 2 AS id) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT VALUES (2, 19.99)",
+        "COPY %s FROM STDIN"
+    })
+    void aRealColumnWithDecimalNumbersOfAStatementNeverWidens(String statement) throws IOException, SQLException {
+        cluster.addTable(table, writeParquet("SELECT 1 AS id, 1.5::REAL AS price"));
+        try (Connection session = SqlSessions.connect(cluster.nodes.getUrl())) {
+            if (statement.startsWith("COPY")) {
+                session.unwrap(PGConnection.class).getCopyAPI().copyIn(statement.formatted(table), new StringReader("2\t19.99\n"));
+            } else {
+                SqlSessions.execute(session, statement.formatted(table));
+            }
+        }
+
+        cluster.appendFiles(table, writeParquet("SELECT 4 AS id, 0.1::DOUBLE AS price"));
+
+        assertThat(cluster.fetchRows("SELECT price::TEXT FROM " + table + " WHERE id = 2")).containsExactly("[\"19.99\"]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INSERT INTO %s VALUES (2, NULL)", "INSERT INTO %s SELECT * FROM %1$s", "UPDATE %s SET id = 2"})
+    void aRealColumnWidensAfterAStatementThatHasConvertedNoValue(String statement) {
+        cluster.addTable(table, writeParquet("SELECT 1 AS id, 1.5::REAL AS price"));
+        cluster.fetchRows(statement.formatted(table));
+
+        cluster.appendFiles(table, writeParquet("SELECT 4 AS id, 0.1::DOUBLE AS price"));
+
+        assertThat(cluster.describeTable(table)).containsExactly("id INTEGER", "price DOUBLE");
+    }
+
+    @Test
+    void roundedValuesAreNotCommittedAfterTheirColumnHasWidened() throws SQLException {
+        cluster.addTable(table, writeParquet("SELECT 1.5::REAL AS price"));
+        try (Connection session = SqlSessions.connect(cluster.nodes.getUrl())) {
+            SqlSessions.execute(session, "BEGIN; INSERT INTO " + table + " VALUES (19.99)");
+            cluster.appendFiles(table, writeParquet("SELECT 0.1::DOUBLE AS price"));
+
+            assertThatThrownBy(() -> SqlSessions.execute(session, "COMMIT")).hasMessageContaining("got other column types");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NULL", "null", "None"})
+    void aMissingValueThatIsAlsoBase64IsRefused(String word) {
+        cluster.fetchRows("CREATE TABLE " + table + " (id int, digest bytea)");
+
+        assertThatThrownBy(() -> cluster.appendFiles(table, writeCsv("id,digest\n1," + word + "\n"))).hasMessageContaining("may be NULL or Base64");
+    }
+
+    @Test
+    void missingValuesAreNullInEveryTypeButText() throws IOException {
+        cluster.fetchRows("CREATE TABLE " + table + " (b bytea, u uuid, t time, a int[], j jsonb, k jsonb, s text)");
+
+        cluster.appendFiles(table, writeCsv("b,u,t,a,j,k,s\nNA,NULL,None,\\N,NULL,null,NULL\n"));
+
+        assertThat(cluster.fetchRows("SELECT * FROM " + table)).containsExactly("[null,null,null,null,null,\"null\",\"NULL\"]");
+    }
+
+    @Test
+    void anOffsetMayHaveSeconds() throws IOException {
+        cluster.fetchRows("CREATE TABLE " + table + " (at timestamptz)");
+
+        cluster.appendFiles(table, writeCsv("at\n1880-01-01 07:03:58-04:56:02\n"));
+
+        assertThat(cluster.fetchRows("SELECT * FROM " + table)).containsExactly("[\"1880-01-01T12:00:00Z\"]");
     }
 
     @Test

@@ -1,0 +1,15 @@
+# Values that SQL had stored in a REAL column changed when it widened
+
+**Found by** independent testing of the clients (model-run): after `COPY`, 19.99 read as 19.989999771118164 once an append of `DOUBLE`s
+had widened the inferred column.
+
+**Cause.** Only the `table` commands declared a `REAL` column that took decimal numbers.
+
+**Fix.** A write names the columns whose values it may have converted, and declares the `REAL` ones that got a value. It conflicts if
+a load has widened such a column before its commit.
+
+**Cost.** `VALUES`, `SET` and `COPY` declare the column even if their values were `REAL`s already, because their casts are inside
+the query. A later file of `DOUBLE`s must then fit `REAL`. Tables that earlier releases wrote to stay inferred.
+
+**Tests.** In `ColumnTypeResolverTest`: `aRealColumnWithDecimalNumbersOfAStatementNeverWidens` and
+`roundedValuesAreNotCommittedAfterTheirColumnHasWidened`.
