@@ -2,6 +2,7 @@ package dev.zaffre.sql;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.sql.ast.Statement;
@@ -27,6 +28,7 @@ final class PlanCache {
             int syntaxHash,
             List<Literal> parameters,
             Map<Integer, List<Literal>> arraysByIndex,
+            Map<Integer, Type> declaredTypes,
             String user,
             ZoneId zone,
             ZoneId literalZone,
@@ -39,6 +41,7 @@ final class PlanCache {
                     QueryPlanner.refuseDeepNesting(() -> Objects.hashCode(statement.syntax())),
                     statement.parameters(),
                     statement.arraysByIndex(),
+                    statement.declaredTypes(),
                     statement.session().user(),
                     statement.session().zone(),
                     statement.session().literalZone(),

@@ -5,6 +5,7 @@ import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
@@ -36,6 +37,7 @@ import dev.zaffre.sql.system.PostgresCatalog;
 import dev.zaffre.sql.view.ViewRewriter;
 import dev.zaffre.transport.codec.RecordCodec;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -114,26 +116,46 @@ public final class QueryPlanner {
 
     /** As {@link #planQuery(Query, SqlStatement)}. {@code checkOutputs} receives each column of the result, or its value if that is constant. */
     public Planning planQuery(Query query, SqlStatement statement, Consumer<List<Expression>> checkOutputs) {
-        BindInputs inputs = createInputs(statement, new RecordingCatalog(catalog), /* isDescribed= */ false);
-        Planning planning = runPhases(query, inputs);
-        checkOutputs.accept(requireNonNull(planning.bound()).query().outputs().stream()
-                .map(column -> inputs.columns().findDefinition(column) instanceof Literal constant
-                        ? constant
-                        : (Expression) column)
-                .toList());
-        return planning;
+        return planWithInputs(
+                statement,
+                new RecordingCatalog(catalog),
+                /* isDescribed= */ false,
+                inputs -> {
+                    Planning planning = runPhases(query, inputs);
+                    checkOutputs.accept(requireNonNull(planning.bound()).query().outputs().stream()
+                            .map(column -> inputs.columns().findDefinition(column) instanceof Literal constant
+                                    ? constant
+                                    : (Expression) column)
+                            .toList());
+                    return planning;
+                });
     }
 
     /** Resolves and authorizes {@code query} without planning it, because it may be executable only inside another one. */
     public BoundQuery bindQuery(Query query, SqlStatement statement) {
-        BindInputs inputs = createInputs(statement, new RecordingCatalog(catalog), /* isDescribed= */ false);
-        return runStep(() -> Binder.bindQuery(query, inputs, /* inlinesWithQueries= */ true));
+        return runPlanning(
+                statement,
+                /* isDescribed= */ false,
+                inputs -> Binder.bindQuery(query, inputs, /* inlinesWithQueries= */ true));
     }
 
     /** Returns the result of {@code planning}, which binds a part of {@code statement} or builds a relation for {@link #planLogicalQuery}. */
     public <T> T runPlanning(SqlStatement statement, boolean isDescribed, Function<BindInputs, T> planning) {
-        BindInputs inputs = createInputs(statement, new RecordingCatalog(catalog), isDescribed);
-        return runStep(() -> planning.apply(inputs));
+        return planWithInputs(
+                statement, new RecordingCatalog(catalog), isDescribed, inputs -> runStep(() -> planning.apply(inputs)));
+    }
+
+    /** As {@link #runPlanning}, for a query whose result defines the columns of a new table. */
+    public <T> T planTableQuery(SqlStatement statement, Function<BindInputs, T> planning) {
+        return DeclaredTypes.planWithValidTypes(
+                statement.declaredTypes(),
+                /* createsTable= */ true,
+                types -> {
+                    BindInputs inputs =
+                            createInputs(statement, types, new RecordingCatalog(catalog), /* isDescribed= */ false);
+                    inputs.columns().trackModifiers();
+                    return runStep(() -> planning.apply(inputs));
+                });
     }
 
     /** Returns the plan of {@code statement} for after one of its build sides has proved too large to broadcast. */
@@ -177,7 +199,8 @@ public final class QueryPlanner {
         RecordingCatalog recorded = new RecordingCatalog(catalog, assumedKeys);
         return switch (syntax) {
             case Query query -> {
-                Planning planning = runPhases(query, createInputs(statement, recorded, isDescribed));
+                Planning planning =
+                        planWithInputs(statement, recorded, isDescribed, inputs -> runPhases(query, inputs));
                 BoundQuery bound = requireNonNull(planning.bound());
                 if (!bound.query().isVolatile()
                         && assumedKeys.isEmpty()
@@ -188,16 +211,16 @@ public final class QueryPlanner {
                 }
                 yield new Planning(assumedKeys.addChecks(planning.plan()), bound);
             }
-            case Statement.Explain(Query query, boolean isAnalyze) -> {
-                BindInputs inputs = createInputs(statement, recorded, isDescribed);
-                Planning planning = runPhases(query, inputs);
-                yield new Planning(
-                        isAnalyze
-                                ? MetadataStatements.explainAnalyze(assumedKeys.addChecks(planning.plan()))
-                                : MetadataStatements.explain(
-                                        planning.plan(), inputs.views().explainRejections(planning.plan())),
-                        planning.bound());
-            }
+            case Statement.Explain(Query query, boolean isAnalyze) ->
+                planWithInputs(statement, recorded, isDescribed, inputs -> {
+                    Planning planning = runPhases(query, inputs);
+                    return new Planning(
+                            isAnalyze
+                                    ? MetadataStatements.explainAnalyze(assumedKeys.addChecks(planning.plan()))
+                                    : MetadataStatements.explain(
+                                            planning.plan(), inputs.views().explainRejections(planning.plan())),
+                            planning.bound());
+                });
             case Statement.Explain explain ->
                 throw createUnsupportedError(
                         "EXPLAIN of " + explain.statement().getCommandName() + " is not supported");
@@ -256,11 +279,21 @@ public final class QueryPlanner {
     BindInputs createInputsWithoutViews(Session session) {
         return createInputs(
                 new SqlStatement("").withSession(session).withoutViews(),
+                Map.of(),
                 new RecordingCatalog(catalog),
                 /* isDescribed= */ false);
     }
 
-    private BindInputs createInputs(SqlStatement statement, RecordingCatalog recorded, boolean isDescribed) {
+    private <T> T planWithInputs(
+            SqlStatement statement, RecordingCatalog recorded, boolean isDescribed, Function<BindInputs, T> planning) {
+        return DeclaredTypes.planWithValidTypes(
+                statement.declaredTypes(),
+                /* createsTable= */ false,
+                types -> planning.apply(createInputs(statement, types, recorded, isDescribed)));
+    }
+
+    private BindInputs createInputs(
+            SqlStatement statement, Map<Integer, Type> declaredTypes, RecordingCatalog recorded, boolean isDescribed) {
         ColumnRegistry columns = new ColumnRegistry();
         UniqueKeys uniqueKeys = new UniqueKeys(recorded);
         Estimator estimator =
@@ -269,7 +302,7 @@ public final class QueryPlanner {
                 recorded,
                 new PostgresCatalog(recorded, statement.session()),
                 statement.session(),
-                new ParameterValues(statement.parameters(), statement.arraysByIndex(), isDescribed),
+                new ParameterValues(statement.parameters(), statement.arraysByIndex(), declaredTypes, isDescribed),
                 columns,
                 uniqueKeys,
                 estimator,

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param syntax the parsed {@code text}, which may then have more values than parameters; if absent, the planner parses it
  * @param arraysByIndex the elements of the parameters that are arrays, for which {@code parameters} has placeholders
+ * @param declaredTypes by index, the types that a client has declared for values that do not imply them, such as strings
  * @param commentedText what the history shows: {@code text} with any comments that the protocol has removed around it
  */
 public record SqlStatement(
@@ -33,6 +34,7 @@ public record SqlStatement(
         @Nullable Statement syntax,
         List<Literal> parameters,
         Map<Integer, List<Literal>> arraysByIndex,
+        Map<Integer, Type> declaredTypes,
         Session session,
         @Nullable TransactionHandle transaction,
         String commentedText) {
@@ -52,7 +54,7 @@ public record SqlStatement(
             List<Literal> parameters,
             Map<Integer, List<Literal>> arraysByIndex,
             Session session) {
-        this(text, syntax, parameters, arraysByIndex, session, null, text);
+        this(text, syntax, parameters, arraysByIndex, Map.of(), session, null, text);
     }
 
     public SqlStatement(String text) {
@@ -64,7 +66,8 @@ public record SqlStatement(
     }
 
     public SqlStatement withSession(Session newSession) {
-        return new SqlStatement(text, syntax, parameters, arraysByIndex, newSession, transaction, commentedText);
+        return new SqlStatement(
+                text, syntax, parameters, arraysByIndex, declaredTypes, newSession, transaction, commentedText);
     }
 
     /** Returns whether the session lets materialized views answer the statement. */
@@ -85,7 +88,8 @@ public record SqlStatement(
     }
 
     public SqlStatement withSyntax(Statement newSyntax) {
-        return new SqlStatement(text, newSyntax, parameters, arraysByIndex, session, transaction, commentedText);
+        return new SqlStatement(
+                text, newSyntax, parameters, arraysByIndex, declaredTypes, session, transaction, commentedText);
     }
 
     /** Binds booleans, numbers, strings, byte arrays, dates, times, Intervals and Literals, or throws INVALID_VALUE. */

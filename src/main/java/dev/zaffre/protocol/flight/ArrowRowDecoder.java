@@ -10,6 +10,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.storage.postgres.ParameterDecoder;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -141,7 +142,7 @@ final class ArrowRowDecoder {
         for (int index = bigEndian.length - 1; index >= 0; index--) {
             bigEndian[index] = values.get();
         }
-        return new BigDecimal(new BigInteger(bigEndian), type.scale());
+        return ParameterDecoder.expandExponent(new BigDecimal(new BigInteger(bigEndian), type.scale()));
     }
 
     private static Object decodeTimestamp(Timestamp type, long value) {

@@ -109,7 +109,7 @@ final class PreparedStatement {
                     "Bind has %d parameter values, expected %d".formatted(encodedValues.size(), parameterOids.size()));
         }
         Consumer<List<Integer>> decoder =
-                oids -> consumer.accept(decodeValues(encodedValues, formats, oids, runner.getZone()));
+                oids -> consumer.accept(addDeclaredTypes(decodeValues(encodedValues, formats, oids, runner.getZone())));
         revalidateInferredTypes(runner, () -> {
             if (hasUntypedBinaryParameter(formats)) {
                 inferOids(runner, decoder);
@@ -126,6 +126,17 @@ final class PreparedStatement {
             ByteBuffer bytes = encodedValues.get(index);
             if (bytes != null) {
                 values.set(index, decodeValue(index, oids.get(index), formats.isBinary(index), bytes, zone));
+            } else if (values.get(index) instanceof List) {
+                values.set(index, null);
+            }
+        }
+        return values;
+    }
+
+    private List<@Nullable Object> addDeclaredTypes(List<@Nullable Object> values) {
+        for (int index = 0; index < values.size(); index++) {
+            if (declaredOids.get(index) != UNSPECIFIED_OID) {
+                values.set(index, DeclaredValue.wrapValue(declaredOids.get(index), values.get(index)));
             }
         }
         return values;
@@ -185,7 +196,7 @@ final class PreparedStatement {
                 .ifPresentOrElse(
                         query -> runner.describeQuery(
                                 query,
-                                createNulls(oids),
+                                addDeclaredTypes(createNulls(oids)),
                                 description -> consumer.accept(selectList.apply(description))),
                         () -> consumer.accept(List.of()));
     }

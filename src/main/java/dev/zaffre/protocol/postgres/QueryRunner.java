@@ -1,6 +1,7 @@
 package dev.zaffre.protocol.postgres;
 
 import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.admission.ResourceGroup;
 import dev.zaffre.coordinator.query.QueryCatalog;
@@ -100,7 +101,7 @@ final class QueryRunner {
 
     BindingContext readBindingContext() {
         var session = parameters.createSession(writes.findTemporarySchema());
-        SqlStatement statement = new SqlStatement("", null, List.of(), Map.of(), session, writes, "");
+        SqlStatement statement = new SqlStatement("", null, List.of(), Map.of(), Map.of(), session, writes, "");
         return new BindingContext(catalog.readVersions(statement), session);
     }
 
@@ -161,7 +162,12 @@ final class QueryRunner {
     private SqlStatement bindValues(QueryText query, List<@Nullable Object> values, ZoneId literalZone) {
         List<Literal> scalars = new ArrayList<>();
         Map<Integer, List<Literal>> arraysByIndex = new HashMap<>();
-        for (Object value : values.subList(0, query.parameterCount())) {
+        Map<Integer, Type> declaredTypes = new HashMap<>();
+        for (Object parameter : values.subList(0, query.parameterCount())) {
+            if (parameter instanceof DeclaredValue declared) {
+                declaredTypes.put(scalars.size(), declared.type());
+            }
+            Object value = DeclaredValue.unwrapValue(parameter);
             if (value instanceof List<?> elements) {
                 arraysByIndex.put(
                         scalars.size(),
@@ -173,7 +179,14 @@ final class QueryRunner {
                 + arraysByIndex.values().stream().mapToInt(List::size).sum());
         var session = parameters.createSession(writes.findTemporarySchema()).withLiteralZone(literalZone);
         return new SqlStatement(
-                query.sql(), query.syntax(), scalars, arraysByIndex, session, writes, query.commentedSql());
+                query.sql(),
+                query.syntax(),
+                scalars,
+                arraysByIndex,
+                declaredTypes,
+                session,
+                writes,
+                query.commentedSql());
     }
 
     private <T> void runPlanning(String sql, Supplier<T> task, Consumer<T> consumer) {

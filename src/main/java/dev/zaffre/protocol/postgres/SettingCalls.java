@@ -77,7 +77,8 @@ final class SettingCalls {
             case StringLiteral literal -> literal.value();
             case BooleanLiteral literal -> String.valueOf(literal.value());
             case SqlExpression.Parameter parameter ->
-                SqlStatement.toLiteral(values.get(parameter.index())).text();
+                SqlStatement.toLiteral(DeclaredValue.unwrapValue(values.get(parameter.index())))
+                        .text();
             default -> null;
         };
     }

@@ -154,7 +154,7 @@ final class ExpressionBinder {
                         && values.find(node) == null
                         && values.scope.findKeywordFunction(node) == null
                 ? values.scope.readColumn(column)
-                : bind(node);
+                : context.parameters.resolveUuids(node, bind(node));
     }
 
     List<Expression> bindAll(List<? extends SqlExpression> nodes) {
@@ -198,7 +198,8 @@ final class ExpressionBinder {
                 new Literal(Type.VARBINARY, bytes.hexDigits().toLowerCase(Locale.ROOT));
             case Parameter parameter ->
                 context.parameters.isArray(parameter)
-                        ? new ArrayElements(context, this).bindArray(parameter)
+                        ? context.parameters.resolveUuids(
+                                parameter, new ArrayElements(context, this).bindArray(parameter))
                         : context.parameters.bindValue(parameter);
             case And and -> Scalars.and(bindConditions(and.operands()));
             case Or or -> Scalars.or(bindConditions(or.operands()));

@@ -34,8 +34,9 @@ final class ParameterBinder {
     ParameterBinder(ParameterValues parameters, FunctionBinder functions) {
         this.parameters = parameters;
         this.functions = functions;
-        this.untypedValueCount = parameters.values().stream()
-                .filter(value -> value.type().equals(Type.VARCHAR))
+        this.untypedValueCount = IntStream.range(0, parameters.values().size())
+                .filter(index -> parameters.values().get(index).type().equals(Type.VARCHAR)
+                        && !parameters.declaredTypes().containsKey(index))
                 .count();
         this.parameterCount = parameters.values().size();
     }
@@ -58,15 +59,32 @@ final class ParameterBinder {
     }
 
     Expression bindValue(Parameter parameter) {
-        return applyInferredType(parameter.index(), getValue(parameter));
+        Literal value = getValue(parameter);
+        Type declaredType = parameters.declaredTypes().get(parameter.index());
+        return declaredType != null && declaredType.isArray()
+                ? new Literal(declaredType, isNull(parameter) ? null : "{}")
+                : applyType(parameter, value);
     }
 
+    /** Returns {@code value}, the binding of {@code node}, for a context that gives it no type. Only there is a UUID not its text. */
+    Expression resolveUuids(SqlExpression node, Expression value) {
+        Type type =
+                node instanceof Parameter parameter ? parameters.declaredTypes().get(parameter.index()) : null;
+        return type != null && (type.isArray() ? type.getElementType() : type).equals(Type.UUID)
+                ? Scalars.cast(Scalars.resolveText(value), type)
+                : value;
+    }
+
+    /** Returns whether the value is an array whose type follows from {@link #bindElements}. */
     boolean isArray(Parameter parameter) {
-        return parameters.arraysByIndex().containsKey(parameter.index());
+        List<Literal> elements = parameters.arraysByIndex().get(parameter.index());
+        return elements != null
+                && !(elements.isEmpty() && parameters.declaredTypes().containsKey(parameter.index()));
     }
 
     boolean isNull(Parameter parameter) {
-        return !isArray(parameter) && getValue(parameter).text() == null;
+        return !parameters.arraysByIndex().containsKey(parameter.index())
+                && getValue(parameter).text() == null;
     }
 
     /** Returns the elements of an array; one NULL for a NULL array, which gives ANY and ALL the same result. */
@@ -78,9 +96,7 @@ final class ParameterBinder {
             String text = value.text();
             elements = text == null ? List.of(value) : ArrayElements.parseText(text, parameter.position());
         }
-        return elements.stream()
-                .map(element -> applyInferredType(parameter.index(), element))
-                .toList();
+        return elements.stream().map(element -> applyType(parameter, element)).toList();
     }
 
     /** Runs {@code firstStep} and then {@code secondStep}, but infers types as if the second had come first. */
@@ -110,10 +126,29 @@ final class ParameterBinder {
                 .toList();
     }
 
-    private Expression applyInferredType(int index, Literal value) {
+    /** Declared text converts like a literal in each context, because drivers declare every string so. */
+    private Expression applyType(Parameter parameter, Literal value) {
         if (!value.type().equals(Type.VARCHAR)) {
             return value;
         }
+        Type declaredType = parameters.declaredTypes().get(parameter.index());
+        if (declaredType == null) {
+            return applyInferredType(parameter.index(), value);
+        }
+        Type type = declaredType.isArray() ? declaredType.getElementType() : declaredType;
+        if (type.equals(Type.VARCHAR) || type.equals(Type.UUID)) {
+            return new Untyped(value.text(), _ -> {});
+        }
+        if (Scalars.cast(value, type) instanceof Literal typed) {
+            return typed;
+        }
+        throw parameter
+                .position()
+                .createError(
+                        ErrorCode.INVALID_VALUE, "Parameter $" + (parameter.index() + 1) + " is not a valid " + type);
+    }
+
+    private Expression applyInferredType(int index, Literal value) {
         Untyped untyped = new Untyped(value.text(), type -> inferredTypes.putIfAbsent(index, type));
         Type inferredType = inferredTypes.getOrDefault(index, Type.VARCHAR);
         return inferredType.equals(Type.VARCHAR) ? untyped : functions.adapt(untyped, inferredType);

@@ -62,7 +62,9 @@ record SetOperations(BindContext context) {
                         "A row of VALUES has " + row.size() + " columns, expected " + columnCount);
             }
             ExpressionBinder binder = new ExpressionBinder(context, noValues, singleRow);
-            List<Expression> fields = binder.bindAll(row);
+            List<Expression> fields = row.stream()
+                    .map(node -> context.parameters.resolveUuids(node, binder.bind(node)))
+                    .toList();
             operands.add(new Operand(binder.getInput(0), fields));
         }
         return new QueryResult(

@@ -4,6 +4,7 @@ import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ArrayText;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.expression.function.TimeText;
 import dev.zaffre.plan.Expression;
@@ -110,6 +111,11 @@ final class Coercions {
             return value;
         }
         String text = Objects.requireNonNullElse(getText(value), "").strip();
+        if (otherType.isArray() && otherType.getElementType().kind() == Type.Kind.DECIMAL) {
+            return parseText(
+                    resolve(value, otherType),
+                    widenElementType(otherType.getElementType(), text).toArrayType());
+        }
         if (!Types.isExact(otherType) || !DECIMAL_TEXT.matcher(text).matches()) {
             return parseText(value, otherType);
         }
@@ -118,6 +124,20 @@ final class Coercions {
         return otherType.isInteger()
                 ? Objects.requireNonNullElse(Comparisons.convertExactly(decimal, otherType), decimal)
                 : decimal;
+    }
+
+    /** Returns the type that holds each value of {@code decimalType} and each number of {@code arrayText}. */
+    private static Type widenElementType(Type decimalType, String arrayText) {
+        try {
+            return ArrayText.listElements(arrayText).stream()
+                    .map(element -> String.valueOf(element).strip())
+                    .filter(element -> DECIMAL_TEXT.matcher(element).matches())
+                    .map(element -> Literal.ofDecimal(new BigDecimal(element)).type())
+                    .reduce(decimalType, Coercions::requireCommonType);
+        } catch (IllegalArgumentException _) {
+            // The conversion reports the malformed text.
+            return decimalType;
+        }
     }
 
     Type findCommonType(List<Expression> values) {

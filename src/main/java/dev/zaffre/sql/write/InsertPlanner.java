@@ -1,6 +1,5 @@
 package dev.zaffre.sql.write;
 
-import java.util.stream.IntStream;
 import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ErrorCode;
@@ -17,6 +16,7 @@ import dev.zaffre.sql.ast.WriteStatement;
 import dev.zaffre.sql.binder.TableResolver;
 import dev.zaffre.sql.logical.Types;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Matches the values of one INSERT with the columns of its table. Without a column list, a row may omit the last ones. */
 final class InsertPlanner {
@@ -36,7 +36,11 @@ final class InsertPlanner {
         TargetColumns targets = selectTargets(query.columns().size());
         boolean hasCastValues = insert.query().body() instanceof QueryBody.Values;
         List<Column> convertedColumns = IntStream.range(0, targets.columns().size())
-                .filter(index -> hasCastValues || !query.columns().get(index).type().equals(targets.columns().get(index).type()))
+                .filter(index -> hasCastValues
+                        || !query.columns()
+                                .get(index)
+                                .type()
+                                .equals(targets.columns().get(index).type()))
                 .mapToObj(targets.columns()::get)
                 .toList();
         return new WritePlan.Insertion(

@@ -48,7 +48,10 @@ record RowChangePlanner(QueryPlanner planner, TableResolver resolver, SqlStateme
                             new WritePlan.FilteredUpdate(
                                     table.name(),
                                     byFilter.filter(),
-                                    convertRows(query, TargetColumns.listStoredColumns(table.columns())).withConvertedColumns(List.copyOf(((RowChangeBinder.Update) change).valuesByColumn().keySet())),
+                                    convertRows(query, TargetColumns.listStoredColumns(table.columns()))
+                                            .withConvertedColumns(List.copyOf(((RowChangeBinder.Update) change)
+                                                    .valuesByColumn()
+                                                    .keySet())),
                                     readNames,
                                     bound.writableKeys(),
                                     bound.isIncremental());

@@ -93,7 +93,8 @@ record TargetColumns(TableSchema table, List<Column> columns) {
                         .map(column -> columns.contains(column)
                                 ? values.get(columns.indexOf(column))
                                 : new Expression.Literal(column.type(), null))
-                        .toList(), columns);
+                        .toList(),
+                columns);
     }
 
     /** Returns each column of {@code query} with the type of the one of {@code targets} at its index. */

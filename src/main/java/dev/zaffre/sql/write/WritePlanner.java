@@ -149,35 +149,30 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
     }
 
     private WritePlan planCreationFromQuery(WriteStatement.CreateTableAs create) {
-        return planner.runPlanning(
-                statement,
-                /* isDescribed= */ false,
-                inputs -> {
-                    inputs.columns().trackModifiers();
-                    LogicalQuery bound = Binder.bindQuery(create.query(), inputs, /* inlinesWithQueries= */ false)
-                            .query();
-                    QueryPlan query = planner.planLogicalQuery(bound, inputs);
-                    ColumnDeclarations declarations = new ColumnDeclarations(catalog, inputs.columns());
-                    List<NewColumn> columns = Streams.zip(
-                                    DefinitionPlanner.nameColumns(create.name(), query.columns(), create.columnNames())
-                                            .stream()
-                                            .map(Column::name),
-                                    bound.outputs().stream(),
-                                    declarations::deriveColumn)
-                            .toList();
-                    List<Expression> values = Streams.zip(
-                                    NewRows.of(query).values().stream(),
-                                    columns.stream().map(NewColumn::column),
-                                    ColumnDeclarations::convertValue)
-                            .toList();
-                    return planCreation(
-                            create.name(),
-                            create.isTemporary(),
-                            create.ifNotExists(),
-                            columns,
-                            create.properties(),
-                            create.withData() ? new NewRows(query, values) : null);
-                });
+        return planner.planTableQuery(statement, inputs -> {
+            LogicalQuery bound = Binder.bindQuery(create.query(), inputs, /* inlinesWithQueries= */ false)
+                    .query();
+            QueryPlan query = planner.planLogicalQuery(bound, inputs);
+            ColumnDeclarations declarations = new ColumnDeclarations(catalog, inputs.columns());
+            List<NewColumn> columns = Streams.zip(
+                            DefinitionPlanner.nameColumns(create.name(), query.columns(), create.columnNames()).stream()
+                                    .map(Column::name),
+                            bound.outputs().stream(),
+                            declarations::deriveColumn)
+                    .toList();
+            List<Expression> values = Streams.zip(
+                            NewRows.of(query).values().stream(),
+                            columns.stream().map(NewColumn::column),
+                            ColumnDeclarations::convertValue)
+                    .toList();
+            return planCreation(
+                    create.name(),
+                    create.isTemporary(),
+                    create.ifNotExists(),
+                    columns,
+                    create.properties(),
+                    create.withData() ? new NewRows(query, values) : null);
+        });
     }
 
     private WritePlan planCreation(

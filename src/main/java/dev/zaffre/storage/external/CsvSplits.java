@@ -134,7 +134,10 @@ final class CsvSplits implements SplitStream {
             return false;
         }
         String value = field.strip();
-        if (type.equals(Type.VARBINARY) && CsvValues.isMissing(value) && !value.isEmpty() && Base64Fields.isBase64(value)) {
+        if (type.equals(Type.VARBINARY)
+                && CsvValues.isMissing(value)
+                && !value.isEmpty()
+                && Base64Fields.isBase64(value)) {
             throw CsvText.createError(
                     line,
                     "the value %s of column %s may be NULL or Base64. Write an empty field or \\N for NULL, and \\x and hexadecimal digits for bytes"

@@ -62,6 +62,11 @@ public final class ParameterDecoder {
         }
     }
 
+    /** Returns {@code number} without a negative scale, with which it would be bound as a DOUBLE, unless no type can hold it. */
+    public static BigDecimal expandExponent(BigDecimal number) {
+        return number.scale() < 0 && number.scale() > -Numeric.MAX_EXPONENT ? number.setScale(0) : number;
+    }
+
     public static PostgresException createFormatError(String message, boolean isBinary, Exception cause) {
         return new PostgresException(
                 isBinary ? SqlState.INVALID_BINARY_REPRESENTATION : SqlState.INVALID_TEXT_REPRESENTATION,
@@ -75,15 +80,14 @@ public final class ParameterDecoder {
             case INT2 -> Short.valueOf(text.strip());
             case INT4 -> Integer.valueOf(text.strip());
             case INT8 -> Long.valueOf(text.strip());
-            case FLOAT4 -> Float.valueOf(normalizeFloat(text));
-            case FLOAT8 -> Double.valueOf(normalizeFloat(text));
+            case FLOAT4 -> requireInRange(Float.valueOf(normalizeFloat(text)), text, type);
+            case FLOAT8 -> requireInRange(Double.valueOf(normalizeFloat(text)), text, type);
             case NUMERIC -> {
                 checkArgument(text.length() <= MAX_NUMERIC_LENGTH);
                 if (text.strip().matches("(?i)[+-]?inf(inity)?|nan")) {
                     yield Double.valueOf(normalizeFloat(text));
                 }
-                BigDecimal number = new BigDecimal(text.strip());
-                yield number.scale() < 0 && number.scale() > -Numeric.MAX_EXPONENT ? number.setScale(0) : number;
+                yield expandExponent(new BigDecimal(text.strip()));
             }
             case BYTEA -> {
                 if (Uuids.isCanonicalText(text)) {
@@ -110,6 +114,14 @@ public final class ParameterDecoder {
 
     private static String normalizeFloat(String text) {
         return text.replaceFirst("(?i)inf(inity)?", "Infinity").replaceFirst("(?i)nan", "NaN");
+    }
+
+    private static Number requireInRange(Number value, String text, PostgresType type) {
+        if (Double.isInfinite(value.doubleValue()) && !normalizeFloat(text).contains("Infinity")) {
+            throw SqlState.NUMERIC_VALUE_OUT_OF_RANGE.createError(
+                    "A parameter is out of range for the type " + type.getStandardName());
+        }
+        return value;
     }
 
     private static Literal parseDateTime(PostgresType type, String text, ZoneId zone) {

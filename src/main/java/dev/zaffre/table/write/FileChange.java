@@ -1,17 +1,17 @@
 package dev.zaffre.table.write;
 
-import dev.zaffre.table.metadata.TableProperties;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestRevision;
 import dev.zaffre.table.metadata.MergedSchema;
+import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.metadata.TableVersion;
 import dev.zaffre.table.transaction.CatalogUpdate;
@@ -50,7 +50,8 @@ record FileChange(
         }
         if (!appended.isEmpty()) {
             Manifest files = concatenateManifests();
-            if (!Manifest.listStoredColumns(latest.getManifest().schema().columns()).containsAll(listDeclaredReals())) {
+            if (!Manifest.listStoredColumns(latest.getManifest().schema().columns())
+                    .containsAll(listDeclaredReals())) {
                 throw table.createConflict("got other column types");
             }
             revision.appendFiles(files);
@@ -116,15 +117,18 @@ record FileChange(
                         appended.stream()
                                 .mapToLong(files -> files.schema().rowCount())
                                 .sum());
-        return Manifest.of(schema, first.replicaCount(), List.of()).withParts(all.parts())
-            .withProperties(TableProperties.NONE.withDeclaredTypes(Lists.transform(listDeclaredReals(), Column::name)));
+        return Manifest.of(schema, first.replicaCount(), List.of())
+                .withParts(all.parts())
+                .withProperties(
+                        TableProperties.NONE.withDeclaredTypes(Lists.transform(listDeclaredReals(), Column::name)));
     }
 
     /** Returns the columns whose appended values would change if a load widened them. */
     private List<Column> listDeclaredReals() {
         return table.columns().stream()
                 .filter(column -> column.type().equals(Type.REAL)
-                        && appended.stream().anyMatch(files -> files.properties().isTypeDeclared(column.name())))
+                        && appended.stream()
+                                .anyMatch(files -> files.properties().isTypeDeclared(column.name())))
                 .toList();
     }
 }

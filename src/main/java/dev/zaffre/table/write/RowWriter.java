@@ -3,12 +3,11 @@ package dev.zaffre.table.write;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import dev.zaffre.table.metadata.ManifestPart;
-import dev.zaffre.columnar.Type;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
@@ -22,6 +21,7 @@ import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.load.TableLoader;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestCodec;
+import dev.zaffre.table.metadata.ManifestPart;
 import dev.zaffre.table.metadata.ManifestRevision;
 import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableSet;
@@ -313,10 +313,13 @@ record RowWriter(
     private Manifest writeRows(TableIdentity table, WritePlan.NewRows rows) {
         Manifest files = createQueryWriter(getOwner(table))
                 .writeRows(WriteTarget.forExistingTable(getVersion(table), getDrainedIds()), table.columns(), rows);
-        return files.withProperties(files.properties().withDeclaredTypes(rows.convertedColumns().stream()
-                .filter(column -> column.type().equals(Type.REAL) && ManifestPart.computeUnion(files.parts(), column).mayHaveValues())
-                .map(Column::name)
-                .toList()));
+        return files.withProperties(files.properties()
+                .withDeclaredTypes(rows.convertedColumns().stream()
+                        .filter(column -> column.type().equals(Type.REAL)
+                                && ManifestPart.computeUnion(files.parts(), column)
+                                        .mayHaveValues())
+                        .map(Column::name)
+                        .toList()));
     }
 
     private WriteTarget createScratchTarget(TableIdentity table) {

@@ -86,7 +86,7 @@ final class ZaffreEvaluator {
                 catalog,
                 new PostgresCatalog(catalog, session),
                 session,
-                new ParameterValues(List.of(), Map.of(), false),
+                new ParameterValues(List.of(), Map.of(), Map.of(), false),
                 registry,
                 new UniqueKeys(catalog),
                 estimator,

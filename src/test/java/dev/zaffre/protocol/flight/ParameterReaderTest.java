@@ -135,6 +135,10 @@ class ParameterReaderTest {
         addValue(new Float8Vector("", allocator), 0.1, vector -> vector.setSafe(0, 0.1));
         addValue(new DecimalVector("", allocator, 30, 2), decimal, vector -> vector.setSafe(0, decimal));
         addValue(new Decimal256Vector("", allocator, 50, 2), decimal, vector -> vector.setSafe(0, decimal));
+        addValue(
+                new DecimalVector("", allocator, 20, -2),
+                new BigDecimal("900719925474099300"),
+                vector -> vector.setSafe(0, 9007199254740993L));
         addValue(new VarCharVector("", allocator), null, vector -> vector.setNull(0));
         for (String text : List.of("", "é", longText)) {
             addValue(new VarCharVector("", allocator), text, vector -> vector.setSafe(0, text.getBytes(UTF_8)));

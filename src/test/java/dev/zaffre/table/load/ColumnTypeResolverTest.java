@@ -4,15 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.coordinator.write.SqlSessions;
-import org.postgresql.PGConnection;
-import java.io.StringReader;
-import java.sql.SQLException;
-import java.sql.Connection;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.testing.DuckDb;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 @Tag("slow")
 class ColumnTypeResolverTest {
@@ -161,19 +161,22 @@ class ColumnTypeResolverTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "INSERT INTO %s VALUES (2, 19.99)",
-        "INSERT INTO %s SELECT 2, 19.99",
-        "INSERT INTO %s VALUES (3, NULL); INSERT INTO %1$s VALUES (2, 19.99)",
-        "UPDATE %s SET id = 2, price = 19.99",
-        "MERGE INTO %s t USING (SELECT 2 AS id) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT VALUES (2, 19.99)",
-        "COPY %s FROM STDIN"
-    })
+    @ValueSource(
+            strings = {
+                "INSERT INTO %s VALUES (2, 19.99)",
+                "INSERT INTO %s SELECT 2, 19.99",
+                "INSERT INTO %s VALUES (3, NULL); INSERT INTO %1$s VALUES (2, 19.99)",
+                "UPDATE %s SET id = 2, price = 19.99",
+                "MERGE INTO %s t USING (SELECT 2 AS id) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT VALUES (2, 19.99)",
+                "COPY %s FROM STDIN"
+            })
     void aRealColumnWithDecimalNumbersOfAStatementNeverWidens(String statement) throws IOException, SQLException {
         cluster.addTable(table, writeParquet("SELECT 1 AS id, 1.5::REAL AS price"));
         try (Connection session = SqlSessions.connect(cluster.nodes.getUrl())) {
             if (statement.startsWith("COPY")) {
-                session.unwrap(PGConnection.class).getCopyAPI().copyIn(statement.formatted(table), new StringReader("2\t19.99\n"));
+                session.unwrap(PGConnection.class)
+                        .getCopyAPI()
+                        .copyIn(statement.formatted(table), new StringReader("2\t19.99\n"));
             } else {
                 SqlSessions.execute(session, statement.formatted(table));
             }
@@ -181,11 +184,13 @@ class ColumnTypeResolverTest {
 
         cluster.appendFiles(table, writeParquet("SELECT 4 AS id, 0.1::DOUBLE AS price"));
 
-        assertThat(cluster.fetchRows("SELECT price::TEXT FROM " + table + " WHERE id = 2")).containsExactly("[\"19.99\"]");
+        assertThat(cluster.fetchRows("SELECT price::TEXT FROM " + table + " WHERE id = 2"))
+                .containsExactly("[\"19.99\"]");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"INSERT INTO %s VALUES (2, NULL)", "INSERT INTO %s SELECT * FROM %1$s", "UPDATE %s SET id = 2"})
+    @ValueSource(
+            strings = {"INSERT INTO %s VALUES (2, NULL)", "INSERT INTO %s SELECT * FROM %1$s", "UPDATE %s SET id = 2"})
     void aRealColumnWidensAfterAStatementThatHasConvertedNoValue(String statement) {
         cluster.addTable(table, writeParquet("SELECT 1 AS id, 1.5::REAL AS price"));
         cluster.fetchRows(statement.formatted(table));
@@ -202,7 +207,8 @@ class ColumnTypeResolverTest {
             SqlSessions.execute(session, "BEGIN; INSERT INTO " + table + " VALUES (19.99)");
             cluster.appendFiles(table, writeParquet("SELECT 0.1::DOUBLE AS price"));
 
-            assertThatThrownBy(() -> SqlSessions.execute(session, "COMMIT")).hasMessageContaining("got other column types");
+            assertThatThrownBy(() -> SqlSessions.execute(session, "COMMIT"))
+                    .hasMessageContaining("got other column types");
         }
     }
 
@@ -211,7 +217,8 @@ class ColumnTypeResolverTest {
     void aMissingValueThatIsAlsoBase64IsRefused(String word) {
         cluster.fetchRows("CREATE TABLE " + table + " (id int, digest bytea)");
 
-        assertThatThrownBy(() -> cluster.appendFiles(table, writeCsv("id,digest\n1," + word + "\n"))).hasMessageContaining("may be NULL or Base64");
+        assertThatThrownBy(() -> cluster.appendFiles(table, writeCsv("id,digest\n1," + word + "\n")))
+                .hasMessageContaining("may be NULL or Base64");
     }
 
     @Test
@@ -220,7 +227,8 @@ class ColumnTypeResolverTest {
 
         cluster.appendFiles(table, writeCsv("b,u,t,a,j,k,s\nNA,NULL,None,\\N,NULL,null,NULL\n"));
 
-        assertThat(cluster.fetchRows("SELECT * FROM " + table)).containsExactly("[null,null,null,null,null,\"null\",\"NULL\"]");
+        assertThat(cluster.fetchRows("SELECT * FROM " + table))
+                .containsExactly("[null,null,null,null,null,\"null\",\"NULL\"]");
     }
 
     @Test

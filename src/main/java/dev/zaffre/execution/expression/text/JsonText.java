@@ -77,6 +77,18 @@ public final class JsonText {
         return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
     }
 
+    /** Returns the decoded {@code text} of a string or a key. An escape can denote an unpaired surrogate, which UTF-8 lacks. */
+    static String requireUnicode(String text) {
+        for (int index = 0; index < text.length(); ) {
+            int codePoint = text.codePointAt(index);
+            checkArgument(
+                    codePoint < Character.MIN_SURROGATE || codePoint > Character.MAX_SURROGATE,
+                    "The JSON text has an unpaired surrogate");
+            index += Character.charCount(codePoint);
+        }
+        return text;
+    }
+
     static String getTypeName(String json) {
         return switch (json.stripLeading().charAt(0)) {
             case '{' -> "object";
@@ -91,7 +103,7 @@ public final class JsonText {
     /** Returns the content of a string, null for JSON's null, and otherwise {@code json}. */
     static @Nullable String unquoteValue(String json) {
         return switch (getTypeName(json)) {
-            case "string" -> parseText(json, JsonParser::getText);
+            case "string" -> requireUnicode(parseText(json, JsonParser::getText));
             case "null" -> null;
             default -> json;
         };
@@ -216,7 +228,7 @@ public final class JsonText {
             case START_OBJECT -> {
                 Map<String, String> valuesByKey = new TreeMap<>(KEY_ORDER);
                 while (parser.nextToken() != JsonToken.END_OBJECT) {
-                    String key = parser.currentName();
+                    String key = requireUnicode(parser.currentName());
                     parser.nextToken();
                     valuesByKey.put(key, normalizeValue(parser, limit));
                 }
@@ -231,7 +243,7 @@ public final class JsonText {
                 }
                 yield elements.toString();
             }
-            case VALUE_STRING -> quoteString(parser.getText());
+            case VALUE_STRING -> quoteString(requireUnicode(parser.getText()));
             case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
                 BigDecimal number = parser.getDecimalValue();
                 checkArgument(

@@ -128,7 +128,9 @@ public enum TextFunction {
             case JSON_UNQUOTE -> JsonText.unquoteValue(first);
             case JSON_TYPE -> JsonText.getTypeName(first);
             case JSON_MEMBERS -> formatArray(Lists.transform(JsonText.listMembers(first, last), JsonText.Member::json));
-            case JSON_KEYS -> formatArray(Lists.transform(JsonText.listMembers(first, "object"), JsonText.Member::key));
+            case JSON_KEYS ->
+                formatArray(Lists.transform(
+                        JsonText.listMembers(first, "object"), member -> JsonText.requireUnicode(member.key())));
             case JSON_CONTAINS -> JsonText.containsValue(first, last);
             case JSON_HAS_ANY_KEY -> !Collections.disjoint(JsonText.collectKeys(first), collectValues(last));
             case JSON_HAS_ALL_KEYS -> JsonText.collectKeys(first).containsAll(collectValues(last));

@@ -1,0 +1,29 @@
+# Declared types of PostgreSQL parameters
+
+**Problem.** The planner took a parameter's type from its value. A `json`, `jsonb`, `time`, `uuid` or `text` is decoded to a string, and
+an empty or NULL array has no element, so [those declarations were lost](bugs/declared-parameter-types-were-lost.md). Programs rely on
+part of that: loaded tables hold JSON, times and UUIDs in text columns, and pgjdbc declares every string as `varchar`.
+
+| option | outcome |
+| --- | --- |
+| Always bind the declared type, as PostgreSQL does | Not built. It refuses `text_column = $1` for a `time` or a `uuid`, which the previous release accepted |
+| Also bind a `uuid` as a `UUID` wherever that is valid | Not built. `SELECT $1` would return bytes instead of text, and a `VARBINARY` of 36 characters would silently stop matching |
+| Convert typed constants to text in comparisons | Not built. It changes literals too, and needs a rule for each function |
+| Bind with the types, and with fewer if the statement is `INVALID_SQL` | Chosen, in `DeclaredTypes` |
+
+The choices, in order: all types, with a UUID as text; all types; only JSON and times; none. `CREATE TABLE AS` swaps the first two.
+A UUID has its type only as a whole select item, cell of `VALUES` or array. Declared text converts like a literal at each use.
+`UNSUPPORTED` and an invalid value end the search: otherwise `$1 < $2` of two `jsonb` would compare text, and malformed JSON
+would be stored as a string.
+
+**Evidence.** 4,158 combinations of 126 statements and 33 declared values ran on PostgreSQL 15 and on the code before and after.
+216 came to agree with PostgreSQL, and none that had worked is refused. Of those that PostgreSQL accepts, 30 still differ: arrays of
+several dimensions, the scale of elements, the names of types, and unusual spellings of times.
+
+**Wrong guess.** I took NULLs to be untyped as well, and planned a choice for them. Scalar NULLs were typed already, and reading that
+code showed that a NULL array became `{NULL}`.
+
+**Cost.** A statement that is valid with its first choice is planned once, and any other up to four times. The medians of 1,300
+alternating executions on a shared machine were 1.48 and 1.55 ms for a `varchar`, 1.15 and 1.17 ms for a `uuid`, and 2.37 and 2.65 ms for a
+`time` beside a text column, which is planned twice. If a statement needs the
+last choice for one parameter, its other JSON and time parameters are strings too. PostgreSQL refuses such a statement.

@@ -1,0 +1,128 @@
+package dev.zaffre.differential.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.util.PGobject;
+
+/** Binds values with a declared type. The driver sends {@code ?} as {@code $1}, which repeats the parameter. */
+@EnabledIf(PostgresServer.IS_REQUIRED_OR_INSTALLED)
+class DeclaredTypeDifferentialTest extends ParameterDifferentialFixture {
+    private static final String TOKEN = "123e4567-e89b-12d3-a456-426614174101";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            jsonb   | {"b":2,"a":1}    | SELECT jsonb_build_object('meta', ?)::text
+            json    | {"b":2,"a":1}    | SELECT json_build_array(?)::text
+            jsonb   | {"b":2,"a":1}    | SELECT ? = '{"a":1,"b":2}'
+            jsonb   | {"b":2,"a":1}    | SELECT ?
+            jsonb   |                  | SELECT pg_typeof(?)::text
+            time    | 10:00            | SELECT ? < '9:00'
+            time    | 23:30            | SELECT (? + INTERVAL '1 hour')::text
+            time    | 3:00             | SELECT id FROM sample JOIN (VALUES (?)) v(t) ON sold_at::time = t
+            uuid    | TOKEN            | SELECT id FROM sample JOIN (VALUES (?)) v(t) ON token = t
+            uuid    | TOKEN            | SELECT ?
+            _uuid   | {TOKEN}          | SELECT id FROM sample JOIN unnest(?) v(t) ON token = t
+            _jsonb  | {5,null}         | SELECT to_jsonb(?)::text
+            text    | 007              | SELECT concat(?::int, ' ', $1)
+            varchar | 2026-01-02 10:00 | SELECT concat(?::date, ' ', $1::timestamp)
+            _int4   |                  | SELECT ?::text
+            _text   |                  | SELECT cardinality(?::text[])
+            _int4   |                  | SELECT count(*) FROM sample WHERE (id = ANY(?)) IS NULL
+            _int4   | {}               | SELECT pg_typeof(?)::text
+            _int4   | {NULL}           | SELECT pg_typeof(?)::text
+            """)
+    void aParameterKeepsItsDeclaredType(String type, String text, String sql) throws SQLException {
+        PGobject value = createValue(type, text);
+        List<String> expectedRows = readRows(server.getConnection(), sql, value);
+
+        for (int execution = 0; execution < EXECUTION_COUNT; execution++) {
+            assertThat(readRows(connection, sql, value)).isEqualTo(expectedRows);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            varchar | 1          | id = ?
+            varchar | 2026-01-02 | sale_date BETWEEN ? AND $1 + 0
+            uuid    | TOKEN      | token::text = ?
+            uuid    | TOKEN      | token::text::bytea = ?
+            uuid    | TOKEN      | token::text IN (VALUES (?))
+            time    | 01:00:00   | sold_at::time::text = ?
+            jsonb   | 1          | id::text = ?
+            """)
+    void aParameterWhoseTypeDoesNotFitTakesThatOfItsContext(String type, String text, String condition)
+            throws SQLException {
+        assertThat(readRows(connection, "SELECT id FROM sample WHERE " + condition, createValue(type, text)))
+                .containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            uuid  | TOKEN | token
+            time  | 1:00  | sold_at::time
+            jsonb | 1     | to_jsonb(id)
+            """)
+    void aNewTableHasTheDeclaredType(String type, String text, String key) throws SQLException {
+        try (var creation = connection.prepareStatement("CREATE TABLE keys_%s AS SELECT ? AS k".formatted(type))) {
+            creation.setObject(1, createValue(type, text));
+            creation.execute();
+        }
+
+        assertThat(readRows(connection, "SELECT id FROM sample JOIN keys_%s ON k = %s".formatted(type, key), ""))
+                .containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {1.2345} | SELECT concat(?::numeric(5,1)[], $1::numeric(9,4)[])
+            {0.14}   | SELECT count(*) FROM sample WHERE ARRAY[amount::numeric(5,1)] = ?
+            {0.1}    | SELECT count(*) FROM sample WHERE ARRAY[amount::numeric(5,1)] = ?
+            {0.14}   | SELECT count(*) FROM sample WHERE ARRAY[amount::numeric(5,1)] @> ?
+            {123456} | SELECT count(*) FROM sample WHERE ARRAY[amount::numeric(5,1)] && ?
+            """)
+    void theTextOfAnArrayIsNotRoundedToTheScaleOfItsContext(String text, String sql) throws SQLException {
+        assertThat(readRows(connection, sql, text)).isEqualTo(readRows(server.getConnection(), sql, text));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            jsonb  | {"a"              | SELECT jsonb_build_array(?)
+            jsonb  | "\\ud800"         | SELECT ?
+            text   | {"\\udc00": 1}    | SELECT ?::jsonb
+            json   | ["\\ud800"]       | SELECT ? ->> 0
+            json   | {"\\ud800": 1}    | SELECT json_object_keys(?)
+            float8 | 1e400             | SELECT ?
+            float4 | -1e39             | SELECT ?
+            """)
+    void aValueThatItsTypeCannotHoldIsRefused(String type, String text, String sql) {
+        for (Connection database : List.of(server.getConnection(), connection)) {
+            assertThatThrownBy(() -> readRows(database, sql, createValue(type, text)))
+                    .isInstanceOfSatisfying(
+                            SQLException.class,
+                            error -> assertThat(error.getSQLState()).matches("22.*|42000"));
+        }
+    }
+
+    @Test
+    void aSurrogatePairAndAnInfinityAreValid() throws SQLException {
+        assertThat(readRows(connection, "SELECT ? ->> 0", createValue("jsonb", "[\"\\ud83d\\ude00\"]")))
+                .containsExactly(Character.toString(0x1F600));
+        assertThat(readRows(connection, "SELECT ?::text", createValue("float8", "-inf")))
+                .containsExactly("-Infinity");
+    }
+
+    private static PGobject createValue(String type, String text) throws SQLException {
+        PGobject value = new PGobject();
+        value.setType(type);
+        value.setValue(text == null ? null : text.replace("TOKEN", TOKEN));
+        return value;
+    }
+}
