@@ -52,3 +52,4 @@ Ten seeds of the simulation pass its first limits again: a p99 under 1.3 s at 1.
 
 Independent testing (model-run) ran 60 clients with heavy queries and cancellations against four workers of 150 MB. Admitted queries waited 55 to 73 s, until the load ended, as on `e4b84e15`. Some had 200 rejections, and others
 none and 1 s of CPU time. Probably the latter get too little of the saturated workers as batch work, and keep the memory meanwhile. Refusing every application that competes for memory left the maximum at 58 s, and was removed.
+[Overdue queries](overdue-queries.md) has the measured causes and the fix.

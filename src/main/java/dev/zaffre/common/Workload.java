@@ -30,6 +30,9 @@ public record Workload(
     /** The group of work that no query waits for. */
     public static final String BACKGROUND_GROUP = "(background)";
 
+    /** A query of this age is <i>overdue</i>: workers prefer a user's oldest such queries for memory and, if interactive, for CPU. */
+    public static final long OVERDUE_AGE_NANOS = 5_000_000_000L;
+
     /** Creates the workload of a query whose age is unknown. */
     public Workload(
             String user,

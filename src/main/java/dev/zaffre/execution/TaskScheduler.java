@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * among levels. A query moves up a level whenever its CPU time quadruples, and the lowest level that has work gets most of
  * the time, so short queries go first at any data size and long ones keep a share. Within a level the oldest query runs
  * first, in turns of several seconds, which keeps few queries half done and holding memory. {@link BatchThreadLimit} keeps
- * batch tasks off some threads.
+ * batch tasks off some threads. Under a lasting backlog those shares leave a query with almost no time, so interactive ones leave
+ * their application at {@link Workload#OVERDUE_AGE_NANOS}, and run in the order of their submission; journal/overdue-queries.md.
  */
 public final class TaskScheduler implements AutoCloseable {
     private static final long SHORT_SLICE_NANOS = 1_000_000;
@@ -207,12 +208,19 @@ public final class TaskScheduler implements AutoCloseable {
         }
         FairQueue<Entry> user =
                 queue.getChild(workClass, getWeight(workClass)).getChild(workload.user(), workload.weight());
+        long nowNanos = System.nanoTime();
+        boolean isOverdue =
+                interactive && !urgent && nowNanos - account.getSubmissionNanos() > Workload.OVERDUE_AGE_NANOS;
+        // A user's overdue queries and all its others have equal shares.
+        FairQueue<Entry> group = user.getChild(isOverdue);
         user.setMaxCredit(interactive ? APPLICATION_CREDIT_NANOS : 0);
-        FairQueue<Entry> leaf = user.getChild(
-                        workload.application(), !interactive && account.isStreaming() ? STREAMING_WEIGHT : 1)
-                .getChild(new FairQueue.Priority(urgent ? 0 : computeLevel(account.getUsedNanos())));
-        long rank = urgent ? Long.MIN_VALUE : account.getTurnStartNanos();
-        leaf.add(new Entry(task, account, leaf, rank, nextSequence++, workClass, System.nanoTime()));
+        group.setMaxCredit(interactive ? APPLICATION_CREDIT_NANOS : 0);
+        FairQueue<Entry> leaf = isOverdue
+                ? group
+                : group.getChild(workload.application(), !interactive && account.isStreaming() ? STREAMING_WEIGHT : 1)
+                        .getChild(new FairQueue.Priority(urgent ? 0 : computeLevel(account.getUsedNanos())));
+        long rank = urgent ? Long.MIN_VALUE : isOverdue ? account.getSubmissionNanos() : account.getTurnStartNanos();
+        leaf.add(new Entry(task, account, leaf, rank, nextSequence++, workClass, nowNanos));
     }
 
     @GuardedBy("lock")

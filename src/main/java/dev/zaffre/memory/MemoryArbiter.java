@@ -44,6 +44,9 @@ public final class MemoryArbiter {
     /** The fraction of a limit that queries which deliver rows may claim together for their growth. */
     private static final double MAX_CLAIM_FRACTION = 0.3;
 
+    /** The fraction of a user's share of the pool that its oldest overdue queries may hold at their own thresholds. */
+    private static final double OVERDUE_SHARE = 0.25;
+
     /** Memory counts as scarce for this many ticks after a rejection. */
     private static final int SCARCE_TICK_COUNT = 20;
 
@@ -77,7 +80,7 @@ public final class MemoryArbiter {
         QueryGroup application = getApplication(user, workload);
         long byteCount = computeMinimumBytes(workload, application, addedTaskCount);
         boolean isWithinShare = byteCount <= computeFairShare(application, application.getQueryCount() + 1);
-        double fraction = getFraction(PressureThreshold.REJECT, workload, isWithinShare);
+        double fraction = getFraction(PressureThreshold.REJECT, workload, isWithinShare, byteCount);
         if (user.getQueryCount() > 0 && user.getReservedBytes() + byteCount > fraction * workload.memoryLimit()) {
             throw createBusyException(describeUserLimit(workload));
         }
@@ -171,7 +174,11 @@ public final class MemoryArbiter {
         boolean hasPriority = !query.isRestartable() || (query.isEmitting() && allUsers.getQueryCount() == 1);
         return hasPriority && (isWithinShare || threshold == PressureThreshold.CEILING)
                 ? threshold.interactive
-                : getFraction(threshold, query.workload, isWithinShare);
+                : getFraction(
+                        threshold,
+                        query.workload,
+                        isWithinShare,
+                        query.getContext().getUsedBytes() + addedBytes);
     }
 
     /** Throws MEMORY_LIMIT_EXCEEDED if {@code query} cannot fit by itself, and BUSY if it cannot fit now. */
@@ -347,11 +354,33 @@ public final class MemoryArbiter {
     }
 
     /** A table change waits for background work, so blocked queries must not keep that out. */
-    private static double getFraction(PressureThreshold threshold, Workload workload, boolean isWithinShare) {
-        if (!isWithinShare) {
-            return threshold.aboveShare;
+    private double getFraction(PressureThreshold threshold, Workload workload, boolean isWithinShare, long byteCount) {
+        if (isWithinShare && (workload.interactive() || workload.isBackground())) {
+            return threshold.interactive;
         }
-        return workload.interactive() || workload.isBackground() ? threshold.interactive : threshold.withinShare;
+        if (fitsOverdueShare(workload, byteCount)) {
+            return threshold.overdue;
+        }
+        return isWithinShare ? threshold.withinShare : threshold.aboveShare;
+    }
+
+    /**
+     * Returns whether an attempt began overdue, and its {@code byteCount} and the older queries of its user and class fit {@link
+     * #OVERDUE_SHARE}. Batch work must leave the interactive reserve, so it qualifies only while that is in use.
+     */
+    private boolean fitsOverdueShare(Workload workload, long byteCount) {
+        if (workload.ageNanos() <= Workload.OVERDUE_AGE_NANOS
+                || (!workload.interactive() && interactiveBytes.get() <= INTERACTIVE_RESERVE * pool.getLimit())) {
+            return false;
+        }
+        QueryGroup user = allUsers.getChild(workload.user());
+        long olderBytes = queries.stream()
+                .filter(other -> other.user.equals(user)
+                        && other.workload.interactive() == workload.interactive()
+                        && other.workload.submissionMicros() < workload.submissionMicros())
+                .mapToLong(other -> other.reservedBytes)
+                .sum();
+        return olderBytes + byteCount <= OVERDUE_SHARE * pool.getLimit() * user.computeShare();
     }
 
     private static QueryGroup getApplication(QueryGroup user, Workload workload) {

@@ -62,6 +62,36 @@ class TaskSchedulerTest {
     }
 
     @Test
+    void overdueQueriesRunInTheOrderOfTheirSubmissionBesideANewOne() {
+        CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+        CompletableFuture<Void> arrival = new CompletableFuture<>();
+        scheduler.executePreparation(arrival::join);
+        AtomicInteger youngerStepCount = new AtomicInteger();
+        Task younger = startTask(
+                createInteractiveAccount(1, Duration.ofMinutes(10)),
+                _ -> createWaiter(() -> done, () -> youngerStepCount.incrementAndGet() < 0));
+        CpuAccount olderAccount = createInteractiveAccount(2, Duration.ofMinutes(20));
+        olderAccount.add(Duration.ofSeconds(1).toNanos());
+        Task older = startTask(olderAccount, _ -> createWaiter(() -> done, () -> false));
+        AtomicInteger newStepCount = new AtomicInteger();
+        Task newest = startTask(
+                createInteractiveAccount(2, Duration.ZERO),
+                _ -> createWaiter(() -> done, () -> {
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+                    return newStepCount.incrementAndGet() > 3;
+                }));
+
+        arrival.complete(null);
+
+        assertThat(newest.getCompletion()).succeedsWithin(TIMEOUT);
+        assertThat(youngerStepCount).hasValue(0);
+        older.cancel();
+        Polling.waitUntil("the younger query runs", () -> youngerStepCount.get() > 0);
+        younger.cancel();
+        List.of(older, younger).forEach(task -> assertThat(task.getCompletion()).succeedsWithin(TIMEOUT));
+    }
+
+    @Test
     void aQueryIsInteractiveUntilTheCpuTimeOfItsWorkload() {
         Workload workload = new Workload("user", "default", 1, Long.MAX_VALUE, 0, true, 5_000_000_000L, 0);
         CpuAccount account = new CpuAccount(workload, WorkClass.INTERACTIVE);
@@ -211,6 +241,11 @@ class TaskSchedulerTest {
                 .withThrowableThat()
                 .withMessageContaining("expected");
         assertThat(pool.getUsedBytes()).isZero();
+    }
+
+    private static CpuAccount createInteractiveAccount(int application, Duration age) {
+        Workload workload = new Workload("user", "default", 1, Long.MAX_VALUE, application, true, Long.MAX_VALUE, 0);
+        return new CpuAccount(workload.withAge(1, age.toNanos()), WorkClass.INTERACTIVE);
     }
 
     private Task startTask(Function<OperatorContext, Operator> factory) {

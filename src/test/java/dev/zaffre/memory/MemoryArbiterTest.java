@@ -114,6 +114,47 @@ class MemoryArbiterTest {
     }
 
     @Test
+    void theOldestOverdueQueriesEnterAPoolThatYoungerOnesKeepFullAndLeaveRoomForSmallOnes() {
+        for (int index = 0; index < 36; index++) {
+            openQuery(createAgedWorkload(index, 0), 2);
+        }
+        assertFailure(() -> arbiter.checkAdmission(createAgedWorkload(50, 4), 4), ErrorCode.BUSY, "memory_limit");
+
+        Workload overdue = createAgedWorkload(50, 20);
+        arbiter.checkAdmission(overdue, 4);
+        QueryMemory query = arbiter.openQuery(overdue, 4);
+        query.getContext().allocate(6 * MEGABYTE);
+        assertThat(query.getBlocker()).isNull();
+        assertFailure(() -> query.getContext().allocate(17 * MEGABYTE), ErrorCode.BUSY, "memory_limit");
+        arbiter.checkAdmission(createAgedWorkload(51, 0), 1);
+    }
+
+    @Test
+    void anOverdueBatchQueryEntersAPoolThatInteractiveOnesFillButNeverTakesTheirReserve() {
+        Workload overdue = ANALYST.withAge(1, 20_000_000_000L);
+        QueryMemory batch = openQuery(ANALYST, 80);
+        assertFailure(() -> arbiter.checkAdmission(overdue, 2), ErrorCode.BUSY, "memory_limit");
+        batch.close();
+
+        for (int index = 0; index < 36; index++) {
+            openQuery(createAgedWorkload(index, 0), 2);
+        }
+        assertFailure(() -> arbiter.checkAdmission(ANALYST, 2), ErrorCode.BUSY, "memory_limit");
+        arbiter.checkAdmission(overdue, 2);
+    }
+
+    @Test
+    void anOverdueQueryWaitsWhileOlderOnesFillTheirShare() {
+        openQuery(createAgedWorkload(100, 20), 24);
+        for (int index = 0; index < 24; index++) {
+            openQuery(createAgedWorkload(index, 0), 2);
+        }
+
+        assertFailure(() -> arbiter.checkAdmission(createAgedWorkload(50, 10), 4), ErrorCode.BUSY, "memory_limit");
+        arbiter.checkAdmission(createAgedWorkload(50, 30), 4);
+    }
+
+    @Test
     void theLimitOfAResourceGroupBoundsOnlyItsUser() {
         Workload limited = createWorkload("limited", false, 20 * MEGABYTE);
         QueryMemory query = openQuery(limited, 17);
@@ -167,6 +208,11 @@ class MemoryArbiterTest {
         query.getContext().addExternalBytes(usedMegabytes * MEGABYTE);
         var _ = query.getBlocker();
         return query;
+    }
+
+    private static Workload createAgedWorkload(int application, long ageSeconds) {
+        return new Workload("analyst", "analysts", 1, Long.MAX_VALUE, application, true, 0, -ageSeconds * 1_000_000)
+                .withAge(1, ageSeconds * 1_000_000_000);
     }
 
     private static Workload createWorkload(String user, boolean interactive, long memoryLimit) {

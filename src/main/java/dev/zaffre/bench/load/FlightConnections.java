@@ -6,10 +6,13 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.arrow.flight.CallOption;
 import org.apache.arrow.flight.FlightCallHeaders;
+import org.apache.arrow.flight.FlightDescriptor;
 import org.apache.arrow.flight.FlightGrpcUtils;
+import org.apache.arrow.flight.FlightInfo;
 import org.apache.arrow.flight.FlightRuntimeException;
 import org.apache.arrow.flight.FlightServer;
 import org.apache.arrow.flight.HeaderCallOption;
@@ -19,6 +22,9 @@ import org.apache.arrow.flight.grpc.NettyClientBuilder;
 import org.apache.arrow.flight.sql.FlightSqlClient;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Configures Arrow's own Flight SQL client for a coordinator. */
@@ -39,6 +45,9 @@ public final class FlightConnections {
                         .build()
                         .start();
                 FlightSqlClient client = openClient(server.getLocation().getUri(), ClientSecurity.NONE, allocator)) {
+            Schema schema = new Schema(List.of(Field.nullable("value", ArrowType.Utf8.INSTANCE)));
+            var _ = FlightInfo.deserialize(
+                    new FlightInfo(schema, FlightDescriptor.path(), List.of(), -1, -1).serialize());
             var _ = client.execute("", createHeaders(ClientSecurity.NONE, null));
         } catch (FlightRuntimeException _) {
             // That server implements no call.

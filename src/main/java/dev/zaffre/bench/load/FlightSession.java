@@ -10,6 +10,7 @@ import dev.zaffre.bench.history.Request.Rows;
 import dev.zaffre.bench.load.FlightTargets.Coordinator;
 import dev.zaffre.client.QueryStatus;
 import dev.zaffre.client.ZaffreClient;
+import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
@@ -34,6 +35,7 @@ import org.apache.arrow.flight.sql.FlightSqlUtils;
 import org.apache.arrow.flight.sql.impl.FlightSql.TicketStatementQuery;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.util.AutoCloseables;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.jspecify.annotations.Nullable;
 
@@ -157,7 +159,9 @@ final class FlightSession implements QuerySession {
                     .toStringUtf8();
             return new OpenQuery(new Admission(coordinator.httpUrl().resolve("/"), queryId), client, headers, info);
         } catch (RuntimeException e) {
-            client.close();
+            // Closing waits for this process's event loops, which on busy cores would add seconds to the query's
+            // recorded wait.
+            BlockingTasks.start(() -> AutoCloseables.closeNoChecked(client));
             throw e;
         }
     }

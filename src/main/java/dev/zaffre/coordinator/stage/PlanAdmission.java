@@ -31,8 +31,14 @@ final class PlanAdmission {
     /** Workers reject an attempt when it starts, so one that runs for this long counts as accepted. */
     private static final Duration ACCEPTANCE_TIME = Duration.ofMillis(300);
 
-    /** A rejected attempt keeps its permits for this long, and 1 ms more for each worker, which bounds the cost of retries. */
-    private static final long MIN_BACKOFF_MILLIS = 20;
+    /**
+     * A rejected attempt keeps its permits for this long for each consecutive rejection, and 1 ms more for each worker, which bounds
+     * the cost of retries.
+     */
+    private static final long BACKOFF_STEP_MILLIS = 20;
+
+    /** The whole backoff stays below the time for which {@link MemoryPressure} remembers a rejection. */
+    private static final int MAX_BACKOFF_STEP_COUNT = 8;
 
     private final AdmissionController controller;
     private final QueryOwner owner;
@@ -55,7 +61,8 @@ final class PlanAdmission {
     private volatile @Nullable Permit runPermit;
 
     private @Nullable Permit rejectionPermit;
-    private boolean wasRejected;
+    /** The consecutive rejections, up to {@link #MAX_BACKOFF_STEP_COUNT}. */
+    private int rejectionCount;
 
     PlanAdmission(
             AdmissionController controller,
@@ -152,7 +159,7 @@ final class PlanAdmission {
      */
     CompletableFuture<Permit> admitAttempt(long waitStartNanos, Function<Permit, CompletableFuture<?>> awaitPermit) {
         enterBacklog();
-        Permit gate = queues.getRejectionQueues().requestPermit(owner, waitStartNanos, wasRejected);
+        Permit gate = queues.getRejectionQueues().requestPermit(owner, waitStartNanos, rejectionCount > 0);
         rejectionPermit = gate;
         if (gate == null) {
             return acquireRunPermit(waitStartNanos, awaitPermit);
@@ -206,8 +213,9 @@ final class PlanAdmission {
         Runnable release =
                 () -> Stream.of(permit, gate).filter(Objects::nonNull).forEach(Permit::close);
         boolean isCompleted = outcome instanceof AttemptOutcome.Completed;
-        wasRejected = outcome instanceof AttemptOutcome.Failed failed
+        boolean wasRejected = outcome instanceof AttemptOutcome.Failed failed
                 && failed.failure().getCode() == ErrorCode.BUSY;
+        rejectionCount = wasRejected ? Math.min(rejectionCount + 1, MAX_BACKOFF_STEP_COUNT) : 0;
         if (!isCompleted) {
             runPermit = null;
         }
@@ -215,7 +223,9 @@ final class PlanAdmission {
             queues.getRejectionQueues().recordAttempt(owner, isCompleted);
         }
         if (wasRejected) {
-            controller.getClock().schedule(Duration.ofMillis(MIN_BACKOFF_MILLIS + workerCount), release);
+            controller
+                    .getClock()
+                    .schedule(Duration.ofMillis(BACKOFF_STEP_MILLIS * rejectionCount + workerCount), release);
         } else {
             release.run();
         }

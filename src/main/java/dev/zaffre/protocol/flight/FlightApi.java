@@ -111,6 +111,7 @@ public final class FlightApi implements AutoCloseable {
                     "Cannot bind the flight port %s:%d: %s".formatted(options.bindHost(), port, e.getCause()),
                     e);
         }
+        callExecutor.execute(StatementProducer::initializeMessageClasses);
         url = (sslContext == null ? "grpc://" : "grpc+tls://") + options.advertisedHost() + ":" + server.getPort();
     }
 

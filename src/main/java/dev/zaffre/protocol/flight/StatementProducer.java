@@ -5,6 +5,7 @@ import static dev.zaffre.protocol.flight.FlightErrors.convertFailures;
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.coordinator.query.QueryCatalog;
@@ -45,6 +46,14 @@ final class StatementProducer extends MetadataProducer {
         super(catalog, allocator);
         this.registry = registry;
         this.sender = sender;
+    }
+
+    /** Builds the descriptors of the protocol's messages. On busy cores that takes seconds, for which every call would wait. */
+    static void initializeMessageClasses() {
+        Any command = Any.pack(CommandStatementQuery.getDefaultInstance());
+        var _ = getStatement(command);
+        Schema schema = FlightSchemas.describeColumns(List.of(new Column("value", Type.BIGINT)));
+        var _ = new FlightInfo(schema, FlightDescriptor.command(command.toByteArray()), List.of(), -1, -1).serialize();
     }
 
     /** Call it in a callback of the gRPC call, like the methods that return futures. */
