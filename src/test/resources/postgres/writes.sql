@@ -209,3 +209,20 @@ SELECT * FROM t
 DROP SCHEMA shop CASCADE
 SELECT * FROM t
 DROP SCHEMA IF EXISTS shop
+
+-- The first existing schema of the search path may be the temporary one
+c: DISCARD TEMP
+c: SET search_path = absent, pg_temp, public
+c: CREATE TABLE scratch (id int)
+c: CREATE VIEW scratch_view AS SELECT * FROM scratch
+c: CREATE TABLE public.lasting AS SELECT 1 AS id
+c: SELECT * FROM pg_temp.scratch_view
+SELECT * FROM scratch
+SELECT * FROM lasting
+b: SET search_path = public, pg_temp
+b: CREATE TABLE lasting_too AS SELECT 2 AS id
+SELECT * FROM lasting_too
+c: DISCARD TEMP
+c: SET search_path = pg_temp
+c: CREATE TABLE scratch AS SELECT 3 AS id
+c: SELECT * FROM pg_temp.scratch

@@ -189,7 +189,7 @@ final class CommandExecutor {
     }
 
     private void executeWrite(Portal portal, Write write, boolean isLastStatement, LongConsumer rowCountConsumer) {
-        var _ = transaction.beginWrite(write, isLastStatement);
+        transaction.beginWrite(write, isLastStatement);
         if (portal.isStarted()) {
             throw SqlState.INVALID_CURSOR_NAME.createError(
                     "The portal has already executed its " + write.commandName());

@@ -3,6 +3,7 @@ package dev.zaffre.protocol.postgres;
 import com.google.common.collect.Lists;
 import dev.zaffre.sql.ast.SessionStatement;
 import dev.zaffre.sql.ast.SessionStatement.TransactionMode;
+import dev.zaffre.sql.binder.TableResolver;
 import dev.zaffre.sql.system.SessionParameter;
 import dev.zaffre.storage.postgres.SqlState;
 import dev.zaffre.table.transaction.WriteTransaction;
@@ -45,21 +46,22 @@ final class Transaction {
         return writes.hasWrites();
     }
 
-    /** Precedes the start of {@code write}, and returns whether that commits the transaction. */
-    boolean beginWrite(Command.Write write, boolean isLastStatement) {
+    /** Precedes the start of {@code write}. */
+    void beginWrite(Command.Write write, boolean isLastStatement) {
         if (parameters.isReadOnly() && !write.isReadOnly()) {
             throw SqlState.READ_ONLY_TRANSACTION.createError(
                     write.commandName() + " is not allowed in a read-only transaction");
         }
         prepareCommand(write);
-        boolean commits = status == TransactionStatus.IDLE && (isLastStatement || write.commitsItself());
-        writes.setCommitsNextStatement(commits);
-        return commits;
+        writes.setCommitsNextStatement(status == TransactionStatus.IDLE && (isLastStatement || write.commitsItself()));
     }
 
     /** Precedes the planning of {@code command}. */
     void prepareCommand(Command command) {
-        if (command instanceof Command.Write write && write.createsTemporary()) {
+        if (command instanceof Command.Write write
+                && (write.createsTemporary()
+                        || (write.commandName().startsWith("CREATE")
+                                && TableResolver.mayDefaultToTemporarySchema(parameters.createSession(null))))) {
             var _ = writes.reserveTemporarySchema();
         }
     }

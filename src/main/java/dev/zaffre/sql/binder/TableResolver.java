@@ -52,7 +52,7 @@ public record TableResolver(Catalog catalog, Session session) {
         if (qualifier != null) {
             return isSystemRelation(name) ? null : findInSchema(expandAlias(qualifier), name);
         }
-        List<String> path = listPathNames();
+        List<String> path = listPathNames(session);
         if (isSystemRelation(name)) {
             path = path.subList(0, Math.max(0, path.indexOf("pg_catalog")));
         }
@@ -88,7 +88,7 @@ public record TableResolver(Catalog catalog, Session session) {
 
     /** Returns the existing schemas of {@code search_path}. The first one gets the new relations. */
     public List<String> listSearchedSchemas() {
-        return listPathNames().stream()
+        return listPathNames(session).stream()
                 .map(this::findSchema)
                 .filter(Objects::nonNull)
                 .distinct()
@@ -107,7 +107,7 @@ public record TableResolver(Catalog catalog, Session session) {
     public RelationName resolveNewName(QualifiedName name, boolean isTemporary) {
         String simpleName = requireValidName(name.parts().getLast());
         String qualifier = name.findQualifier();
-        if (isTemporary || isTemporaryName(name)) {
+        if (isTemporary || isTemporaryName(name) || (qualifier == null && searchesTemporarySchemaFirst())) {
             String schemaName = session.findTemporarySchema();
             if (qualifier != null && !isTemporaryName(name)) {
                 throw createInvalidError(
@@ -127,6 +127,21 @@ public record TableResolver(Catalog catalog, Session session) {
                             : "The schema of '" + name + "' does not exist in the database " + DATABASE_NAME);
         }
         return requireUserName(new RelationName(schemaName, simpleName), name.position());
+    }
+
+    /** Returns whether the {@code search_path} of {@code session} may make a new relation temporary, whichever schemas exist. */
+    public static boolean mayDefaultToTemporarySchema(Session session) {
+        return listPathNames(session).stream()
+                .takeWhile(name -> !name.equals(RelationName.PUBLIC_SCHEMA))
+                .anyMatch(TEMPORARY_SCHEMA_ALIAS::equals);
+    }
+
+    /** The temporary schema counts as existing before its first relation creates it. */
+    private boolean searchesTemporarySchemaFirst() {
+        return listPathNames(session).stream()
+                .filter(name -> name.equals(TEMPORARY_SCHEMA_ALIAS) || findSchema(name) != null)
+                .limit(1)
+                .anyMatch(TEMPORARY_SCHEMA_ALIAS::equals);
     }
 
     /** Returns {@code name}, or throws if it denotes a system relation. */
@@ -207,7 +222,7 @@ public record TableResolver(Catalog catalog, Session session) {
                 : schemaName;
     }
 
-    private List<String> listPathNames() {
+    private static List<String> listPathNames(Session session) {
         String path = session.getSearchPath();
         return path.equals(RelationName.PUBLIC_SCHEMA)
                 ? List.of(path)

@@ -49,6 +49,10 @@ final class CsvValues {
     private static final Pattern DATE_BEFORE_CHRIST = Pattern.compile(
             "(?<date>\\d{4}-\\d\\d-\\d\\d(?: \\d\\d:\\d\\d:\\d\\d(?:\\.\\d{1,6})?)?)(?<zone>[+-][\\d:]{2,8})? BC");
 
+    /** As the exports write it. Without its time, the text could be a code. */
+    private static final Pattern TIMESTAMP_AFTER_9999 = Pattern.compile(
+            "(?<time>[1-9]\\d{4,5}-\\d\\d-\\d\\d \\d\\d:\\d\\d:\\d\\d(?:\\.\\d{1,6})?)(?<zone>[+-][\\d:]{2,8})?");
+
     /** What a value looks like. */
     enum ValueKind {
         TEXT,
@@ -193,6 +197,10 @@ final class CsvValues {
         Matcher early = DATE_BEFORE_CHRIST.matcher(value);
         if (early.matches()) {
             return early.group("date") + (early.group("zone") == null ? "" : " " + early.group("zone")) + " BC";
+        }
+        Matcher late = TIMESTAMP_AFTER_9999.matcher(value);
+        if (late.matches()) {
+            return late.group("time") + (late.group("zone") == null ? "" : " " + late.group("zone"));
         }
         Matcher date = EXTENDED_DATE.matcher(value);
         if (!date.matches()) {

@@ -232,12 +232,13 @@ class ColumnTypeResolverTest {
     }
 
     @Test
-    void anOffsetMayHaveSeconds() throws IOException {
+    void anExportedTimestampOfAnyYearIsLoaded() throws IOException {
         cluster.fetchRows("CREATE TABLE " + table + " (at timestamptz)");
 
-        cluster.appendFiles(table, writeCsv("at\n1880-01-01 07:03:58-04:56:02\n"));
+        cluster.appendFiles(table, writeCsv("at\n1880-01-01 07:03:58-04:56:02\n12000-01-01 00:00:00-05\n"));
 
-        assertThat(cluster.fetchRows("SELECT * FROM " + table)).containsExactly("[\"1880-01-01T12:00:00Z\"]");
+        assertThat(cluster.fetchRows("SELECT * FROM " + table))
+                .containsExactlyInAnyOrder("[\"1880-01-01T12:00:00Z\"]", "[\"+12000-01-01T05:00:00Z\"]");
     }
 
     @Test
