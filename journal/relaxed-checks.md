@@ -119,7 +119,7 @@ A model that wrote none of these changes reviewed those three, and the test clas
 | `RackRewriteTest` | As strict. In one of three runs, the workers had five further files right after the `CREATE TABLE`, before any other change of it. They were never the table's, and were soon deleted. The wait cannot hide a file that leaves the full rack later |
 | `CoordinatorLimitsTest` | As strict: a thread that waits for a subquery is in both samples. In 12 runs on saturated cores, a sample had at most 2 threads, and none was in both. The 27 threads were not reproduced |
 
-The two deleted classes of appends that still compile ran unchanged on `9aa21e9a`, and 16 of their 37 cases passed. The others were compared by reading.
+Two deleted classes of appends ran on `9aa21e9a` without their marks of expected failures, and 16 of their 37 cases passed. The others were compared by reading.
 
 | deleted test | verdict |
 | --- | --- |
@@ -128,4 +128,13 @@ The two deleted classes of appends that still compile ran unchanged on `9aa21e9a
 | `AppendIdentityTest` | It tested a function that is gone. `EarlierLoadsTest` requires a refusal for both of its cases |
 | `SortBoundariesTest` | It tested which plans can be repeated. That is now the delivery mode, and `DeferredResultTest` covers the others |
 | `CrashHistoryTest`, `BuildRunnerTest` | Their isolation of suspects and separate policy of subqueries are gone. `ControlSimulationTest` again requires that a query ends at most three workers, and `RetryBudgetTest` covers builds |
-| `RetryPolicyTest` | `RetryBudgetTest` and `ControlSimulationTest` have its scenarios, but two are weaker, because the product is. A disk that stays full gets four attempts instead of two, and a slow query with an absent replica no longer fails within 30 s. Both hold for a single worker too. `aSlowQueryFailsWithinThirtySecondsOfItsFirstFailure` is the expected failure |
+| `RetryPolicyTest` | A new outage after a worker's return had no test, and [the product was wrong](bugs/loss-after-an-outage-failed-a-query.md). `RetryBudgetTest` and `ControlSimulationTest` cover the same kinds of fault otherwise, but two cases are weaker, because the product is. A disk that stays full gets four attempts instead of two, and a slow query with an absent replica no longer fails within 30 s. Both hold for a single worker too. `aSlowQueryFailsWithinThirtySecondsOfItsFirstFailure` is the expected failure |
+
+The three seeds ran again on `9aa21e9a`, once each, for their whole 5 minutes, with reconstructed options. They had six cores, which builds and
+further clusters shared for a part of seeds 104 and 71. No row was wrong, no read stale and no change lost, but none passed.
+
+| seed | queries, faults | violations |
+| --- | --- | --- |
+| 104 | 17,358, 14 | No stalled change. Three gauges showed one open query. Its result had survived a SIGTERM, as documented, and its client's deletion met a refused connection. The history records that deletion as accepted, because the client ignores the failure after the last page. The audit still has this false alarm |
+| 105 | 15,567, 28 | One change took 15.6 s, and one query [failed wrongly](bugs/loss-after-an-outage-failed-a-query.md) |
+| 71 | 19,278, 14 | 13 stalled changes. Of the five that the report lists, one met an erased leader and four met full restarts. Their causes were not examined |

@@ -11,6 +11,8 @@ public enum FailureRule {
     REJECTION(Action.REQUEUE, 1, Window.NONE, 0),
     /** The placement has found no live copy of a file. */
     UNAVAILABLE_FILE(Action.WAIT, 8, Window.OUTAGE, 0),
+    /** The placement has found no worker, or an image has lost its builder. */
+    UNAVAILABLE_WORKER(Action.RETRY, 8, Window.OUTAGE, 25),
     LOST_WORKER(Action.RETRY, 8, Window.OUTAGE, 25),
     MISSING_COPY(Action.AVOID_WORKER, 4, Window.OUTAGE, 25),
     /** A worker withdraws a damaged copy before it reports it, so each attempt has fewer to find. */
@@ -60,7 +62,7 @@ public enum FailureRule {
         }
         return switch (failure.getCode()) {
             case BUSY -> REJECTION;
-            case WORKER_LOST -> LOST_WORKER;
+            case WORKER_LOST -> hasWorker ? LOST_WORKER : UNAVAILABLE_WORKER;
             case DATA_UNAVAILABLE -> hasWorker ? MISSING_COPY : UNAVAILABLE_FILE;
             case DATA_CORRUPT -> DAMAGED_COPY;
             case DISK_FULL -> FULL_DISK;

@@ -183,6 +183,15 @@ public final class RetryBudget {
         crashes.checkReports();
         blockage = null;
         possibleBlockage = null;
+        // A worker's return has ended that outage. The last series stays open, so that it gets its whole window.
+        Series outage = findOpenSeries(FailureRule.UNAVAILABLE_WORKER);
+        if (outage != null
+                && outage.number() + 1 < MAX_EXTENSION_COUNT
+                && health.hasReturnAfter(outage.firstFailureNanos())) {
+            seriesByRule.put(
+                    FailureRule.UNAVAILABLE_WORKER,
+                    new Series(outage.number(), 0, clock.getNanos(), outage.lastFailureNanos(), outage.failure()));
+        }
     }
 
     /** Returns whether a build may start, or waits for the reports of builders that earlier ones may have ended. Throws if those blame it. */

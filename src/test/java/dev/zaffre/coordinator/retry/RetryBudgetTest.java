@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -206,6 +207,40 @@ class RetryBudgetTest {
                 assertThat(budget.isBlocked()).isFalse();
             }
         }
+    }
+
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(strings = "worker-0")
+    void aQueryThatHasOutlastedTheLossOfAllWorkersWaitsAgainAtTheNextLoss(@Nullable String lostWorkerId) {
+        clock.schedule(Duration.ofSeconds(15), () -> health.recordJoin("worker-0", ""));
+        while (clock.getTimeSince(0).toSeconds() < 15) {
+            waitUntilDue(failAttempt(ErrorCode.WORKER_LOST, null, 0));
+        }
+        budget.recordPlacement();
+        clock.advanceTime(Duration.ofSeconds(9));
+        health.recordState("worker-0", false);
+        long lossNanos = clock.getNanos();
+
+        assertThatThrownBy(() -> repeatFailure(ErrorCode.WORKER_LOST, lostWorkerId, 0))
+                .hasMessage("WORKER_LOST");
+
+        assertThat(clock.getTimeSince(lossNanos)).isBetween(Duration.ofSeconds(10), Duration.ofSeconds(17));
+    }
+
+    @Test
+    void workersThatKeepReturningEndABoundedNumberOfOutages() {
+        assertThatThrownBy(() -> {
+                    while (attemptCount < 1000) {
+                        waitUntilDue(failAttempt(ErrorCode.WORKER_LOST, null, 0));
+                        clock.advanceTime(Duration.ofSeconds(1));
+                        health.recordJoin("worker-0", "");
+                        budget.recordPlacement();
+                    }
+                })
+                .hasMessage("WORKER_LOST");
+
+        assertThat(clock.getTimeSince(0)).isBetween(RetryBudget.OUTAGE_TIMEOUT, Duration.ofSeconds(30));
     }
 
     @Test
