@@ -3,26 +3,32 @@ package dev.zaffre.plan;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Type;
 import java.util.List;
 import java.util.Map;
 
 /**
- * A view that is not materialized, as the catalog stores it. Each use binds {@code queryText} against {@code binding}.
+ * A view that is not materialized, as the catalog stores it. Each use binds {@code text} against {@code binding}.
  *
  * @param owner the user with whose privileges the query reads its relations
  * @param columnListsByName the catalog entries that stand for {@link ViewBinding#columnsByName}; a {@link Catalog} fills that from them
  */
 public record PlainView(
         String owner,
-        String queryText,
+        @JsonProperty("query_text") ChunkedText text,
         List<ViewColumn> columns,
         @JsonUnwrapped ViewBinding binding,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> columnListsByName) {
     /** {@code sourceName} is the name that the query gives the column. */
     public record ViewColumn(String name, String sourceName, Type type) {}
+
+    /** The rename of a table creates a second entry for each of its views, which must not double their heap. */
+    private static final Interner<List<ViewColumn>> COLUMN_LISTS = Interners.newWeakInterner();
 
     /** Stands for a view whose definition has no live copy. It has no rows to read, and administrators can drop it. */
     public static final PlainView UNAVAILABLE = new PlainView("anonymous", "", List.of(), new ViewBinding(Map.of()));
@@ -30,11 +36,16 @@ public record PlainView(
     private static final String VERSION = "view";
 
     public PlainView {
+        columns = COLUMN_LISTS.intern(List.copyOf(columns));
         columnListsByName = Map.copyOf(requireNonNullElse(columnListsByName, Map.of()));
     }
 
     public PlainView(String owner, String queryText, List<ViewColumn> columns, ViewBinding binding) {
-        this(owner, queryText, columns, binding, Map.of());
+        this(owner, ChunkedText.internText(queryText), columns, binding, Map.of());
+    }
+
+    public String queryText() {
+        return text.toString();
     }
 
     /** Returns whether {@code table} is a result of {@link #createSchema}. */
@@ -68,7 +79,7 @@ public record PlainView(
     public PlainView withColumnTypes(List<Type> types) {
         return new PlainView(
                 owner,
-                queryText,
+                text,
                 Streams.zip(
                                 columns.stream(),
                                 types.stream(),
@@ -79,10 +90,10 @@ public record PlainView(
     }
 
     public PlainView withBinding(ViewBinding newBinding) {
-        return new PlainView(owner, queryText, columns, newBinding, columnListsByName);
+        return new PlainView(owner, text, columns, newBinding, columnListsByName);
     }
 
     public PlainView withColumnLists(Map<String, String> newColumnListsByName) {
-        return new PlainView(owner, queryText, columns, binding, newColumnListsByName);
+        return new PlainView(owner, text, columns, binding, newColumnListsByName);
     }
 }

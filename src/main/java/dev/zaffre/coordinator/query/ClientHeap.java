@@ -1,6 +1,7 @@
 package dev.zaffre.coordinator.query;
 
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.admission.FairQuota.Reservation;
 
@@ -11,9 +12,12 @@ public final class ClientHeap implements AutoCloseable {
 
     private final Reservation reservation;
     private final String description;
+    private final long capacity;
     private long byteCount;
 
-    ClientHeap(Reservation reservation, String description) {
+    /** {@code capacity} is that of the quota of {@code reservation}. */
+    ClientHeap(Reservation reservation, long capacity, String description) {
+        this.capacity = capacity;
         this.reservation = reservation;
         this.description = description;
     }
@@ -28,6 +32,28 @@ public final class ClientHeap implements AutoCloseable {
                     "The %s exceed their share of %s".formatted(description, QuerySettings.HEAP_LIMIT.key()));
         }
         byteCount = newByteCount;
+    }
+
+    /** Like {@link #addBytes}, for one unit of work. If it needs over half of the capacity, the refusal is MEMORY_LIMIT_EXCEEDED. */
+    public synchronized void setByteCount(long newByteCount) {
+        try {
+            addBytes(newByteCount - byteCount);
+        } catch (ZaffreException e) {
+            throw newByteCount <= capacity / 2
+                    ? e
+                    : new ZaffreException(
+                            ErrorCode.MEMORY_LIMIT_EXCEEDED,
+                            "The %s need about %s in one session, which exceeds their share of %s"
+                                    .formatted(
+                                            description,
+                                            Units.formatSize(newByteCount),
+                                            QuerySettings.HEAP_LIMIT.key()),
+                            e);
+        }
+    }
+
+    synchronized long getByteCount() {
+        return byteCount;
     }
 
     @Override

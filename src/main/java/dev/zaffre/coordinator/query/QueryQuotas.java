@@ -11,6 +11,7 @@ import dev.zaffre.coordinator.admission.FairQuota.Reservation;
 import dev.zaffre.coordinator.admission.QueryClassifier;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.plan.PlanningBudget;
+import dev.zaffre.table.transaction.TransactionHeap;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -22,12 +23,16 @@ final class QueryQuotas {
 
     private final FairQuota heap;
 
+    /** The part of {@link #heap} that open transactions may take. */
+    private final FairQuota transactionHeap;
+
     QueryQuotas(Configuration configuration, Metrics metrics) {
         openQueries = new FairQuota(configuration.get(QuerySettings.MAX_OPEN_COUNT));
         exports = new FairQuota(configuration.get(QuerySettings.MAX_EXPORT_COUNT));
         heap = new FairQuota(configuration
                 .get(QuerySettings.HEAP_LIMIT)
                 .orElse(Runtime.getRuntime().maxMemory() / 3));
+        transactionHeap = new FairQuota(heap.getCapacity() / 2);
         metrics.registerGauge(
                 "zaffre_query_heap_bytes", "Estimated heap of statements and plans.", heap::getReservedAmount);
     }
@@ -69,6 +74,19 @@ final class QueryQuotas {
     Reservation reserveHeap(QueryOwner owner, boolean isInteractive, long byteCount) {
         checkHeapLimit(byteCount);
         return resizeHeap(heap.openReservation(owner, isInteractive), owner, byteCount);
+    }
+
+    ClientHeap openClientHeap(QueryOwner owner, boolean isInteractive, String description) {
+        return new ClientHeap(heap.openReservation(owner, isInteractive), heap.getCapacity(), description);
+    }
+
+    TransactionHeap openTransactionHeap(QueryOwner owner, String description) {
+        return new SessionTransactionHeap(
+                new ClientHeap(
+                        transactionHeap.openReservation(owner, /* isInteractive= */ false),
+                        transactionHeap.getCapacity(),
+                        description),
+                openClientHeap(owner, /* isInteractive= */ false, description));
     }
 
     /** Throws MEMORY_LIMIT_EXCEEDED if no query may take {@code byteCount}. */

@@ -25,6 +25,7 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.spool.Spool;
 import dev.zaffre.spool.SpooledResult;
 import dev.zaffre.sql.SqlStatement;
+import dev.zaffre.table.transaction.TransactionHeap;
 import dev.zaffre.transport.http.HttpResponses.ErrorDetail;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -181,9 +182,14 @@ public final class QueryRegistry implements AutoCloseable {
 
     /** Returns an empty account for the objects that {@code category} names. Each category is one application of {@code user}. */
     public ClientHeap openClientHeap(User user, String category, boolean isInteractive) {
-        return new ClientHeap(
-                quotas.reserveHeap(createOwner(user, 0, category), isInteractive, 0),
-                category + " of user " + user.name());
+        return quotas.openClientHeap(
+                createOwner(user, 0, category), isInteractive, category + " of user " + user.name());
+    }
+
+    /** Like {@link #openClientHeap}, for the transactions of one session. */
+    public TransactionHeap openTransactionHeap(User user) {
+        String category = "uncommitted changes";
+        return quotas.openTransactionHeap(createOwner(user, 0, category), category + " of user " + user.name());
     }
 
     public QueryOwner createOwner(User user, int connection, String sql) {

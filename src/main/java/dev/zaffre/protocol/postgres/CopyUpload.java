@@ -157,7 +157,7 @@ final class CopyUpload implements AutoCloseable {
     /** The charge never shrinks, so that the next row group has the heap that the previous one needed. */
     private void chargeHeap(long byteCount) {
         if (byteCount > chargedByteCount) {
-            heap.addBytes(byteCount - chargedByteCount);
+            heap.setByteCount(byteCount);
             chargedByteCount = byteCount;
         }
     }

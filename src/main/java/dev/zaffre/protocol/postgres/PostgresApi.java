@@ -7,6 +7,7 @@ import dev.zaffre.coordinator.history.SystemTables;
 import dev.zaffre.coordinator.query.QueryRegistry;
 import dev.zaffre.coordinator.write.WriteEngine;
 import dev.zaffre.sql.parser.Parser;
+import dev.zaffre.table.transaction.WriteTransaction;
 import dev.zaffre.transport.TransportSettings;
 import dev.zaffre.transport.http.SecondaryProtocol;
 import io.netty.channel.Channel;
@@ -87,6 +88,8 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
                             pid, user, startup.parameters().getOrDefault("application_name", ""));
                     var _ = channel.closeFuture().addListener(_ -> endSession.run());
                     Steps steps = new Steps();
+                    WriteTransaction transaction = catalog.createTransaction();
+                    transaction.setHeapAccount(registry.openTransactionHeap(user));
                     Session session = new Session(
                             new SessionObjects(registry.openClientHeap(
                                     user, "prepared statements and cursors", /* isInteractive= */ false)),
@@ -94,7 +97,7 @@ public final class PostgresApi implements SecondaryProtocol, AutoCloseable {
                                     registry,
                                     catalog,
                                     user,
-                                    catalog.createTransaction(),
+                                    transaction,
                                     uploadDirectory,
                                     parameters,
                                     cancellation,

@@ -1,6 +1,9 @@
 package dev.zaffre.table.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -26,6 +29,8 @@ import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +40,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Restores one backup in one change of the catalog. Its methods block. */
 final class BackupRestorer {
     private static final int MAX_LISTED_NAME_COUNT = 5;
+    private static final int ENTRIES_PER_BATCH = 64;
 
     private final ReplicaLocations locations;
     private final WorkerCalls workerCalls;
@@ -60,11 +66,7 @@ final class BackupRestorer {
     RestoreResult restoreBackup(RestoreRequest request, Connection client) throws IOException {
         BackupRoot root = selectBackup(request);
         requireEmptyCluster(root, change.readLatestTables().getState());
-        ParallelTasks.runAll(
-                root.blobIds(),
-                ParallelTasks.SMALL_OBJECT_THREAD_COUNT,
-                blobId -> blobsById.put(blobId, repository.readBlob(blobId)));
-        CatalogState content = CatalogState.EMPTY.applyValues(root.valuesByKey(), this::getBlob);
+        CatalogState content = readContent(root);
         List<Worker> workers = listEligibleWorkers();
         RestorePlacement placement = placeTables(loadTables(content), workers, request.replicaCount());
         List<AssignedFile> missingFiles = repository.findMissingFiles(placement.listFiles());
@@ -94,6 +96,29 @@ final class BackupRestorer {
                             .toList());
         } while (!change.commitUpdate(update));
         return new RestoreResult(root.summary(), workers.size(), warnings);
+    }
+
+    /** Keeps the blobs of the manifests, but not those of the entries, which together may be as large as the catalog. */
+    private CatalogState readContent(BackupRoot root) throws IOException {
+        CatalogState content = CatalogState.EMPTY.applyValues(root.valuesByKey());
+        Set<String> remainingIds = new HashSet<>(root.blobIds());
+        for (List<String> keys : Iterables.partition(content.getUnavailableKeys(), ENTRIES_PER_BATCH)) {
+            List<String> blobIds = content.listEntryBlobIds(keys);
+            Map<String, byte[]> blobs = readBlobs(blobIds);
+            content = content.applyValues(Maps.toMap(keys, content::getText), id -> requireNonNull(blobs.get(id)));
+            blobIds.forEach(remainingIds::remove);
+        }
+        blobsById.putAll(readBlobs(remainingIds));
+        return content;
+    }
+
+    private Map<String, byte[]> readBlobs(Collection<String> blobIds) throws IOException {
+        Map<String, byte[]> blobs = new ConcurrentHashMap<>();
+        ParallelTasks.runAll(
+                blobIds,
+                ParallelTasks.SMALL_OBJECT_THREAD_COUNT,
+                blobId -> blobs.put(blobId, repository.readBlob(blobId)));
+        return blobs;
     }
 
     /** By default it skips the backups without a table or a view that this cluster has written while it waited for its restore. */

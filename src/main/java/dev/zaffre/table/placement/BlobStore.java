@@ -180,8 +180,9 @@ public final class BlobStore {
         changes.recordChange(blobId);
     }
 
-    public void writeBlobs(Collection<byte[]> blobs) throws IOException {
-        runConcurrently(blobs, this::writeBlob, _ -> true);
+    /** Gets each blob just before it writes it, so that few are on the heap at once. */
+    public void writeBlobs(Collection<Supplier<byte[]>> blobs) throws IOException {
+        runConcurrently(blobs, blob -> writeBlob(blob.get()), _ -> true);
     }
 
     /** Blocks until this node can read the blobs. One that {@code source} cannot supply fails the call, but does not hold up the others. */

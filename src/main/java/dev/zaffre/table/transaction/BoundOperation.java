@@ -9,14 +9,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An {@code operation} whose statement resolved its names and checked its privileges in {@code planned}. It fails with
+ * An {@code operation} whose statement resolved its names and checked its privileges in the state of {@code getPlanned}. It fails with
  * WRITE_CONFLICT unless each relation, schema and role that it reads or writes is still the same object, or still absent. So a
  * replay reaches no object that the statement has not seen, and IF NOT EXISTS keeps its decision.
  */
-public record BoundOperation(Operation operation, CatalogState planned) implements Operation {
+public record BoundOperation(Operation operation, Supplier<CatalogState> getPlanned) implements Operation {
+    public BoundOperation(Operation operation, CatalogState planned) {
+        this(operation, () -> planned);
+    }
+
     @Override
     public void applyTo(TableSet tables, CatalogUpdate update) throws IOException {
         try {
@@ -32,7 +37,7 @@ public record BoundOperation(Operation operation, CatalogState planned) implemen
     @Override
     public @Nullable Operation mergeWith(Operation next) {
         Operation merged = next instanceof BoundOperation bound ? operation.mergeWith(bound.operation) : null;
-        return merged == null ? null : new BoundOperation(merged, planned);
+        return merged == null ? null : new BoundOperation(merged, getPlanned);
     }
 
     @Override
@@ -40,23 +45,35 @@ public record BoundOperation(Operation operation, CatalogState planned) implemen
         return operation.isAppend();
     }
 
-    private void requireSameObjects(CatalogState latest, CatalogUpdate update) {
-        // Tables and views share their names.
-        RelationIdentities.read(planned, listNames(List.of(EntryKind.TABLE, EntryKind.VIEW), latest, update))
-                .requireSame(latest, update);
-        requireSameEntries(EntryKind.SCHEMA, "Schema", latest, update, schema -> schema);
-        // The entry of a user has only its memberships.
-        requireSameEntries(
-                EntryKind.ROLE, "Role", latest, update, role -> role.isUser() ? null : Optional.ofNullable(role.id()));
+    @Override
+    public long estimateHeapBytes() {
+        return operation.estimateHeapBytes();
     }
 
-    private <T extends Record> void requireSameEntries(
+    private void requireSameObjects(CatalogState latest, CatalogUpdate update) {
+        CatalogState planned = getPlanned.get();
+        // Tables and views share their names.
+        RelationIdentities.read(planned, listNames(List.of(EntryKind.TABLE, EntryKind.VIEW), planned, latest, update))
+                .requireSame(latest, update);
+        requireSameEntries(EntryKind.SCHEMA, "Schema", planned, latest, update, schema -> schema);
+        // The entry of a user has only its memberships.
+        requireSameEntries(
+                EntryKind.ROLE,
+                "Role",
+                planned,
+                latest,
+                update,
+                role -> role.isUser() ? null : Optional.ofNullable(role.id()));
+    }
+
+    private static <T extends Record> void requireSameEntries(
             EntryKind<T> kind,
             String subject,
+            CatalogState planned,
             CatalogState latest,
             CatalogUpdate update,
             Function<T, @Nullable Object> getIdentity) {
-        for (String name : listNames(List.of(kind), latest, update)) {
+        for (String name : listNames(List.of(kind), planned, latest, update)) {
             if (!Optional.ofNullable(planned.findEntry(kind, name))
                     .map(getIdentity)
                     .equals(Optional.ofNullable(latest.findEntry(kind, name)).map(getIdentity))) {
@@ -69,7 +86,8 @@ public record BoundOperation(Operation operation, CatalogState planned) implemen
     }
 
     /** Returns the names of the dependencies of {@code update}, with each spelling that they have in either state. */
-    private Set<String> listNames(List<EntryKind<?>> kinds, CatalogState latest, CatalogUpdate update) {
+    private static Set<String> listNames(
+            List<EntryKind<?>> kinds, CatalogState planned, CatalogState latest, CatalogUpdate update) {
         Set<String> names = new HashSet<>();
         kinds.forEach(kind -> names.addAll(update.listDependencies(kind)));
         for (String name : List.copyOf(names)) {

@@ -5,30 +5,44 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.plan.PlainView;
 import dev.zaffre.storage.file.IoErrors;
 import dev.zaffre.table.metadata.ManifestCodec.BlobReader;
 import dev.zaffre.table.metadata.TableSet;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
 
 /** The uncommitted result of some operations on one version of the catalog. Immutable. */
 public final class CatalogDraft {
+    /** For the key, the nodes of the maps and the small values of one version of an entry. */
+    private static final int BYTES_PER_WRITE = 1 << 10;
+
     private final TableSet base;
     private final CatalogUpdate update;
     private final BlobReader blobs;
     private final Supplier<TableSet> tables;
+
+    /** The entries of {@link #update}, in a form that shares its nodes with the preceding drafts. */
+    private final PMap<String, Optional<StoredEntry>> entriesByKey;
 
     public CatalogDraft(TableSet base, BlobReader blobs) {
         this.base = base;
         this.blobs = blobs;
         update = new CatalogUpdate(base.getState());
         tables = () -> base;
+        entriesByKey = HashTreePMap.empty();
     }
 
-    private CatalogDraft(TableSet base, CatalogUpdate update, BlobReader blobs) {
+    private CatalogDraft(
+            TableSet base, CatalogUpdate update, PMap<String, Optional<StoredEntry>> entriesByKey, BlobReader blobs) {
+        this.entriesByKey = entriesByKey;
         this.base = base;
         this.update = update;
         this.blobs = blobs;
@@ -50,7 +64,7 @@ public final class CatalogDraft {
         CatalogUpdate combined = copyUpdate(base);
         combined.getNewBlobs().keySet().retainAll(listUsedBlobIds());
         combined.addUpdate(step);
-        CatalogDraft result = new CatalogDraft(base, combined, blobs);
+        CatalogDraft result = new CatalogDraft(base, combined, entriesByKey.plusAll(step.getEntriesByKey()), blobs);
         // The commit checks this too, but a transaction must not fill the heap before it.
         if (step.addsDefinitions()) {
             CatalogLimits.DEFAULT.requireCapacity(base, result.getTables().getGrowth());
@@ -64,7 +78,52 @@ public final class CatalogDraft {
         if (latest.equals(base)) {
             return this;
         }
-        return update.conflictsWith(latest.getState()) ? null : new CatalogDraft(latest, copyUpdate(latest), blobs);
+        return update.conflictsWith(latest.getState())
+                ? null
+                : new CatalogDraft(latest, copyUpdate(latest), entriesByKey, blobs);
+    }
+
+    /**
+     * Returns {@code operation} without a reference to the state of this draft. Each state has a copy of all written entries, so those
+     * of a transaction together are quadratic in its statements.
+     */
+    Operation detachOperation(Operation operation) {
+        if (operation instanceof BoundOperation bound
+                && bound.getPlanned().get().equals(getTables().getState())) {
+            CatalogState baseState = base.getState();
+            Map<String, Optional<StoredEntry>> entries = entriesByKey;
+            return new BoundOperation(bound.operation(), () -> baseState.applyEntries(entries));
+        }
+        return operation;
+    }
+
+    /** Returns the heap of the entries that this draft has written since {@code previous}. The versions that they replace stay reachable. */
+    long estimateAddedBytes(CatalogDraft previous) {
+        CatalogState previousState = previous.getTables().getState();
+        long writtenBytes = 0;
+        for (Map.Entry<String, Optional<StoredEntry>> write : entriesByKey.entrySet()) {
+            if (!write.getValue().equals(previous.entriesByKey.get(write.getKey()))) {
+                writtenBytes += BYTES_PER_WRITE
+                        + write.getValue()
+                                .filter(entry -> !keepsViewDefinition(previousState, write.getKey(), entry))
+                                .map(StoredEntry::bulkByteCount)
+                                .orElse(0L);
+            }
+        }
+        return Math.max(
+                writtenBytes,
+                getTables().getUsage().byteCount()
+                        - previous.getTables().getUsage().byteCount());
+    }
+
+    private static boolean keepsViewDefinition(CatalogState state, String key, StoredEntry entry) {
+        if (!(entry.value() instanceof PlainView view)) {
+            return false;
+        }
+        PlainView previous = state.findEntry(EntryKind.VIEW, EntryKind.VIEW.parseEntryName(key));
+        return previous != null
+                && previous.text().equals(view.text())
+                && previous.columns().equals(view.columns());
     }
 
     CatalogUpdate createUpdate() {

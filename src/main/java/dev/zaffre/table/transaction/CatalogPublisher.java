@@ -40,6 +40,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -333,7 +334,7 @@ final class CatalogPublisher {
 
     /** Stores the blobs of {@code update}, and returns what it adds to {@code tables}. */
     private CatalogUsage prepareCommit(TableSet tables, CatalogUpdate update) throws IOException {
-        Map<String, byte[]> newBlobs = update.collectBlobs();
+        Map<String, Supplier<byte[]>> newBlobs = update.collectBlobs();
         blobs.writeBlobs(newBlobs.values());
         CatalogUsage growth =
                 follower.verifyTables(tables, update.applyTo(tables.getState())).getGrowth();

@@ -22,6 +22,7 @@ import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.migration.ClusterUpgrade;
 import dev.zaffre.table.view.StoredView;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -77,7 +78,6 @@ public final class CatalogUpdate {
     /** An empty value removes its entry. */
     private final Map<String, Optional<StoredEntry>> entriesByKey = new HashMap<>();
 
-    private final Map<String, byte[]> entryBlobsByKey = new HashMap<>();
     private final Set<String> fencedKeys = new HashSet<>();
     private final Map<String, byte[]> newBlobs = new HashMap<>();
     private final Map<String, List<ManifestRevision.Rewrite>> rewritesByTable = new HashMap<>();
@@ -210,8 +210,6 @@ public final class CatalogUpdate {
     void addUpdate(CatalogUpdate later) {
         dependencies.addAll(later.dependencies);
         entriesByKey.putAll(later.entriesByKey);
-        later.entriesByKey.keySet().forEach(entryBlobsByKey::remove);
-        entryBlobsByKey.putAll(later.entryBlobsByKey);
         fencedKeys.addAll(later.fencedKeys);
         newBlobs.putAll(later.newBlobs);
         limitsByName.putAll(later.limitsByName);
@@ -334,11 +332,8 @@ public final class CatalogUpdate {
         String key = kind.createKey(name);
         kind.requireAvailable(key, value);
         StoredEntry entry = value == null ? null : StoredEntry.parseJson(kind, json);
-        entryBlobsByKey.remove(key);
         if (entry != null && entry.isInlineBulk() && ClusterUpgrade.readVersion(this) >= ClusterVersions.SECOND) {
-            byte[] blob = entry.encodeBlob();
-            entryBlobsByKey.put(key, blob);
-            entry = entry.withBlob(blob);
+            entry = entry.withBlobReference();
         }
         entriesByKey.put(key, Optional.ofNullable(entry));
         if (kind.equals(EntryKind.TABLE)) {
@@ -370,16 +365,24 @@ public final class CatalogUpdate {
         return state.applyEntries(entriesByKey);
     }
 
+    Map<String, Optional<StoredEntry>> getEntriesByKey() {
+        return Collections.unmodifiableMap(entriesByKey);
+    }
+
     /** Returns a view of the entries in the form of the log. */
     Map<String, String> getValuesByKey() {
         return Maps.transformValues(
                 entriesByKey, entry -> entry.map(StoredEntry::text).orElse(CatalogCommand.REMOVED));
     }
 
-    /** Returns {@link #getNewBlobs} and the blobs of the bulk entries, by id. */
-    Map<String, byte[]> collectBlobs() {
-        Map<String, byte[]> blobsById = new HashMap<>(newBlobs);
-        entryBlobsByKey.values().forEach(blob -> blobsById.put(ContentHash.compute(blob), blob));
+    /** Returns {@link #getNewBlobs} and the blobs of the bulk entries, by id. The latter may not fit the heap together. */
+    Map<String, Supplier<byte[]>> collectBlobs() {
+        Map<String, Supplier<byte[]>> blobsById = new HashMap<>();
+        newBlobs.forEach((id, blob) -> blobsById.put(id, () -> blob));
+        entriesByKey.values().stream()
+                .flatMap(Optional::stream)
+                .filter(entry -> entry.findBlobId() != null)
+                .forEach(entry -> blobsById.put(entry.findBlobId(), entry::encodeBlob));
         return blobsById;
     }
 

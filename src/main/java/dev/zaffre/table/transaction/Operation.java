@@ -1,6 +1,7 @@
 package dev.zaffre.table.transaction;
 
 import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.transport.codec.RecordCodec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * before the commit, so it has no side effect.
  */
 public interface Operation {
+    /** A key of an IN list takes about 77 bytes of heap, and 22 in its encoding. */
+    long PLAN_BYTES_PER_ENCODED_BYTE = 4;
+
     /** {@code update} is based on {@code tables}, which include the earlier operations of the transaction. It throws to refuse. */
     void applyTo(TableSet tables, CatalogUpdate update) throws IOException;
 
@@ -22,6 +26,15 @@ public interface Operation {
     /** Returns whether the operation only adds rows to one table. The order of such operations has no effect. */
     default boolean isAppend() {
         return false;
+    }
+
+    /** Returns the heap that the operation retains of its statement's plan, apart from the entries that it writes. */
+    default long estimateHeapBytes() {
+        return 0;
+    }
+
+    static long estimatePlanBytes(Record planPart) {
+        return PLAN_BYTES_PER_ENCODED_BYTE * RecordCodec.measureValue(planPart, Long.MAX_VALUE);
     }
 
     /** Returns equivalent operations that are cheaper to apply. An append joins the previous one of its table, also past those of others. */

@@ -48,8 +48,7 @@ public final class RelationIdentities {
         // The id of a source table survives its rename.
         Map<String, Object> sourcesByName = Map.copyOf(Maps.transformValues(
                 view.keysByName(), sourceKey -> findTableId(state, sourceKey).orElse(sourceKey)));
-        return Optional.of(
-                List.of(view.owner(), view.queryText(), view.columns(), view.columnListsByName(), sourcesByName));
+        return Optional.of(List.of(view.owner(), view.text(), view.columns(), view.columnListsByName(), sourcesByName));
     }
 
     private static Optional<Object> findTableId(CatalogState state, String key) {

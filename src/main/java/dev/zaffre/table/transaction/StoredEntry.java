@@ -1,6 +1,8 @@
 package dev.zaffre.table.transaction;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import dev.zaffre.common.Json;
 import dev.zaffre.storage.file.ContentHash;
 import dev.zaffre.storage.file.MetadataCodec;
@@ -29,6 +31,9 @@ record StoredEntry(String text, Record value, long bulkByteCount) {
     private static final int BYTES_PER_STRING = 32;
     private static final CharMatcher LATIN_1 = CharMatcher.inRange('\0', '\u00ff');
 
+    /** A draft, a proposal, the committed version and a restored backup each decode the same entries. */
+    private static final Interner<Record> BULK_VALUES = Interners.newWeakInterner();
+
     /** A stored format. */
     private record Blob(String json) {}
 
@@ -38,11 +43,17 @@ record StoredEntry(String text, Record value, long bulkByteCount) {
         String json = blobId == null
                 ? text
                 : MetadataCodec.decode(blobs.readBlob(blobId), Blob.class).json();
-        return new StoredEntry(text, Json.parseText(json, kind.valueClass()), estimateBulkBytes(kind, json));
+        return parseJson(kind, text, json);
     }
 
     static StoredEntry parseJson(EntryKind<?> kind, String json) {
-        return new StoredEntry(json, Json.parseText(json, kind.valueClass()), estimateBulkBytes(kind, json));
+        return parseJson(kind, json, json);
+    }
+
+    private static StoredEntry parseJson(EntryKind<?> kind, String text, String json) {
+        Record value = Json.parseText(json, kind.valueClass());
+        long bulkByteCount = estimateBulkBytes(kind, json);
+        return new StoredEntry(text, bulkByteCount > 0 ? BULK_VALUES.intern(value) : value, bulkByteCount);
     }
 
     static @Nullable String parseBlobId(String text) {
@@ -58,18 +69,18 @@ record StoredEntry(String text, Record value, long bulkByteCount) {
         return bulkByteCount > 0 && !text.startsWith(REFERENCE_PREFIX);
     }
 
-    /** Requires {@link #isInlineBulk}. */
+    /** Returns the same bytes each time, because {@link #value} is immutable. */
     byte[] encodeBlob() {
         try {
-            return MetadataCodec.encode(new Blob(text));
+            return MetadataCodec.encode(new Blob(Json.formatText(value)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /** {@code blob} is the result of {@link #encodeBlob}. */
-    StoredEntry withBlob(byte[] blob) {
-        return new StoredEntry(REFERENCE_PREFIX + ContentHash.compute(blob), value, bulkByteCount);
+    /** Returns the entry with a reference to the result of {@link #encodeBlob}. */
+    StoredEntry withBlobReference() {
+        return new StoredEntry(REFERENCE_PREFIX + ContentHash.compute(encodeBlob()), value, bulkByteCount);
     }
 
     private static long estimateBulkBytes(EntryKind<?> kind, String json) {

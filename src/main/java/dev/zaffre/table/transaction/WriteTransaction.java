@@ -58,6 +58,13 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     @GuardedBy("this")
     private final List<Operation> operations = new ArrayList<>();
 
+    /** For each of {@link #operations}, the estimated heap of it and the preceding ones. */
+    @GuardedBy("this")
+    private final List<Long> totalByteCounts = new ArrayList<>();
+
+    @GuardedBy("this")
+    private TransactionHeap heap = TransactionHeap.NONE;
+
     /** The tables that the operations change, including some that were rolled back. */
     @GuardedBy("this")
     private final Set<String> lockNames = new HashSet<>();
@@ -108,6 +115,11 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         this.pins = pins;
         this.committer = committer;
         blobs = catalog::fetchBlob;
+    }
+
+    /** Takes ownership of {@code account}. Call it before the first statement. */
+    public synchronized void setHeapAccount(TransactionHeap account) {
+        heap = account;
     }
 
     /** Says whether the next write is the last statement of its transaction, and so commits it. */
@@ -273,11 +285,17 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         }
     }
 
-    /** Throws, and stages nothing, if {@code operation} refuses the latest tables. */
+    /** Throws, and stages nothing, if {@code operation} refuses the latest tables, or if {@link #heap} refuses its bytes. */
     public synchronized void stageOperation(Ticket ticket, Operation operation, Set<String> tableNames) {
         requireValid(ticket);
-        draft = applyOperation(rebaseDraft(pins.getCurrent()), operation, stagedFiles);
-        operations.add(operation);
+        Operation retained = draft == null ? operation : draft.detachOperation(operation);
+        CatalogDraft previous = rebaseDraft(pins.getCurrent());
+        CatalogDraft next = applyOperation(previous, operation, stagedFiles);
+        long byteCount = getByteCount() + operation.estimateHeapBytes() + next.estimateAddedBytes(previous);
+        heap.setByteCount(byteCount);
+        draft = next;
+        operations.add(retained);
+        totalByteCounts.add(byteCount);
         lockNames.addAll(tableNames);
     }
 
@@ -328,6 +346,8 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         rollbackCount++;
         if (operationCount < operations.size()) {
             operations.subList(operationCount, operations.size()).clear();
+            totalByteCounts.subList(operationCount, totalByteCounts.size()).clear();
+            heap.setByteCount(getByteCount());
             draft = null;
         }
     }
@@ -353,6 +373,14 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         rollBack();
         discardTemporarySchema();
         finishDiscard(/* isCommitted= */ true);
+        synchronized (this) {
+            heap.close();
+        }
+    }
+
+    @GuardedBy("this")
+    private long getByteCount() {
+        return totalByteCounts.isEmpty() ? 0 : totalByteCounts.getLast();
     }
 
     private synchronized StagedFiles getStagedFiles() {

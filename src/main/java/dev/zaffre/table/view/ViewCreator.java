@@ -56,6 +56,11 @@ public final class ViewCreator implements Operation {
     }
 
     @Override
+    public long estimateHeapBytes() {
+        return Operation.estimatePlanBytes(creation.definition());
+    }
+
+    @Override
     public void applyTo(TableSet base, CatalogUpdate update) throws IOException {
         String name = creation.viewName();
         if (new Definitions(update).reserveKey(name, creation.ifNotExists())) {

@@ -41,6 +41,11 @@ record RowEffects(
         change.applyTo(latest, update);
     }
 
+    @Override
+    public long estimateHeapBytes() {
+        return filter == null ? 0 : Operation.estimatePlanBytes(filter);
+    }
+
     /** Returns whether it would take about as long as a small statement to get the effects on {@code latest}. */
     boolean isNearlyComplete(TableSet latest) {
         List<Manifest.Entry> files = requireNonNullElseGet(

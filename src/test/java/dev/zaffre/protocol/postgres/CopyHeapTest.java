@@ -1,7 +1,9 @@
 package dev.zaffre.protocol.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.coordinator.write.SqlSessions;
 import dev.zaffre.testing.TestCluster;
@@ -30,16 +32,34 @@ class CopyHeapTest {
         Map<String, String> settings = Map.of("query.heap_limit", "48MB");
         try (TestCluster cluster = TestCluster.start(dataDirectory, stateDirectory, 1, List.of(), settings);
                 Connection session = SqlSessions.connect(cluster.getUrl())) {
-            SqlSessions.execute(
-                    session,
-                    IntStream.range(0, COLUMN_COUNT)
-                            .mapToObj(index -> "c" + index + " text")
-                            .collect(Collectors.joining(", ", "CREATE TABLE texts (", ")")));
+            createTable(session);
             // This throws SQLException unless the initial reservation fits.
             copyRow(session, "x");
 
             assertThatCode(() -> copyRow(session, "x".repeat(150_000))).doesNotThrowAnyException();
         }
+    }
+
+    @Test
+    void aCopyThatCanNeverFitIsNotRetryable(@TempDir Path dataDirectory, @TempDir Path stateDirectory)
+            throws SQLException {
+        Map<String, String> settings = Map.of("query.heap_limit", "8MB");
+        try (TestCluster cluster = TestCluster.start(dataDirectory, stateDirectory, 1, List.of(), settings);
+                Connection session = SqlSessions.connect(cluster.getUrl())) {
+            createTable(session);
+
+            assertThatThrownBy(() -> copyRow(session, "x"))
+                    .isInstanceOfSatisfying(
+                            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("53200"));
+        }
+    }
+
+    private static void createTable(Connection session) throws SQLException {
+        SqlSessions.execute(
+                session,
+                IntStream.range(0, COLUMN_COUNT)
+                        .mapToObj(index -> "c" + index + " text")
+                        .collect(Collectors.joining(", ", "CREATE TABLE texts (", ")")));
     }
 
     private static void copyRow(Connection session, String value) throws SQLException {
