@@ -178,6 +178,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Where the time goes on separate machines](time-breakdown.md)
 - [Where the time went on 300 machines](time-on-300-machines.md)
 - [Before and after, on 80 machines](eighty-machines.md)
+- [The second run on 300 machines](second-run-on-300-machines.md)
 - [Soaks](soak.md)
 
 ## Tests and audits

@@ -7,6 +7,7 @@ it began, once. The exit code is 1 if an answer is wrong; errors are only listed
 """
 
 import argparse
+import contextlib
 import hashlib
 import http.client
 import itertools
@@ -48,10 +49,7 @@ def send_request(method: str, url: str, body: dict[str, Any] | None = None) -> t
         raise StatementError("CONNECTION") from error
 
 
-def run_statement(url: str, sql: str, use_views: bool = True) -> list[list[Any]]:
-    settings = {"use_materialized_views": "on" if use_views else "off"}
-    query = send_request("POST", f"{url}/v1/queries", {"sql": sql, "settings": settings})[1]
-    query_url = f"{url}/v1/queries/{query['query_id']}"
+def fetch_rows(query_url: str) -> list[list[Any]]:
     rows: list[list[Any]] = []
     while True:
         status, page = send_request("GET", f"{query_url}/rows?offset={len(rows)}&limit={PAGE_ROW_COUNT}")
@@ -59,14 +57,20 @@ def run_statement(url: str, sql: str, use_views: bool = True) -> list[list[Any]]
             continue
         rows += page["rows"]
         if page["end_of_results"]:
-            break
+            return rows
         if len(page["rows"]) != PAGE_ROW_COUNT:
             raise WrongAnswerError(f"a page has {len(page['rows'])} rows; expected {PAGE_ROW_COUNT}")
+
+
+def run_statement(url: str, sql: str, use_views: bool = True) -> list[list[Any]]:
+    settings = {"use_materialized_views": "on" if use_views else "off"}
+    query = send_request("POST", f"{url}/v1/queries", {"sql": sql, "settings": settings})[1]
+    query_url = f"{url}/v1/queries/{query['query_id']}"
     try:
-        send_request("DELETE", query_url)
-    except StatementError:
-        pass  # The answer is complete, and the query expires.
-    return rows
+        return fetch_rows(query_url)
+    finally:
+        with contextlib.suppress(StatementError):  # The query then expires.
+            send_request("DELETE", query_url)
 
 
 def create_queries(day_count: int, generator: random.Random) -> dict[str, str]:
