@@ -60,7 +60,7 @@ For 320 s, `bench faults` ran the mix over HTTP, CSV and Flight SQL, and `benchm
   The eleventh reported one open query after the run. That was a failed `INSERT`, which `history.py` had not deleted; it now does.
 - `history.py` found no difference in 679 answers, against references that were read from the base tables before the faults. Each of 1,014 reads had every earlier one of 746 confirmed inserts, once.
   Its 28 connection errors were all of the killed coordinator, and six inserts on the cut-off one were `BUSY` and absent. The references are Zaffre's own, so this shows that faults and views change no answer, and not that they are right.
-- @ORACLE@
+- The oracle checked ten of the 72 sampled answers of `steady`, those with the fewest days of each dashboard and of E1, and all were right. No analyst's answer was checked against it.
 
 The killed nodes kept their page caches, so this tested no lost write.
 
@@ -205,3 +205,19 @@ Machines, in % of their cores:
 | lookup-1 | 1 | 2 | 6 | 3 | 0 | 92 | 5,159 | 0.0 | 0.0 | 0.0 | 1.05 |
 
 The workers' CPU time by thread pool: execution 64%, zaffre-rpc 21%, C2 CompilerThre 2%, storage 2%, Native Heap Tri 2%, timeouts 2%. Workers with a fault: none. Clocks are aligned within 2.4 ms. The probe took 0.8% of a core.
+
+## One host with missing lookup rows
+
+The other targets are for `host` with `worker.lookup_cache_limit=5MB`. `e4b84e15` and `8a5431d5` ran `steady` alternately on an idle machine, for 20 s after 45 s (seed 21). None of 429 checked answers was wrong.
+
+| measure | `e4b84e15` | `8a5431d5` | target |
+| --- | --- | --- | --- |
+| D1 p99, ms | 78, 42, 38 | 29, 34, 29 | Within 1.25 times a warm cache, whose dashboards have 28 to 37 ms: met |
+| D2 p99, ms | 109, 35, 30 | 25, 36, 31 | The same: met |
+| All dashboards' p99, ms | 118, 57, 50 | 32, 41, 38 | |
+| Analysts' first page p50, s | Refused, 3.8, refused | 0.065, 0.074, 0.070 | |
+| Their p99, s | Refused, 20, refused | 20, 20, 20 | Twice what the store allows: not shown |
+| Lookup cache hits | 20 to 23% | 42% | |
+
+The same limit now gives more hits, so the later build does not have the brief's 90% of misses. Its slowest analysts all wait about 20 s, which is the end of the measured period, so that figure is only a lower bound.
+The simulator used two of its four cores, so its throughput is probably not the limit; I did not find what is.
