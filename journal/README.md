@@ -28,6 +28,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [The planner: what Calcite does, and what it does not](planner.md)
 - [One binder instead of Calcite](binder-without-calcite.md)
 - [One grammar for all protocols](one-grammar.md)
+- [Declared types of parameters](declared-parameter-types.md)
 - [Bucket-local exchanges and one cost function](physical-planner.md)
 - [Unique keys without a built image](unique-keys.md)
 - [Small limits run as trials](limit-trials.md)
@@ -124,6 +125,7 @@ state the symptoms, so `ls journal/bugs | grep redis` lists a subject.
 - [Overload and cold starts](interactive-overload.md)
 - [Admission by running work](admission.md)
 - [Deferring a query instead of predicting its wait](deferred-admission.md)
+- [Serving overdue queries first](overdue-queries.md)
 - [Slow workers and uneven readers](slow-workers.md)
 - [Aggregating sorted runs](aggregating-sorted-runs.md)
 - [Joins after range shuffles](joins-after-range-shuffles.md)
