@@ -5,7 +5,10 @@ import static dev.zaffre.coordinator.write.SqlSessions.fetchLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Preconditions;
+import dev.zaffre.plan.ChunkedText;
 import dev.zaffre.testing.TestCluster;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -19,6 +22,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Open transactions may together take 8 MB here, and those of one user about 6 MB. */
 @Tag("slow")
@@ -106,6 +110,30 @@ class TransactionHeapTest {
             execute(session, "COMMIT");
 
             assertThat(fetchLong(session, "SELECT a FROM renamed_33")).isEqualTo(7);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A staged write keeps the whole version of the catalog that it was planned in",
+            withExceptions = AssertionError.class)
+    void anIdleTransactionKeepsNoDroppedViewOnTheHeap() throws SQLException {
+        String query = "SELECT 'dropped' AS a";
+        try (Connection idle = SqlSessions.connect(cluster.getUrl());
+                Connection other = SqlSessions.connect(cluster.getUrl())) {
+            execute(other, "CREATE TABLE unrelated AS SELECT 1 AS a");
+            execute(other, "CREATE VIEW dropped AS " + query);
+            WeakReference<ChunkedText> text = new WeakReference<>(ChunkedText.internText(query));
+            System.gc();
+            Preconditions.checkState(text.get() != null, "The catalog has another text");
+            execute(idle, "BEGIN");
+            execute(idle, "INSERT INTO unrelated VALUES (2)");
+
+            execute(other, "DROP VIEW dropped");
+            execute(other, "INSERT INTO unrelated VALUES (3)");
+            System.gc();
+
+            assertThat(text.get()).isNull();
         }
     }
 
