@@ -4,7 +4,7 @@
 
 | symptom | cause | fix |
 | --- | --- | --- |
-| `Metric,50,90,99` and `Threads,1,2,4,8` were loaded as rows | Only numbers in equal steps resembled names | The line is refused if its numbers rise, unlike those of most rows, and are three round ones, three powers of two, or any six |
+| `Metric,50,90,99` and `Threads,1,2,4,8` were loaded as rows | Only numbers in equal steps resembled names | The line is refused if it [starts with a label](csv-rows-with-round-numbers-were-refused.md), and its numbers rise, unlike those of most rows, and are three percentiles, four round ones or powers of two, or any six |
 | `Leeds,City` above `Otley,Town`, and `Al,Address` above `Bo,Phone`, were taken for headers | One usual name was conclusive | It is not if most values below it are usual names too, except in a column of kinds such as `Type` |
 
 **What remains.** `Depot,17,23,42` has the form of `Alice,17,23,42`, and `Leeds,City` above `Otley,Borough` that of `Flavour,City` above `Mint,Rome`. The line `,` is both

@@ -47,7 +47,10 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
     private static final Pattern NAME_OR_CATEGORY = Pattern.compile(
             "(?i)(e-?mail|phone|text|state|product|item|customer|client|user|company|group|source|target|supplier|vendor|partner"
                     + "|employee|manager|owner|author|contact|team|role|store|brand|model|segment|channel|colou?r|size|question|answer"
-                    + "|town|village|county|district|province|metric|measure|statistic)s?");
+                    + "|metric|measure|statistic)s?");
+
+    /** Values of a column of categories among which {@code City} or {@code Region} is no name. */
+    private static final Pattern AREA_KIND = Pattern.compile("(?i)(town|village|county|district|province)s?");
 
     /** The sum of {@link SampledColumn#weighHeaderEvidence} at which a line of several texts is a header. */
     private static final int CONCLUSIVE_EVIDENCE = 2;
@@ -63,7 +66,12 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
     /** A percentile, a quantile, or one significant digit with an optional 5 after it. */
     private static final Pattern ROUND_NUMBER = Pattern.compile("[015]|[1-9](5|5?0+)|(0\\.|99\\.)?99*|0\\.0*[1-9]5?");
 
-    private static final int MIN_ROUND_SCALE_LENGTH = 3;
+    private static final Pattern PERCENTILE = Pattern.compile("25|50|75|9[059]|99\\.9+|0\\.(25|50?|75|9[05]?|99+)");
+
+    private static final int MIN_PERCENTILE_COUNT = 3;
+
+    /** Three round numbers rise in many rows, as a quantity, a weight and a price do. */
+    private static final int MIN_ROUND_SCALE_LENGTH = 4;
 
     /** One row of 720 has this many independent numbers in rising order. */
     private static final int MIN_SCALE_LENGTH = 6;
@@ -114,7 +122,12 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
         /** Returns whether {@code name} is one of several such words in a column of categories, as {@code City} is above {@code Town}. */
         private boolean isAmongUsualNames() {
             return !KIND_NAME.matcher(name).matches()
-                    && isTrueOfMost(values, NAME_TEXT.asMatchPredicate().or(NAME_OR_CATEGORY.asMatchPredicate()));
+                    && isTrueOfMost(
+                            values,
+                            NAME_TEXT
+                                    .asMatchPredicate()
+                                    .or(NAME_OR_CATEGORY.asMatchPredicate())
+                                    .or(AREA_KIND.asMatchPredicate()));
         }
 
         private boolean differsInForm() {
@@ -262,23 +275,29 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
                 .mapToObj(row ->
                         Lists.transform(typedColumns, column -> column.values().get(row)))
                 .toList();
+        Predicate<Predicate<List<String>>> isOnlyInFirstLine =
+                hasForm -> hasForm.test(names) && !isTrueOfMost(rows, hasForm);
+        // A number in the first column is usually an id.
+        boolean startsWithLabel = columns.getFirst().differsInType() == null;
         return columns.stream().anyMatch(SampledColumn::hasUsualName)
                 || typedColumns.stream()
                         .allMatch(column -> YEAR.matcher(column.name()).matches()
                                 && !isTrueOfMost(column.values(), YEAR.asMatchPredicate()))
-                || Stream.<Predicate<List<String>>>of(CsvHeaders::isSequence, CsvHeaders::isScale)
-                        .anyMatch(isRegular -> isRegular.test(names) && !isTrueOfMost(rows, isRegular));
+                || isOnlyInFirstLine.test(CsvHeaders::isSequence)
+                || (startsWithLabel && isOnlyInFirstLine.test(CsvHeaders::isScale));
     }
 
     /** Returns whether {@code values} rise like percentiles, sizes or thresholds: they are many, or round numbers. */
     private static boolean isScale(List<String> values) {
         List<Double> numbers =
                 values.stream().map(Doubles::tryParse).filter(Objects::nonNull).toList();
-        return numbers.size() >= Math.max(MIN_ROUND_SCALE_LENGTH, values.size())
+        return numbers.size() >= Math.max(MIN_PERCENTILE_COUNT, values.size())
                 && Comparators.isInStrictOrder(numbers, Comparator.naturalOrder())
                 && (numbers.size() >= MIN_SCALE_LENGTH
-                        || values.stream().allMatch(ROUND_NUMBER.asMatchPredicate())
-                        || numbers.stream().allMatch(DoubleMath::isPowerOfTwo));
+                        || values.stream().allMatch(PERCENTILE.asMatchPredicate())
+                        || (numbers.size() >= MIN_ROUND_SCALE_LENGTH
+                                && (values.stream().allMatch(ROUND_NUMBER.asMatchPredicate())
+                                        || numbers.stream().allMatch(DoubleMath::isPowerOfTwo))));
     }
 
     /** Returns whether {@code values} are the column indexes of pandas, or three or more integers that rise in equal steps. */

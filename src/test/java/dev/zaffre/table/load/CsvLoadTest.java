@@ -145,6 +145,7 @@ class CsvLoadTest {
                 Arguments.of("Metric,50,90,99\nWait,12,45,93\nLoad,31,77,140\n", "line 1: it may be a header or a row"),
                 Arguments.of("Endpoint,50,95,99.9\nLogin,12,45,93\n", "line 1: it may be a header or a row"),
                 Arguments.of("Run,0.25,0.5,0.9\nFirst,0.12,0.47,0.93\n", "line 1: it may be a header or a row"),
+                Arguments.of("Batch,10,20,50,100\nSort,93,48,26,17\n", "line 1: it may be a header or a row"),
                 Arguments.of("Threads,1,2,4,8\nSort,93,48,26,17\n", "line 1: it may be a header or a row"),
                 Arguments.of("Week,3,7,8,12,19,21\nRome,5,9,7,2,8,4\n", "line 1: it may be a header or a row"),
                 Arguments.of("Leeds,City\nOtley,Town\nEsholt,Village\n", "line 1: it may be a header or a row"),
@@ -259,7 +260,13 @@ class CsvLoadTest {
                 "Email,12\nPhone,3\n",
                 "1,2\n2,7\n",
                 "Al,12,45,93\nBo,31,77,14\n",
-                "Al,10,20,50\nBo,15,30,40\n"
+                "Al,10,20,50,100\nBo,15,30,40,60\n",
+                "1,Alice,30,50000\n2,Bob,42,61000\n",
+                "1,Laptop,10,200,999\n2,Mouse,120,17,19\n",
+                "1,2,4,8\n2,17,3,5\n",
+                "Laptop,10,20,999\nMouse,120,17,19\n",
+                "Lamp,1,2,4\nDesk,7,3,9\n",
+                "Otley,Town,13668\nWetwang,Parish,761\n"
             })
     void aFirstLineLikeTheOthersIsARow(String text) throws IOException {
         cluster.addTable(table, writeFile("a.csv", text));
