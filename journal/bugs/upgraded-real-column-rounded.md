@@ -6,8 +6,8 @@ as 19.989999771118164. That release widens the column.
 **Cause.** [The upgrade declares](upgraded-added-column-was-retyped.md) each column without values that `ADD COLUMN` may have added. A declared REAL is the one
 such type that rounds a value instead of refusing it.
 
-**Fix.** A REAL stays inferred. In a modified table, the first values no longer replace that type, but only widen it, so neither origin of the column changes a value.
+**Fix.** A REAL stays inferred, unless evidently no load had it. A first version [refused appends](real-column-of-nulls-refused-appends.md).
 
-**Cost.** A REAL that `ADD COLUMN` of that release added can still widen, as it did there.
+**Cost.** A REAL that `ADD COLUMN` of that release added stays inferred if a later write or compaction has stored its NULLs.
 
-**Test.** `Version10CatalogTest.aRealColumnWithoutValuesOnlyWidens`.
+**Test.** `Version10CatalogTest.aLoadedRealColumnWithoutValuesStaysInferred`.

@@ -236,18 +236,11 @@ public final class ColumnTypeResolver {
                 && (!hasLostRows() || (manifest.schema().rowCount() > 0 && !isHashKey(column)));
     }
 
-    /**
-     * Returns whether a placeholder stays if it can. Writers choose no decimal type for NULLs, and deletes may have left those. A REAL may be one
-     * that {@link AddedColumns} has not declared.
-     */
+    /** Returns whether a placeholder stays if it can. Writers choose no decimal type for NULLs, and deletes may have left those. */
     private boolean mayBeDeliberate(Column column) {
         Type.Kind kind = column.type().kind();
         return kind != Type.Kind.VARCHAR
-                && (kind == Type.Kind.DECIMAL
-                        || kind == Type.Kind.NUMERIC
-                        || hasLostRows()
-                        || isHashKey(column)
-                        || (kind == Type.Kind.REAL && requireNonNull(table).isModified()));
+                && (kind == Type.Kind.DECIMAL || kind == Type.Kind.NUMERIC || hasLostRows() || isHashKey(column));
     }
 
     private boolean hasLostRows() {

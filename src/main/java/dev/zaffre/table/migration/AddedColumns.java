@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 /**
  * The release of cluster version 10 did not record that {@code ADD COLUMN} declared a type. A load only widens a column that has values,
  * but replaces the type of one that has none. So such a column becomes declared, unless the table's first load evidently had it.
- * A REAL stays inferred and can only widen, because a declared one would round the values of a load.
+ * A declared REAL rounds the values of a load, so a REAL becomes declared only if evidently no load had it.
  */
 public final class AddedColumns {
     private AddedColumns() {}
@@ -35,7 +35,7 @@ public final class AddedColumns {
     public static Manifest declareTypes(Manifest table) {
         List<String> emptyNames = Manifest.listStoredColumns(table.schema().columns()).stream()
                 .filter(column -> table.isModified()
-                        && !column.type().equals(Type.REAL)
+                        && (!column.type().equals(Type.REAL) || wasNeverLoaded(table, column))
                         && !table.properties().isTypeDeclared(column.name())
                         && !ManifestPart.computeUnion(table.parts(), column).mayHaveValues())
                 .map(Column::name)
@@ -48,6 +48,14 @@ public final class AddedColumns {
                 .withDeclaredTypes(emptyNames.stream()
                         .filter(name -> !loadedNames.contains(name))
                         .toList()));
+    }
+
+    private static boolean wasNeverLoaded(Manifest table, Column column) {
+        return table.schema().rowCount() > 0
+                && table.loadHistory().deletedSources().equals(Lineage.NONE)
+                && table.parts().stream()
+                        .flatMap(part -> part.entries().stream())
+                        .noneMatch(file -> file.statistics().containsKey(column.name()));
     }
 
     /**

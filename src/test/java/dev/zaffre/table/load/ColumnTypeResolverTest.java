@@ -242,6 +242,17 @@ class ColumnTypeResolverTest {
     }
 
     @Test
+    void aRealColumnOfNullsFromSeveralLoadsTakesTheTypeOfItsFirstValues() throws IOException {
+        cluster.addTable(table, writeParquet("SELECT 1 AS id, NULL::REAL AS price"));
+        cluster.appendFiles(table, writeParquet("SELECT 2 AS id, NULL::REAL AS price"));
+
+        cluster.appendFiles(table, writeParquet("SELECT 3 AS id, 19.99::DECIMAL(12,2) AS price"));
+        cluster.appendFiles(table, writeCsv("id,price\n4,1234567.89\n"));
+
+        assertThat(cluster.fetchRows("SELECT sum(price) FROM " + table)).containsExactly("[\"1234587.88\"]");
+    }
+
+    @Test
     void missingValuesDoNotMakeTextOfAColumnOfNulls() throws IOException {
         cluster.addTable(table, writeParquet("SELECT 1 AS id, NULL::DOUBLE AS refund"));
 

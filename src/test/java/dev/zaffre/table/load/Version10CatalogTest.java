@@ -11,6 +11,10 @@ import dev.zaffre.storage.external.ExternalFiles;
 import dev.zaffre.storage.external.FileSummary;
 import dev.zaffre.table.StorageCluster;
 import dev.zaffre.table.backup.BackupMessages;
+import dev.zaffre.table.metadata.Manifest;
+import dev.zaffre.table.metadata.TableProperties;
+import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.migration.AddedColumns;
 import dev.zaffre.table.migration.ClusterUpgrade;
 import dev.zaffre.testing.DuckDb;
 import java.io.IOException;
@@ -54,7 +58,7 @@ class Version10CatalogTest {
     }
 
     @Test
-    void aRealColumnWithoutValuesOnlyWidens() throws IOException {
+    void aLoadedRealColumnWithoutValuesStaysInferred() throws IOException {
         copyDisks();
         Path nulls = root.resolve("nulls.parquet");
         DuckDb.writeParquet(nulls, "SELECT range AS id, NULL::REAL AS price FROM range(2)");
@@ -70,6 +74,29 @@ class Version10CatalogTest {
                     ClusterUpgrade.FINALIZE_CLUSTER, new ClusterUpgrade.Request(ClusterVersions.SECOND, false));
 
             assertWidensReal(cluster, "after");
+        }
+    }
+
+    @Test
+    void aRealColumnThatNoFileHasIsDeclared() throws IOException {
+        Path file = root.resolve("ids.parquet");
+        DuckDb.writeParquet(file, "SELECT 1 AS id");
+        try (LoadCluster cluster = new LoadCluster(root, 1, Map.of())) {
+            cluster.addTable("prices", file);
+            cluster.fetchRows("ALTER TABLE prices ADD COLUMN price real");
+        }
+        try (StorageCluster disks = new StorageCluster(root.resolve("state"))) {
+            disks.startNodes(1);
+            try (TableSnapshot snapshot = disks.getWriter().pinTables()) {
+                Manifest undeclared = snapshot.getTables()
+                        .findTable("prices")
+                        .orElseThrow()
+                        .getManifest()
+                        .withProperties(TableProperties.NONE);
+
+                assertThat(AddedColumns.declareTypes(undeclared).properties().isTypeDeclared("price"))
+                        .isTrue();
+            }
         }
     }
 
@@ -117,10 +144,6 @@ class Version10CatalogTest {
 
     private void assertWidensReal(LoadCluster cluster, String table) throws IOException {
         Path source = root.resolve(table);
-        DuckDb.writeParquet(source.resolve("a.parquet"), "SELECT 3 AS id, 5 AS price");
-        cluster.appendFiles(table, source);
-        assertThat(cluster.describeTable(table)).contains("price REAL");
-
         DuckDb.writeParquet(source.resolve("b.parquet"), "SELECT 4 AS id, 19.99::DOUBLE AS price");
         cluster.appendFiles(table, source);
         assertThat(cluster.fetchRows("SELECT price::float8 FROM " + table + " WHERE id = 4"))
