@@ -265,10 +265,11 @@ public final class QueryPlanner {
     }
 
     private Planning runPhases(Query syntax, BindInputs inputs) {
-        return runStep(() -> {
-            BoundQuery bound = Binder.bindQuery(syntax, inputs, inlinesWithQueries);
-            return new Planning(planLogicalQuery(bound.query(), inputs), bound);
-        });
+        return runStep(() -> Binder.bindQuery(
+                syntax,
+                inputs,
+                inlinesWithQueries,
+                bound -> new Planning(planLogicalQuery(bound.query(), inputs), bound)));
     }
 
     Catalog getCatalog() {

@@ -162,12 +162,14 @@ class LargeStatementTest {
     }
 
     private static void assertChainIsSmall(String step) {
-        String chain = IntStream.range(0, 15)
-                .mapToObj(index -> ", w" + (index + 1) + " AS (" + step.replace("#", String.valueOf(index)) + ")")
-                .collect(Collectors.joining());
+        assertThat(measurePlanningBytes(createChain(step, 15))).isLessThan(16 << 20);
+    }
 
-        assertThat(measurePlanningBytes("WITH w0 AS (SELECT quantity AS x FROM sales)" + chain + " SELECT x FROM w15"))
-                .isLessThan(16 << 20);
+    private static String createChain(String step, int length) {
+        return IntStream.range(0, length)
+                .mapToObj(index -> ", w" + (index + 1) + " AS (" + step.replace("#", String.valueOf(index)) + ")")
+                .collect(Collectors.joining(
+                        "", "WITH w0 AS (SELECT quantity AS x FROM sales)", " SELECT x FROM w" + length));
     }
 
     private static long measurePlanningBytes(String sql) {

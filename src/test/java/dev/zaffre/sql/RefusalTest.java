@@ -114,8 +114,7 @@ class RefusalTest {
                 ErrorCode.INVALID_SQL,
                 "grouping sets");
         assertRefused(
-                "WITH c0 AS (SELECT count(*) FROM sales GROUP BY store_id), c1 AS ("
-                        + join(25, " UNION ALL ", _ -> "TABLE c0") + ") " + join(21, " UNION ALL ", _ -> "TABLE c1"),
+                join(525, " UNION ALL ", _ -> "SELECT count(*) FROM sales GROUP BY store_id"),
                 ErrorCode.INVALID_SQL,
                 "fragments");
     }

@@ -40,22 +40,35 @@ public final class Binder {
 
     /** If {@code inlinesWithQueries}, each reference to a WITH query evaluates it, unless the copies exceed a size limit. */
     public static BoundQuery bindQuery(Query query, BindInputs inputs, boolean inlinesWithQueries) {
+        return bindQuery(query, inputs, inlinesWithQueries, Function.identity());
+    }
+
+    /** Returns the result of {@code planning} for the bound query. If its plan exceeds a size limit, it may be called again with fewer copies. */
+    public static <T> T bindQuery(
+            Query query, BindInputs inputs, boolean inlinesWithQueries, Function<BoundQuery, T> planning) {
         return bindStatement(
-                context -> new QueryBinder(context).bind(query, Scope.createRoot()), inputs, inlinesWithQueries);
+                context -> new QueryBinder(context).bind(query, Scope.createRoot()),
+                inputs,
+                inlinesWithQueries,
+                planning);
     }
 
     /** Calls {@code bindRows} once for each pass. */
-    static BoundQuery bindStatement(
-            Function<BindContext, QueryResult> bindRows, BindInputs inputs, boolean inlinesWithQueries) {
+    static <T> T bindStatement(
+            Function<BindContext, QueryResult> bindRows,
+            BindInputs inputs,
+            boolean inlinesWithQueries,
+            Function<BoundQuery, T> planning) {
         Binder binder = new Binder(bindRows, inputs, /* storesLargeQueries= */ false);
         try {
-            return binder.runPasses(inlinesWithQueries);
+            return planning.apply(binder.runPasses(inlinesWithQueries));
         } catch (ZaffreException e) {
             if (!binder.hasWithQuery || e.getCode() != ErrorCode.INVALID_SQL) {
                 throw e;
             }
             // The copies may have exceeded a size limit. Any other error occurs again.
-            return new Binder(bindRows, inputs, /* storesLargeQueries= */ true).runPasses(inlinesWithQueries);
+            return planning.apply(
+                    new Binder(bindRows, inputs, /* storesLargeQueries= */ true).runPasses(inlinesWithQueries));
         }
     }
 

@@ -37,6 +37,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -109,9 +110,10 @@ public final class RowChangeBinder {
         target = bindTarget(change.target(), change.table());
     }
 
-    public static Result bindChange(RowChange change, BindInputs inputs) {
+    /** Returns the result of {@code planning}, which may be called twice, as in {@link Binder#bindQuery}. */
+    public static <T> T bindChange(RowChange change, BindInputs inputs, Function<Result, T> planning) {
         List<RowChangeBinder> passes = new ArrayList<>();
-        BoundQuery query = Binder.bindStatement(
+        return Binder.bindStatement(
                 context -> {
                     passes.add(new RowChangeBinder(context, change));
                     return switch (change) {
@@ -120,7 +122,11 @@ public final class RowChangeBinder {
                     };
                 },
                 inputs,
-                /* inlinesWithQueries= */ false);
+                /* inlinesWithQueries= */ false,
+                query -> planning.apply(createResult(change, query, passes)));
+    }
+
+    private static Result createResult(RowChange change, BoundQuery query, List<RowChangeBinder> passes) {
         RowChangeBinder chosen = passes.stream()
                 .filter(pass -> pass.context.relations.equals(query.relations()))
                 .findFirst()

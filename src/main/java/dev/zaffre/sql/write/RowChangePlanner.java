@@ -35,8 +35,7 @@ record RowChangePlanner(QueryPlanner planner, TableResolver resolver, SqlStateme
         return planner.runPlanning(
                 statement,
                 /* isDescribed= */ false,
-                inputs -> {
-                    RowChangeBinder.Result bound = RowChangeBinder.bindChange(change, inputs);
+                inputs -> RowChangeBinder.bindChange(change, inputs, bound -> {
                     if (bound.decision() instanceof RowChangeBinder.ByFilter byFilter
                             && syntax instanceof WriteStatement.Delete) {
                         return new WritePlan.Deletion(table.name(), byFilter.filter());
@@ -66,7 +65,7 @@ record RowChangePlanner(QueryPlanner planner, TableResolver resolver, SqlStateme
                                     bound.writableKeys(),
                                     bound.isIncremental());
                     };
-                });
+                }));
     }
 
     /** The values of the parameters may be absent. */
@@ -74,8 +73,7 @@ record RowChangePlanner(QueryPlanner planner, TableResolver resolver, SqlStateme
         return planner.runPlanning(
                 statement,
                 /* isDescribed= */ true,
-                inputs -> RowChangeBinder.bindChange(resolveTargets(syntax), inputs)
-                        .query());
+                inputs -> RowChangeBinder.bindChange(resolveTargets(syntax), inputs, RowChangeBinder.Result::query));
     }
 
     private WritePlan.NewRows convertRows(QueryPlan query, List<Column> columns) {

@@ -1,5 +1,7 @@
 package dev.zaffre.sql.write;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
@@ -26,7 +28,6 @@ import dev.zaffre.sql.ast.WriteStatement.ColumnDefinition;
 import dev.zaffre.sql.binder.Binder;
 import dev.zaffre.sql.binder.BoundQuery;
 import dev.zaffre.sql.binder.TableResolver;
-import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.parser.Parser;
 import dev.zaffre.sql.write.WritePlan.NewColumn;
 import dev.zaffre.sql.write.WritePlan.NewRows;
@@ -150,14 +151,17 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
 
     private WritePlan planCreationFromQuery(WriteStatement.CreateTableAs create) {
         return planner.planTableQuery(statement, inputs -> {
-            LogicalQuery bound = Binder.bindQuery(create.query(), inputs, /* inlinesWithQueries= */ false)
-                    .query();
-            QueryPlan query = planner.planLogicalQuery(bound, inputs);
+            QueryPlanner.Planning planning = Binder.bindQuery(
+                    create.query(),
+                    inputs,
+                    /* inlinesWithQueries= */ false,
+                    bound -> new QueryPlanner.Planning(planner.planLogicalQuery(bound.query(), inputs), bound));
+            QueryPlan query = planning.plan();
             ColumnDeclarations declarations = new ColumnDeclarations(catalog, inputs.columns());
             List<NewColumn> columns = Streams.zip(
                             DefinitionPlanner.nameColumns(create.name(), query.columns(), create.columnNames()).stream()
                                     .map(Column::name),
-                            bound.outputs().stream(),
+                            requireNonNull(planning.bound()).query().outputs().stream(),
                             declarations::deriveColumn)
                     .toList();
             List<Expression> values = Streams.zip(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -51,6 +52,22 @@ class ViewRepeatabilityTest {
 
         assertThat(cluster.fetchRows("SELECT count(*), count(DISTINCT r) FROM (TABLE drawn UNION ALL TABLE drawn) t"))
                 .containsExactly("[100,100]");
+    }
+
+    @Test
+    void withQueriesWhoseCopiesExceedTheFragmentLimitAreStored() throws IOException {
+        String query = "WITH w0 AS (SELECT n % 2 AS n FROM numbers GROUP BY 1), w1 AS ("
+                + String.join(" UNION ALL ", Collections.nCopies(25, "TABLE w0"))
+                + ") SELECT count(*) AS n FROM ("
+                + String.join(" UNION ALL ", Collections.nCopies(21, "TABLE w1")) + ") t";
+
+        cluster.fetchRows("CREATE VIEW wide AS " + query);
+        cluster.fetchRows("CREATE TABLE counts AS " + query);
+        cluster.fetchRows("INSERT INTO counts " + query);
+        cluster.fetchRows("UPDATE counts SET n = n + (" + query + ")");
+
+        assertThat(cluster.fetchRows("TABLE wide")).containsExactly("[1050]");
+        assertThat(cluster.fetchRows("TABLE counts")).containsExactly("[2100]", "[2100]");
     }
 
     @Test
