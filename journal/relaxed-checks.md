@@ -138,3 +138,8 @@ further clusters shared for a part of seeds 104 and 71. No row was wrong, no rea
 | 104 | 17,358, 14 | No stalled change. Three gauges showed one open query. Its result had survived a SIGTERM, as documented, and its client's deletion met a refused connection. The history records that deletion as accepted, because the client ignores the failure after the last page. The audit still has this false alarm |
 | 105 | 15,567, 28 | One change took 15.6 s, and one query [failed wrongly](bugs/loss-after-an-outage-failed-a-query.md) |
 | 71 | 19,278, 14 | 13 stalled changes. Of the five that the report lists, one met an erased leader and four met full restarts. Their causes were not examined |
+
+## A rewrite that loses its workers and its quorum
+
+`AlterTableFaultTest` stops two of three workers during a rewrite, and expected `DATA_UNAVAILABLE`. Twice on a saturated machine it got `BUSY`, because the catalog had no quorum.
+Those workers are also two of the four voters, so the error depends on whether the rewrite next writes or commits, and [both are documented](../docs/catalog.md). The test now accepts `BUSY` with that message only.

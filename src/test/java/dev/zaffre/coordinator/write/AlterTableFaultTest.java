@@ -1,10 +1,12 @@
 package dev.zaffre.coordinator.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.client.Query;
 import dev.zaffre.client.QueryRequest;
 import dev.zaffre.common.ErrorCode;
+import dev.zaffre.common.ZaffreException;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestEntries;
 import dev.zaffre.testing.DuckDb;
@@ -101,8 +103,16 @@ final class AlterTableFaultTest {
         try (Query alteration = startAlteration()) {
             cluster.nodes.stopNode("worker-1");
             cluster.nodes.stopNode("worker-2");
-            QueryRows.assertFailure(
-                    ErrorCode.DATA_UNAVAILABLE, () -> QueryRows.appendRemainingPages(alteration, new ArrayList<>()));
+            // These are also two of the four voters, so a batch that has been written fails in its commit.
+            assertThatThrownBy(() -> QueryRows.appendRemainingPages(alteration, new ArrayList<>()))
+                    .isInstanceOfSatisfying(
+                            ZaffreException.class,
+                            e -> assertThat(e.getCode())
+                                    .as(e.getMessage())
+                                    .isEqualTo(
+                                            e.getMessage().startsWith("The catalog has no quorum")
+                                                    ? ErrorCode.BUSY
+                                                    : ErrorCode.DATA_UNAVAILABLE));
             assertThat(QueryRows.fetchStatus(alteration).toString()).contains("has the new properties");
         }
         cluster.nodes.startWorker("worker-1");
