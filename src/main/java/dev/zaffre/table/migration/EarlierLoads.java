@@ -10,6 +10,7 @@ import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.storage.file.BlockingHandlers;
+import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.storage.file.ContentHash;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.storage.statistics.StatisticsUnion;
@@ -213,7 +214,10 @@ public final class EarlierLoads {
     }
 
     private static Stream<Manifest.Entry> streamOverlappingFiles(Manifest table, Lineage sources, Inspected file) {
-        List<Column> columns = Manifest.listStoredColumns(table.schema().columns());
+        List<Column> columns = Manifest.listStoredColumns(table.schema().columns()).stream()
+                .map(column -> ColumnNames.findColumn(file.sample().columns(), column.name())
+                        .orElse(column))
+                .toList();
         return table.parts().stream()
                 .filter(part ->
                         part.lineage().intersects(sources) && mayOverlap(columns, file.bounds(), part.statistics()))

@@ -7,6 +7,7 @@ import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.storage.parquet.ParquetFile;
 import dev.zaffre.table.load.DescribedFile;
 import dev.zaffre.table.load.ListedFile;
+import dev.zaffre.table.load.SchemaMerger;
 import dev.zaffre.table.load.SourceLocation;
 import dev.zaffre.table.load.SourceTable;
 import dev.zaffre.table.metadata.Manifest;
@@ -32,7 +33,7 @@ final class SourceInspection {
      * @param fileId the hash of its name and its content in stored format 4
      * @param relativeId the same without the partition directories that are not below the source
      * @param bounds see {@link SourceTable#computeBounds}
-     * @param sample has those of the columns that are not partition columns
+     * @param sample has those of the columns that are not partition columns, with the types in which they and their bounds are compared
      */
     record Inspected(
             long fileId, long relativeId, long rowCount, Map<String, ChunkStatistics> bounds, SampledRows sample) {
@@ -60,14 +61,27 @@ final class SourceInspection {
             return new Inspected(fileId, relativeId, rowCount, Map.of(), new SampledRows(List.of(), List.of()));
         }
         SourceTable source = SourceTable.open(request.tableName(), List.of(described.toLocation()), request.columns());
-        Map<String, ChunkStatistics> bounds = source.computeBounds(request.columns());
+        List<Column> fileColumns = source.getFiles().getFirst().index().listColumns();
+        List<Column> columns = request.columns().stream()
+                .map(column -> widenColumn(column, fileColumns))
+                .toList();
+        Map<String, ChunkStatistics> bounds = source.computeBounds(columns);
         // Release 72eaf68 stored no partition value of a directory outside the source.
         List<String> storedNames = source.getFiles().getFirst().columnNames();
-        List<Column> sampledColumns = request.columns().stream()
+        List<Column> sampledColumns = columns.stream()
                 .filter(column -> bounds.containsKey(column.name())
                         && ColumnNames.findName(storedNames, column.name()).isPresent())
                 .toList();
         return new Inspected(fileId, relativeId, rowCount, bounds, SampledRows.readSample(source, sampledColumns));
+    }
+
+    /** Returns {@code column} with the file's type if that is a wider number, as which a scan can also read the table's values. */
+    private static Column widenColumn(Column column, List<Column> fileColumns) {
+        return ColumnNames.findColumn(fileColumns, column.name())
+                .map(Column::type)
+                .filter(type -> column.type().isExactNumeric() && SchemaMerger.isReadableAs(column.type(), type))
+                .map(type -> new Column(column.name(), type))
+                .orElse(column);
     }
 
     private static long computeFileId(ListedFile file, String name) {

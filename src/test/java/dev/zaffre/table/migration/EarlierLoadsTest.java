@@ -216,6 +216,24 @@ class EarlierLoadsTest {
         assertThat(table.appendFiles("inbox").appendedRowCount()).isEqualTo(rowCount);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"DECIMAL(25,2) | 1e20", "DOUBLE | 0.5"})
+    void aColumnWithAWiderTypeInTheFileIsCompared(String type, String widerValue) throws IOException {
+        startCluster("compacted-appends-format-4", 2);
+        TestTable table = new TestTable(cluster, "t", root, true);
+        String query = "SELECT id::" + type + " AS id FROM (%s)";
+        table.writeFile("copy/a.parquet", query.formatted("SELECT range AS id FROM range(200, 204)"));
+        table.writeFile("partial/a.parquet", query.formatted(PARTLY_STORED_ROWS));
+        table.writeFile("new/a.parquet", query.formatted("SELECT range AS id FROM range(204, 208)"));
+        table.writeFile("new/b.parquet", query.formatted("SELECT unnest([150, " + widerValue + "]) AS id"));
+
+        assertAmbiguous(table, "copy");
+        assertThatThrownBy(() -> table.appendNewFiles("partial", null)).hasMessageContaining("has a few rows");
+        assertThat(table.appendNewFiles("new", null).appendedRowCount()).isEqualTo(6);
+    }
+
     private void startCluster(String fixture, int workerCount) throws IOException {
         cluster = new StorageCluster(root);
         cluster.copyDisk(RESOURCES.resolve(fixture).resolve(WRITER).toString(), WRITER);
