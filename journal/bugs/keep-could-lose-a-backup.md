@@ -6,7 +6,7 @@
 backup too many was deleted. Also, S3 may apply a `DELETE` after its timeout, even if a repetition has succeeded. The lock was then gone,
 and the next backup could rely on that object.
 
-**Fix.** Only the roots that are stored under their own names count. After a `DELETE` of a shared object without a response, or with 502 or 504, the lock
+**Fix.** Only the roots that are stored under their own names count. After any `DELETE` of the command without a response, or with 502 or 504, the lock
 stays until it expires, as it does after a failed write of a root.
 
 **Cost.** After such a request, backups and restores of the location wait for up to 10 minutes. A request that is delayed for longer is not covered.

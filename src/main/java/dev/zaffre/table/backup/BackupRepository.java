@@ -2,6 +2,7 @@ package dev.zaffre.table.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.StoredObject;
 import dev.zaffre.common.ZaffreException;
@@ -13,6 +14,7 @@ import dev.zaffre.table.metadata.AssignedFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -65,6 +67,16 @@ record BackupRepository(ObjectStore store, String location) {
                 .filter(name -> !name.startsWith("."))
                 .sorted()
                 .toList();
+    }
+
+    /** A name that Zaffre gave begins with its time. A root that was copied or renamed has its original name inside. */
+    List<String> sortByCreationTime(List<String> names) {
+        Map<String, String> originalNames = Maps.toMap(
+                names,
+                name -> name.matches("\\d{8}T.*")
+                        ? name
+                        : readRoot(name).summary().name());
+        return names.stream().sorted(Comparator.comparing(originalNames::get)).toList();
     }
 
     BackupRoot readRoot(String name) {

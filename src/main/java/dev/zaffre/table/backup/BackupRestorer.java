@@ -135,14 +135,15 @@ final class BackupRestorer {
         if (request.name() != null) {
             return repository.readRoot(request.name());
         }
-        return names.reversed().stream()
+        List<String> latestNames = repository.sortByCreationTime(names).reversed();
+        return latestNames.stream()
                 .map(repository::readRoot)
                 .filter(root -> root.summary().clusterId() != clusterId
                         || root.summary().tableCount() > 0
                         || root.valuesByKey().keySet().stream()
                                 .anyMatch(key -> key.startsWith(EntryKind.VIEW.createKey(""))))
                 .findFirst()
-                .orElseGet(() -> repository.readRoot(names.getLast()));
+                .orElseGet(() -> repository.readRoot(latestNames.getFirst()));
     }
 
     private static void requireEmptyCluster(BackupRoot root, CatalogState state) {

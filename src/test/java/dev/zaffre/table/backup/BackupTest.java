@@ -40,6 +40,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Tag("slow")
 class BackupTest {
@@ -282,6 +284,20 @@ class BackupTest {
         assertThat(createBackup(location, 3).deletedNames()).containsExactly(first);
         assertThat(createBackup(location, 3).deletedNames()).containsExactly(second);
         assertThat(roots.resolve("saved")).exists();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, before-upgrade", "1, 0-saved"})
+    void aRenamedRootKeepsItsPositionForTheDefaultRestore(int backupIndex, String newName) throws IOException {
+        Path location = directory.resolve("backups");
+        Path roots = location.resolve("backups");
+        List<Summary> backups = List.of(
+                createBackup(location, 0).backup(), createBackup(location, 0).backup());
+        Files.move(roots.resolve(backups.get(backupIndex).name()), roots.resolve(newName));
+
+        try (TestCluster target = startEmptyCluster(1)) {
+            assertThat(restoreBackup(target, location, null).backup()).isEqualTo(backups.getLast());
+        }
     }
 
     @Test
