@@ -1,7 +1,10 @@
 package dev.zaffre.table.write;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
@@ -150,8 +153,14 @@ public final class WorkerCalls {
                 return entries;
             }
             incomplete.forEach(this::requireLiveCopy);
-            Map<Long, Manifest.Entry> storedByFileId = Maps.uniqueIndex(
-                    storeReplicas(incomplete, workers, replicaLocations::listSources), Manifest.Entry::fileId);
+            Map<Long, Manifest.Entry> incompleteByFileId = Maps.uniqueIndex(incomplete, Manifest.Entry::fileId);
+            // The last copy can be deleted during an attempt, and each further receiver would take seconds to fail.
+            LongFunction<List<NodeAddress>> listSources = fileId -> {
+                requireLiveCopy(requireNonNull(incompleteByFileId.get(fileId)));
+                return replicaLocations.listSources(fileId);
+            };
+            Map<Long, Manifest.Entry> storedByFileId =
+                    Maps.uniqueIndex(storeReplicas(incomplete, workers, listSources), Manifest.Entry::fileId);
             return entries.stream()
                     .map(entry -> storedByFileId.getOrDefault(entry.fileId(), entry))
                     .toList();
@@ -181,13 +190,16 @@ public final class WorkerCalls {
         new RewritePlacement(this, new RackPolicy(replicaLocations, drainedWorkerIds)).awaitSecondRack(inputs, job);
     }
 
-    /** A drained worker does not return. */
+    /**
+     * A drained worker does not return, and an eligible one has reported its files. Workers delete those of an aborted change, which
+     * must not wait for them, because it holds the commit lock of its table.
+     */
     private boolean needsAbsentWorker(List<Manifest.Entry> entries, Set<String> drainedWorkerIds) {
-        int workerCount = listEligibleWorkers(drainedWorkerIds).size();
+        Set<String> eligibleIds = Set.copyOf(getIds(listEligibleWorkers(drainedWorkerIds)));
         return entries.stream()
-                .anyMatch(entry -> entry.workerIds().size() > workerCount
+                .anyMatch(entry -> entry.workerIds().size() > eligibleIds.size()
                         || (replicaLocations.getHolders(entry.fileId()).isEmpty()
-                                && !drainedWorkerIds.containsAll(entry.workerIds())));
+                                && !Sets.union(drainedWorkerIds, eligibleIds).containsAll(entry.workerIds())));
     }
 
     private void requireLiveCopy(Manifest.Entry entry) {
