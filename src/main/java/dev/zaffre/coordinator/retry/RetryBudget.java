@@ -131,6 +131,10 @@ public final class RetryBudget {
         if (rule == FailureRule.LOST_WORKER && workerId != null) {
             crashes.recordLoss(workerId);
         }
+        if (rule == FailureRule.UNAVAILABLE_WORKER) {
+            // A query that waits for an image has had no placement since the return.
+            closeEndedOutage();
+        }
         return switch (rule.action) {
             case FAIL -> throw failure;
             case REQUEUE -> Retry.AT_ONCE;
@@ -183,7 +187,12 @@ public final class RetryBudget {
         crashes.checkReports();
         blockage = null;
         possibleBlockage = null;
-        // A worker's return has ended that outage. The last series stays open, so that it gets its whole window.
+        closeEndedOutage();
+    }
+
+    /** A worker's return ends a wait for all workers. The last series stays open, so that it gets its whole window. */
+    @GuardedBy("this")
+    private void closeEndedOutage() {
         Series outage = findOpenSeries(FailureRule.UNAVAILABLE_WORKER);
         if (outage != null
                 && outage.number() + 1 < MAX_EXTENSION_COUNT

@@ -229,6 +229,20 @@ class RetryBudgetTest {
     }
 
     @Test
+    void aQueryThatHasAwaitedAnImageSinceAnOutageWaitsAgainAtTheNextLoss() {
+        clock.schedule(Duration.ofSeconds(15), () -> health.recordJoin("worker-0", ""));
+        while (clock.getTimeSince(0).toSeconds() < 15) {
+            waitUntilDue(failAttempt(ErrorCode.WORKER_LOST, null, 0));
+        }
+        clock.schedule(Duration.ofSeconds(9), () -> health.recordState("worker-0", false));
+
+        waitUntilDue(failAttempt(ErrorCode.WORKER_LOST, null, 9));
+
+        assertThatThrownBy(() -> repeatFailure(ErrorCode.WORKER_LOST, null, 0)).hasMessage("WORKER_LOST");
+        assertThat(clock.getTimeSince(0).minusSeconds(24)).isBetween(Duration.ofSeconds(10), Duration.ofSeconds(17));
+    }
+
+    @Test
     void workersThatKeepReturningEndABoundedNumberOfOutages() {
         assertThatThrownBy(() -> {
                     while (attemptCount < 1000) {
