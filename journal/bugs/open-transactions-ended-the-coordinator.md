@@ -12,7 +12,7 @@ Each staged operation also kept the state in which it was planned, with its own 
 was quadratic in the statements. It now keeps a persistent map of them, and computes the state when it is replayed.
 
 Cost: with the default heap, the transactions of one user are limited to about 250 MB. A statement counts at least 1 KB. The lists of staged files are not counted.
-Committing 3,000 small views took 34 s instead of 16 s, in one run each on a loaded machine.
+Committing 3,000 small views took 39 s of the coordinator's CPU instead of 27 s, in one run each, side by side. Staging them took about 50 s with both.
 
 Still open: a staged write keeps the version of the catalog in which it was planned. Two idle transactions, each beside the drop of 1 GB
 of views, ended the coordinator when further views were created (`anIdleTransactionKeepsNoDroppedViewOnTheHeap`).

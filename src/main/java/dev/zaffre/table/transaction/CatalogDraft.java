@@ -3,6 +3,7 @@ package dev.zaffre.table.transaction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlainView;
@@ -29,7 +30,7 @@ public final class CatalogDraft {
     private final BlobReader blobs;
     private final Supplier<TableSet> tables;
 
-    /** The entries of {@link #update}, in a form that shares its nodes with the preceding drafts. */
+    /** The entries of {@link #update} except the grants, in a form that shares its nodes with the preceding drafts. */
     private final PMap<String, Optional<StoredEntry>> entriesByKey;
 
     public CatalogDraft(TableSet base, BlobReader blobs) {
@@ -64,7 +65,10 @@ public final class CatalogDraft {
         CatalogUpdate combined = copyUpdate(base);
         combined.getNewBlobs().keySet().retainAll(listUsedBlobIds());
         combined.addUpdate(step);
-        CatalogDraft result = new CatalogDraft(base, combined, entriesByKey.plusAll(step.getEntriesByKey()), blobs);
+        // A BoundOperation reads no grants from its planned state, so it must not retain each version of them.
+        Map<String, Optional<StoredEntry>> retained =
+                Maps.filterKeys(step.getEntriesByKey(), key -> !EntryKind.GRANTS.hasKey(key));
+        CatalogDraft result = new CatalogDraft(base, combined, entriesByKey.plusAll(retained), blobs);
         // The commit checks this too, but a transaction must not fill the heap before it.
         if (step.addsDefinitions()) {
             CatalogLimits.DEFAULT.requireCapacity(base, result.getTables().getGrowth());
@@ -97,10 +101,10 @@ public final class CatalogDraft {
         return operation;
     }
 
-    /** Returns the heap of the entries that this draft has written since {@code previous}. The versions that they replace stay reachable. */
+    /** Returns the heap of the entries that this draft has written since {@code previous}. Replaced versions stay reachable, except those of grants. */
     long estimateAddedBytes(CatalogDraft previous) {
         CatalogState previousState = previous.getTables().getState();
-        long writtenBytes = 0;
+        long writtenBytes = Math.max(0, estimateGrantBytes() - previous.estimateGrantBytes());
         for (Map.Entry<String, Optional<StoredEntry>> write : entriesByKey.entrySet()) {
             if (!write.getValue().equals(previous.entriesByKey.get(write.getKey()))) {
                 writtenBytes += BYTES_PER_WRITE
@@ -114,6 +118,13 @@ public final class CatalogDraft {
                 writtenBytes,
                 getTables().getUsage().byteCount()
                         - previous.getTables().getUsage().byteCount());
+    }
+
+    private long estimateGrantBytes() {
+        return Maps.filterKeys(update.getEntriesByKey(), EntryKind.GRANTS::hasKey).values().stream()
+                .mapToLong(entry ->
+                        BYTES_PER_WRITE + entry.map(StoredEntry::bulkByteCount).orElse(0L))
+                .sum();
     }
 
     private static boolean keepsViewDefinition(CatalogState state, String key, StoredEntry entry) {

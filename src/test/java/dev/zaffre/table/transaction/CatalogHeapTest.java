@@ -6,11 +6,15 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.plan.PlainView;
 import dev.zaffre.plan.ViewBinding;
+import dev.zaffre.plan.access.Grant;
+import dev.zaffre.plan.access.Privilege;
+import dev.zaffre.plan.access.Securable;
 import dev.zaffre.table.metadata.TableSet;
 import dev.zaffre.table.migration.ClusterUpgrade;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CatalogHeapTest {
@@ -53,6 +57,34 @@ class CatalogHeapTest {
     }
 
     @Test
+    void replacedGrantsAreNeitherRetainedNorChargedAgain() {
+        CatalogDraft initial = new CatalogDraft(TableSet.EMPTY, _ -> new byte[0]);
+        CatalogDraft draft = initial;
+        long chargedBytes = 0;
+        for (int roleCount = 1; roleCount <= 100; roleCount++) {
+            CatalogDraft next = draft.applyOperation(createGrantOperation(roleCount));
+            chargedBytes += next.estimateAddedBytes(draft);
+            draft = next;
+        }
+        long expectedBytes = initial.applyOperation(createGrantOperation(100)).estimateAddedBytes(initial);
+        BoundOperation detached = (BoundOperation) draft.detachOperation(
+                new BoundOperation((_, _) -> {}, draft.getTables().getState()));
+
+        assertThat(chargedBytes).isBetween(expectedBytes, 2 * expectedBytes);
+        assertThat(detached.getPlanned().get().getEntries(EntryKind.GRANTS)).isEmpty();
+    }
+
+    @Test
+    void aRevocationIsChargedForItsCopyOfCommittedGrants() {
+        CatalogDraft initial = new CatalogDraft(TableSet.EMPTY, _ -> new byte[0]);
+        CatalogDraft committed = new CatalogDraft(
+                initial.applyOperation(createGrantOperation(100)).getTables(), _ -> new byte[0]);
+
+        assertThat(committed.applyOperation(createGrantOperation(99)).estimateAddedBytes(committed))
+                .isGreaterThan(99 * 100);
+    }
+
+    @Test
     void aStagedOperationRecomputesTheStateThatItWasPlannedIn() {
         SchemaEntry schema = new SchemaEntry("ann", null);
         CatalogDraft draft = new CatalogDraft(TableSet.EMPTY, _ -> new byte[0])
@@ -65,5 +97,12 @@ class CatalogHeapTest {
 
         assertThat(detached.getPlanned().get()).isNotSameAs(planned);
         assertThat(detached.getPlanned().get().getEntries(EntryKind.SCHEMA)).isEqualTo(Map.of("second", schema));
+    }
+
+    private static Operation createGrantOperation(int roleCount) {
+        List<Grant> grants = IntStream.range(0, roleCount)
+                .mapToObj(index -> new Grant("team_" + index, Privilege.SELECT, null))
+                .toList();
+        return (_, update) -> AccessEntries.putGrants(update, Securable.ofRelation("t"), grants);
     }
 }
