@@ -13,8 +13,8 @@ part of that: loaded tables hold JSON, times and UUIDs in text columns, and pgjd
 
 The choices, in order: all types, with a UUID as text; all types; only JSON and times; none. `CREATE TABLE AS` swaps the first two.
 A UUID has its type only as a whole select item, cell of `VALUES` or array. Declared text converts like a literal at each use.
-`UNSUPPORTED` and an invalid value end the search: otherwise `$1 < $2` of two `jsonb` would compare text, and malformed JSON
-would be stored as a string.
+`UNSUPPORTED` ends the search, and an invalid value fails when it is evaluated: otherwise `$1 < $2` of two `jsonb` would compare
+text, and malformed JSON would be stored as a string. A [cast to text](bugs/text-column-did-not-match-its-parameter.md) takes the text as it was sent.
 
 **Evidence.** 4,158 combinations of 126 statements and 33 declared values ran on PostgreSQL 15 and on the code before and after.
 216 came to agree with PostgreSQL, and none that had worked is refused. Of those that PostgreSQL accepts, 30 still differ: arrays of

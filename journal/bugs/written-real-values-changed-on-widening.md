@@ -10,6 +10,8 @@ a load has widened such a column before its commit.
 
 **Cost.** `VALUES`, `SET` and `COPY` declare the column even if their values were `REAL`s already, because their casts are inside
 the query. A later file of `DOUBLE`s must then fit `REAL`. Tables that earlier releases wrote to stay inferred.
+A set operation declares the column too, but a `SELECT` whose expression is a `REAL`, such as `coalesce(price, 19.99)`, does not:
+`aRealColumnWithDecimalNumbersOfAnExpressionNeverWidens` is expected to fail.
 
 **Tests.** In `ColumnTypeResolverTest`: `aRealColumnWithDecimalNumbersOfAStatementNeverWidens` and
 `roundedValuesAreNotCommittedAfterTheirColumnHasWidened`.

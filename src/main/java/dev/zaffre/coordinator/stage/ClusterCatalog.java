@@ -130,7 +130,7 @@ final class ClusterCatalog implements Catalog {
         return PINNED_TABLES.get().getTables().findTable(tableKey).stream()
                 .flatMap(table -> table.getManifest().properties().constraints().stream())
                 .filter(constraint -> constraint.column().equals(columnName))
-                .map(constraint -> new ColumnRules(constraint.isNotNull(), constraint.maxLength()))
+                .map(constraint -> new ColumnRules(constraint.isNotNull(), Math.max(0, constraint.maxLength())))
                 .findFirst()
                 .orElse(ColumnRules.NONE);
     }

@@ -119,7 +119,7 @@ final class PreparedStatement {
         });
     }
 
-    private static List<@Nullable Object> decodeValues(
+    private List<@Nullable Object> decodeValues(
             List<? extends @Nullable ByteBuffer> encodedValues, Formats formats, List<Integer> oids, ZoneId zone) {
         List<@Nullable Object> values = createNulls(oids);
         for (int index = 0; index < values.size(); index++) {
@@ -127,7 +127,10 @@ final class PreparedStatement {
             if (bytes != null) {
                 values.set(index, decodeValue(index, oids.get(index), formats.isBinary(index), bytes, zone));
             } else if (values.get(index) instanceof List) {
-                values.set(index, null);
+                // Another inferred type follows from the context again, but a context of text leaves a NULL untyped.
+                boolean isInferredText = declaredOids.get(index) == UNSPECIFIED_OID
+                        && oids.get(index) == PostgresType.TEXT.getArrayOid();
+                values.set(index, isInferredText ? DeclaredValue.wrapValue(oids.get(index), null) : null);
             }
         }
         return values;

@@ -233,7 +233,12 @@ final class ExpressionBinder {
             case FunctionCall call -> bindCall(call);
             case TypeCast cast
             when !cast.type().isArray() -> {
-                Expression result = applyCast(cast, bind(cast.operand()));
+                Expression result = applyCast(
+                        cast,
+                        context.parameters.isParsed(cast.operand())
+                                        && Binder.resolveType(cast.type()).equals(Type.VARCHAR)
+                                ? context.parameters.bindText((Parameter) cast.operand())
+                                : bind(cast.operand()));
                 if (cast.operand() instanceof Parameter parameter) {
                     context.parameters.suggestType(parameter, TypeSuggestions.deriveCastType(result.type()));
                 }

@@ -66,6 +66,18 @@ final class ParameterBinder {
                 : applyType(parameter, value);
     }
 
+    /** Returns whether {@code node} is a parameter whose declared type would parse its text. */
+    boolean isParsed(SqlExpression node) {
+        return node instanceof Parameter parameter
+                && isUntyped(node)
+                && ParameterValues.isParsed(parameters.declaredTypes().get(parameter.index()));
+    }
+
+    /** Returns the text that the client has sent, which is also what a comparison with a text column binds. */
+    Expression bindText(Parameter parameter) {
+        return new Untyped(getValue(parameter).text(), _ -> {});
+    }
+
     /** Returns {@code value}, the binding of {@code node}, for a context that gives it no type. Only there is a UUID not its text. */
     Expression resolveUuids(SqlExpression node, Expression value) {
         Type type =
@@ -139,13 +151,8 @@ final class ParameterBinder {
         if (type.equals(Type.VARCHAR) || type.equals(Type.UUID)) {
             return new Untyped(value.text(), _ -> {});
         }
-        if (Scalars.cast(value, type) instanceof Literal typed) {
-            return typed;
-        }
-        throw parameter
-                .position()
-                .createError(
-                        ErrorCode.INVALID_VALUE, "Parameter $" + (parameter.index() + 1) + " is not a valid " + type);
+        // An invalid value fails only when it is evaluated, because the statement may need it as text.
+        return Scalars.cast(value, type);
     }
 
     private Expression applyInferredType(int index, Literal value) {

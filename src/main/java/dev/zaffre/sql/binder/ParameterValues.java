@@ -4,6 +4,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression.Literal;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values of a statement's parameters. A VARCHAR has no type of its own, like a string literal.
@@ -16,4 +17,9 @@ public record ParameterValues(
         List<Literal> values,
         Map<Integer, List<Literal>> arraysByIndex,
         Map<Integer, Type> declaredTypes,
-        boolean isDescribed) {}
+        boolean isDescribed) {
+    /** Returns whether {@code declaredType} may normalize or refuse the text of a scalar parameter. */
+    public static boolean isParsed(@Nullable Type declaredType) {
+        return declaredType != null && (declaredType.isJson() || declaredType.equals(Type.TIME));
+    }
+}

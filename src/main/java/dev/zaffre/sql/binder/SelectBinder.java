@@ -232,8 +232,11 @@ final class SelectBinder {
             }
         }
         for (SqlExpression key : sortKeys) {
-            columns.add(projection.assign(
-                    IntervalKeys.toKey(Types.requireOrdered(valuesByNode.computeIfAbsent(key, binder::bind)))));
+            Expression value = valuesByNode.computeIfAbsent(key, binder::bind);
+            boolean isConstant =
+                    (value instanceof ColumnReference column ? context.columns.findDefinition(column) : value)
+                            instanceof Expression.Literal;
+            columns.add(projection.assign(IntervalKeys.toKey(isConstant ? value : Types.requireOrdered(value))));
         }
         rows = rows.withRelation(projection.extend(binder.getInput(0)));
         return columns;

@@ -292,6 +292,10 @@ record Operators(Coercions coercions) {
         if (types.contains(Type.JSONB)
                 && operands.stream()
                         .allMatch(operand -> operand.type().equals(Type.JSONB) || operand instanceof Untyped)) {
+            // As in PostgreSQL, a literal that is not JSON is invalid. A declared parameter is then bound as text.
+            operands.forEach(operand -> {
+                var _ = coercions.convert(operand, Type.JSONB);
+            });
             throw createUnsupportedError("The operator || of JSONB values is not supported");
         }
         List<Expression> typedOperands = operands.stream()

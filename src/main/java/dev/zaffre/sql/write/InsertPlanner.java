@@ -2,6 +2,7 @@ package dev.zaffre.sql.write;
 
 import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
+import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Expression;
@@ -13,8 +14,10 @@ import dev.zaffre.sql.ast.Query;
 import dev.zaffre.sql.ast.QueryBody;
 import dev.zaffre.sql.ast.SqlExpression;
 import dev.zaffre.sql.ast.WriteStatement;
+import dev.zaffre.sql.binder.ParameterValues;
 import dev.zaffre.sql.binder.TableResolver;
 import dev.zaffre.sql.logical.Types;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -31,10 +34,10 @@ final class InsertPlanner {
     }
 
     WritePlan planInsertion(QueryPlanner planner, SqlStatement statement) {
-        QueryPlan query = planner.planQuery(createTypedQuery(), statement, this::checkValues)
+        QueryPlan query = planner.planQuery(castParameters(createTypedQuery(), statement), statement, this::checkValues)
                 .plan();
         TargetColumns targets = selectTargets(query.columns().size());
-        boolean hasCastValues = insert.query().body() instanceof QueryBody.Values;
+        boolean hasCastValues = !(insert.query().body() instanceof QueryBody.Select);
         List<Column> convertedColumns = IntStream.range(0, targets.columns().size())
                 .filter(index -> hasCastValues
                         || !query.columns()
@@ -61,12 +64,51 @@ final class InsertPlanner {
                 .map(row -> Streams.zip(row.stream(), targets.stream().map(Column::type), TargetColumns::castValue)
                         .toList())
                 .toList();
+        return replaceBody(query, new QueryBody.Values(values.position(), rows));
+    }
+
+    /** Casts each select item that is a JSON or time parameter for a text column, so that its text is stored unchanged as in VALUES. */
+    private Query castParameters(Query query, SqlStatement statement) {
+        if (!(query.body() instanceof QueryBody.Select select)) {
+            return query;
+        }
+        List<QueryBody.SelectItem> items = new ArrayList<>(select.items());
+        for (int index = 0; index < items.size(); index++) {
+            if (items.get(index).expression() instanceof SqlExpression.Parameter parameter
+                    && ParameterValues.isParsed(statement.declaredTypes().get(parameter.index()))
+                    && items.stream().noneMatch(item -> item.expression() instanceof SqlExpression.Star)
+                    && selectTargets(items.size()).columns().get(index).type().equals(Type.VARCHAR)) {
+                items.set(
+                        index,
+                        new QueryBody.SelectItem(
+                                TargetColumns.castValue(parameter, Type.VARCHAR),
+                                items.get(index).alias()));
+            }
+        }
+        return items.equals(select.items())
+                ? query
+                : replaceBody(
+                        query,
+                        new QueryBody.Select(
+                                select.position(),
+                                select.isDistinct(),
+                                select.distinctOn(),
+                                items,
+                                select.from(),
+                                select.where(),
+                                select.groupBy(),
+                                select.having(),
+                                select.windows(),
+                                select.qualify()));
+    }
+
+    private static Query replaceBody(Query query, QueryBody body) {
         return new Query(
                 query.position(),
                 query.with(),
                 query.isRecursive(),
-                new QueryBody.Values(values.position(), rows),
-                List.of(),
+                body,
+                query.orderBy(),
                 query.limit(),
                 query.offset(),
                 query.withTies());

@@ -6,6 +6,7 @@ import com.google.common.base.CharMatcher;
 import dev.zaffre.plan.external.CsvNotation;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.util.List;
 import java.util.Locale;
@@ -27,7 +28,7 @@ final class CsvValues {
     private static final Pattern COMMA_NUMBER = compileNumber(",", ".");
     private static final String TIME =
             "(?:(?:T|,? +)(?<hour>\\d\\d?):(?<minute>\\d\\d)(?<second>:[0-5]\\d(?:[.,]\\d{1,9})?)?"
-                    + "(?: ?(?<half>[AaPp])[Mm])?(?: ?(?<zone>Z|UTC|[+-](?:0\\d|1[0-5])(?::?[0-5]\\d|:[0-5]\\d:[0-5]\\d)?))?)?";
+                    + "(?: ?(?<half>[AaPp])[Mm])?(?: ?(?<zone>Z|UTC|[+-](?:0\\d|1[0-5])(?::?[0-5]\\d|:[0-5]\\d:(?<zoneSecond>(?!00)[0-5]\\d))?))?)?";
     private static final List<Pattern> DATES = Stream.of(
                     "(?<year>\\d{4})([-/.])(?<month>\\d\\d?)\\2(?<day>\\d\\d?)",
                     "(?<day>\\d\\d?)([-/.])(?<month>\\d\\d?)\\2(?<year>\\d{4})",
@@ -51,7 +52,12 @@ final class CsvValues {
 
     /** As the exports write it. Without its time, the text could be a code. */
     private static final Pattern TIMESTAMP_AFTER_9999 = Pattern.compile(
-            "(?<time>[1-9]\\d{4,5}-\\d\\d-\\d\\d \\d\\d:\\d\\d:\\d\\d(?:\\.\\d{1,6})?)(?<zone>[+-][\\d:]{2,8})?");
+            "(?<time>(?<year>[1-9]\\d{4,5})-\\d\\d-\\d\\d \\d\\d:\\d\\d:\\d\\d(?:\\.\\d{1,6})?)(?<zone>[+-](?:0\\d|1[0-5])(?::[0-5]\\d)?)?");
+
+    private static final int MAX_TIMESTAMP_YEAR = 294_246;
+
+    /** No zone has had an offset with seconds since. Otherwise {@code 09:00:00-10:00:30} is a range of times. */
+    private static final int MAX_YEAR_WITH_OFFSET_SECONDS = 1972;
 
     /** What a value looks like. */
     enum ValueKind {
@@ -199,7 +205,8 @@ final class CsvValues {
             return early.group("date") + (early.group("zone") == null ? "" : " " + early.group("zone")) + " BC";
         }
         Matcher late = TIMESTAMP_AFTER_9999.matcher(value);
-        if (late.matches()) {
+        if (late.matches() && Integer.parseInt(late.group("year")) <= MAX_TIMESTAMP_YEAR) {
+            var _ = LocalDateTime.parse("+" + late.group("time").replace(' ', 'T'));
             return late.group("time") + (late.group("zone") == null ? "" : " " + late.group("zone"));
         }
         Matcher date = EXTENDED_DATE.matcher(value);
@@ -224,7 +231,8 @@ final class CsvValues {
         }
         int hour = Integer.parseInt(date.group("hour"));
         String half = date.group("half");
-        if (half != null && (hour == 0 || hour > 12)) {
+        if ((half != null && (hour == 0 || hour > 12))
+                || (date.group("zoneSecond") != null && day.getYear() > MAX_YEAR_WITH_OFFSET_SECONDS)) {
             return null;
         }
         LocalTime time = LocalTime.of(

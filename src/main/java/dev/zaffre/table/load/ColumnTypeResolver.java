@@ -108,15 +108,19 @@ public final class ColumnTypeResolver {
             TableProperties properties, List<Column> columns, List<FileSchema> files, boolean isCsv) {
         Map<String, List<FileColumn>> sourcesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         sourcesByName.putAll(SchemaMerger.groupColumns(files));
-        return properties.withDeclaredTypes(columns.stream()
-                .filter(column -> hasOption(column.name())
-                        || (table != null && table.properties().isTypeDeclared(column.name()))
-                        || (column.type().equals(Type.REAL)
+        return (target.isAppend() ? properties : properties.withoutTransientTypes())
+                .withDeclaredTypes(columns.stream()
+                        .map(Column::name)
+                        .filter(name -> hasOption(name)
+                                || (table != null && table.properties().isTypePermanent(name)))
+                        .toList())
+                .withTransientTypes(columns.stream()
+                        .filter(column -> column.type().equals(Type.REAL)
                                 && findDeclaredType(column.name()) == null
                                 && sourcesByName.getOrDefault(column.name(), List.of()).stream()
-                                        .anyMatch(file -> (isCsv || !hasOnlyReals(file)) && file.hasValues())))
-                .map(Column::name)
-                .toList());
+                                        .anyMatch(file -> (isCsv || !hasOnlyReals(file)) && file.hasValues()))
+                        .map(Column::name)
+                        .toList());
     }
 
     /** Returns a sentence for each difference between the table's columns and the result of {@link #resolveTypes}. */
@@ -222,8 +226,10 @@ public final class ColumnTypeResolver {
     private @Nullable Type findDeclaredType(String name) {
         ImportTarget.CopyTarget copy = target.copyTarget();
         return ColumnNames.findColumn(copy == null ? tableColumns : copy.columns(), name)
-                .filter(column ->
-                        copy != null || requireNonNull(table).properties().isTypeDeclared(column.name()))
+                .filter(column -> copy != null
+                        || (target.isAppend()
+                                ? requireNonNull(table).properties().isTypeDeclared(column.name())
+                                : requireNonNull(table).properties().isTypePermanent(column.name())))
                 .map(Column::type)
                 .orElse(null);
     }

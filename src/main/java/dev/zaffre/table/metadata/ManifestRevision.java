@@ -138,7 +138,9 @@ public final class ManifestRevision {
         Manifest revised = new Manifest(
                 merged.createSchema(ContentHash.compute(UUID.randomUUID().toString()), parts, rowCount),
                 previous.replicaCount(),
-                properties.withDeclaredTypes(listDeclaredNames(merged.getColumns(), parts)),
+                properties
+                        .withDeclaredTypes(listDeclaredNames(merged.getColumns(), parts))
+                        .withTransientTypes(listTransientNames(merged.getColumns())),
                 previous.isModified() || removedRowCount > 0 || sources.size() > 1,
                 parts,
                 DurationUnits.mergeUnits(Lists.transform(sources, Manifest::durationUnits)),
@@ -156,16 +158,26 @@ public final class ManifestRevision {
     /** Besides the appended files' declared types, text that loses its last value stays text, unlike a column that never had one. */
     private List<String> listDeclaredNames(List<Column> columns, List<ManifestPart> parts) {
         return columns.stream()
-                .filter(column -> !properties.isTypeDeclared(column.name()))
+                .filter(column -> !properties.isTypePermanent(column.name()))
                 .filter(column -> sources.stream()
                                 .skip(1)
-                                .anyMatch(files -> files.properties().isTypeDeclared(column.name()))
+                                .anyMatch(files -> files.properties().isTypePermanent(column.name()))
                         || (removedRowCount > 0
                                 && column.type().equals(Type.VARCHAR)
                                 && !ManifestPart.computeUnion(parts, column).mayHaveValues()
                                 && ManifestPart.computeUnion(base.getManifest().parts(), column)
                                         .mayHaveValues()))
                 .map(Column::name)
+                .toList();
+    }
+
+    private List<String> listTransientNames(List<Column> columns) {
+        return columns.stream()
+                .filter(column -> column.type().equals(Type.REAL))
+                .map(Column::name)
+                .filter(name -> sources.stream()
+                        .skip(1)
+                        .anyMatch(files -> files.properties().isTypeDeclared(name)))
                 .toList();
     }
 

@@ -37,8 +37,15 @@ public record TableProperties(
     public static final TableProperties NONE =
             new TableProperties(null, null, List.of(), DEFAULT_FILE_ROW_COUNT, List.of(), null, null, 0);
 
-    /** What every write enforces for {@code column}, and no load changes its type. {@code maxLength} is in characters, and 0 for no limit. */
-    public record ColumnConstraint(String column, boolean isNotNull, int maxLength) {}
+    /**
+     * What every write enforces for {@code column}, and no load changes its type.
+     *
+     * @param maxLength in characters; 0 for no limit, or {@link #TRANSIENT}
+     */
+    public record ColumnConstraint(String column, boolean isNotNull, int maxLength) {
+        /** No limit, and a replacement of the table drops the constraint. The release of cluster version 10 refuses a further component. */
+        private static final int TRANSIENT = -1;
+    }
 
     /** A partition has one value of {@code column}, or of its {@code date_trunc} to {@code truncationUnit}. */
     public record Partitioning(String column, @Nullable String truncationUnit) {}
@@ -204,13 +211,34 @@ public record TableProperties(
                 || constraints.stream().anyMatch(each -> each.column().equalsIgnoreCase(name));
     }
 
-    /** Returns these properties with {@link #isTypeDeclared} true for each of {@code names}. */
+    /** Returns whether the type of the column {@code name} is declared also for a replacement of the table. */
+    public boolean isTypePermanent(String name) {
+        return owner != null
+                || constraints.stream()
+                        .anyMatch(each ->
+                                each.column().equalsIgnoreCase(name) && each.maxLength() != ColumnConstraint.TRANSIENT);
+    }
+
+    /** Returns these properties with {@link #isTypePermanent} true for each of {@code names}. */
     public TableProperties withDeclaredTypes(List<String> names) {
+        return addConstraints(names.stream().filter(name -> !isTypePermanent(name)), 0);
+    }
+
+    /** Declares the type of each of {@code names} only to protect its stored values, and so until the table is replaced. */
+    public TableProperties withTransientTypes(List<String> names) {
+        return addConstraints(names.stream().filter(name -> !isTypeDeclared(name)), ColumnConstraint.TRANSIENT);
+    }
+
+    public TableProperties withoutTransientTypes() {
+        return withConstraints(constraints.stream()
+                .filter(each -> each.maxLength() != ColumnConstraint.TRANSIENT)
+                .toList());
+    }
+
+    private TableProperties addConstraints(Stream<String> names, int maxLength) {
         return withConstraints(Stream.concat(
                         constraints.stream(),
-                        names.stream()
-                                .filter(name -> !isTypeDeclared(name))
-                                .map(name -> new ColumnConstraint(name, /* isNotNull= */ false, 0)))
+                        names.map(name -> new ColumnConstraint(name, /* isNotNull= */ false, maxLength)))
                 .toList());
     }
 

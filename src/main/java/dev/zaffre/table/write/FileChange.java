@@ -120,7 +120,7 @@ record FileChange(
         return Manifest.of(schema, first.replicaCount(), List.of())
                 .withParts(all.parts())
                 .withProperties(
-                        TableProperties.NONE.withDeclaredTypes(Lists.transform(listDeclaredReals(), Column::name)));
+                        TableProperties.NONE.withTransientTypes(Lists.transform(listDeclaredReals(), Column::name)));
     }
 
     /** Returns the columns whose appended values would change if a load widened them. */

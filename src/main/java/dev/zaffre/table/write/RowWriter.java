@@ -314,7 +314,7 @@ record RowWriter(
         Manifest files = createQueryWriter(getOwner(table))
                 .writeRows(WriteTarget.forExistingTable(getVersion(table), getDrainedIds()), table.columns(), rows);
         return files.withProperties(files.properties()
-                .withDeclaredTypes(rows.convertedColumns().stream()
+                .withTransientTypes(rows.convertedColumns().stream()
                         .filter(column -> column.type().equals(Type.REAL)
                                 && ManifestPart.computeUnion(files.parts(), column)
                                         .mayHaveValues())

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.util.PGobject;
 
 /** Binds values with a declared type. The driver sends {@code ?} as {@code $1}, which repeats the parameter. */
@@ -24,6 +25,7 @@ class DeclaredTypeDifferentialTest extends ParameterDifferentialFixture {
             jsonb   | {"b":2,"a":1}    | SELECT ? = '{"a":1,"b":2}'
             jsonb   | {"b":2,"a":1}    | SELECT ?
             jsonb   |                  | SELECT pg_typeof(?)::text
+            jsonb   | {"b":2,"a":1}    | SELECT ?, count(*) FROM sample GROUP BY 1 ORDER BY 1
             time    | 10:00            | SELECT ? < '9:00'
             time    | 23:30            | SELECT (? + INTERVAL '1 hour')::text
             time    | 3:00             | SELECT id FROM sample JOIN (VALUES (?)) v(t) ON sold_at::time = t
@@ -49,7 +51,7 @@ class DeclaredTypeDifferentialTest extends ParameterDifferentialFixture {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             varchar | 1          | id = ?
             varchar | 2026-01-02 | sale_date BETWEEN ? AND $1 + 0
             uuid    | TOKEN      | token::text = ?
@@ -57,6 +59,7 @@ class DeclaredTypeDifferentialTest extends ParameterDifferentialFixture {
             uuid    | TOKEN      | token::text IN (VALUES (?))
             time    | 01:00:00   | sold_at::time::text = ?
             jsonb   | 1          | id::text = ?
+            jsonb   | 1          | `'x' || id = 'x' || ?`
             """)
     void aParameterWhoseTypeDoesNotFitTakesThatOfItsContext(String type, String text, String condition)
             throws SQLException {
@@ -109,6 +112,38 @@ class DeclaredTypeDifferentialTest extends ParameterDifferentialFixture {
                             SQLException.class,
                             error -> assertThat(error.getSQLState()).matches("22.*|42000"));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            jsonb | {"name":"Ann","id":1} | INSERT INTO notes VALUES (?)
+            jsonb | {"name":"Ann","id":1} | INSERT INTO notes VALUES (?::text)
+            jsonb | {"name":"Ann","id":1} | INSERT INTO notes SELECT ?
+            jsonb | {"name":"Ann","id":1} | UPDATE notes SET body = ?
+            time  | 10:00:00.500000       | INSERT INTO notes VALUES (?)
+            time  | 10:00:00.500000       | INSERT INTO notes SELECT ?
+            json  | {"a": NaN}            | INSERT INTO notes VALUES (?)
+            json  | {"a": NaN}            | INSERT INTO notes SELECT ?
+            """)
+    void aTextColumnMatchesTheParameterThatItWasWrittenWith(String type, String text, String sql) throws SQLException {
+        executeSql(connection, "DROP TABLE IF EXISTS notes; CREATE TABLE notes AS SELECT 'none' AS body");
+        PGobject value = createValue(type, text);
+        try (var write = connection.prepareStatement(sql)) {
+            write.setObject(1, value);
+            write.execute();
+        }
+
+        for (String condition : List.of("body = ?", "body = ?::text")) {
+            assertThat(readRows(connection, "SELECT body FROM notes WHERE " + condition, value))
+                    .containsExactly(text);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("A subquery gives the parameter its declared type, which normalizes the text")
+    void aTextColumnMatchesAParameterThatItTookFromASubquery() throws SQLException {
+        aTextColumnMatchesTheParameterThatItWasWrittenWith(
+                "jsonb", "{\"b\":2,\"a\":1}", "INSERT INTO notes SELECT * FROM (VALUES (?)) v");
     }
 
     @Test

@@ -237,6 +237,17 @@ class SessionLimitsTest {
         }
     }
 
+    @Test
+    void aNullArrayOfTextKeepsItsDescribedType() throws IOException {
+        try (Socket socket = openSession()) {
+            sendMessage(socket, "P", "\0SELECT 'a' = ANY($1::text[]), coalesce($1, '{}')\0\0\0");
+            sendMessage(socket, "D", "S\0");
+
+            // An array without dimensions ends with the OID of its element type.
+            assertThat(readBinaryRow(socket, null, /* isBinaryValue= */ true)).endsWith(0, 0, 0, 0, 0, 0, 0, 25);
+        }
+    }
+
     /** Executes the unnamed statement with one parameter, which is NULL if {@code value} is. */
     private static byte[] readBinaryRow(Socket socket, String value, boolean isBinaryValue) throws IOException {
         ByteArrayDataOutput bind = ByteStreams.newDataOutput();

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 @Tag("slow")
@@ -165,6 +166,7 @@ class ColumnTypeResolverTest {
             strings = {
                 "INSERT INTO %s VALUES (2, 19.99)",
                 "INSERT INTO %s SELECT 2, 19.99",
+                "INSERT INTO %s SELECT 2, 19.99 UNION ALL SELECT 3, price FROM %1$s",
                 "INSERT INTO %s VALUES (3, NULL); INSERT INTO %1$s VALUES (2, 19.99)",
                 "UPDATE %s SET id = 2, price = 19.99",
                 "MERGE INTO %s t USING (SELECT 2 AS id) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT VALUES (2, 19.99)",
@@ -198,6 +200,75 @@ class ColumnTypeResolverTest {
         cluster.appendFiles(table, writeParquet("SELECT 4 AS id, 0.1::DOUBLE AS price"));
 
         assertThat(cluster.describeTable(table)).containsExactly("id INTEGER", "price DOUBLE");
+    }
+
+    @Test
+    @ExpectedToFail("A write cannot tell that an expression of the type REAL has rounded a decimal number")
+    void aRealColumnWithDecimalNumbersOfAnExpressionNeverWidens() throws IOException, SQLException {
+        aRealColumnWithDecimalNumbersOfAStatementNeverWidens(
+                "INSERT INTO %s SELECT 2, coalesce(nullif(price, price), 19.99) FROM %1$s");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReplacementInfersARealColumnWithDecimalNumbersAgain(boolean isCsv) throws IOException {
+        cluster.addTable(table, writeParquet("SELECT 1.5::REAL AS price"));
+        if (isCsv) {
+            cluster.appendFiles(table, writeCsv("price\n19.99\n"));
+        } else {
+            cluster.fetchRows("UPDATE " + table + " SET price = 19.99");
+        }
+        cluster.appendFiles(table, writeParquet("SELECT 0.1::DOUBLE AS price"));
+        assertThat(cluster.describeTable(table)).containsExactly("price REAL");
+
+        loadTable(Action.REPLACE, writeParquet("SELECT 1.5::REAL AS price"), Map.of(), Map.of());
+        cluster.appendFiles(table, writeParquet("SELECT 0.1::DOUBLE AS price"));
+        assertThat(cluster.describeTable(table)).containsExactly("price DOUBLE");
+    }
+
+    @Test
+    void aReplacementKeepsItsDoublesAfterAnUpdateOfARealColumn() {
+        cluster.addTable(table, writeParquet("SELECT 1.5::REAL AS price"));
+        cluster.fetchRows("UPDATE " + table + " SET price = 0");
+
+        loadTable(Action.REPLACE, writeParquet("SELECT 1234567.89::DOUBLE AS price"), Map.of(), Map.of());
+
+        assertThat(cluster.fetchRows("SELECT price FROM " + table)).containsExactly("[1234567.89]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReplacementKeepsARealThatTheOptionHasDeclared(boolean isUpdatedFirst) {
+        cluster.addTable(table, writeParquet("SELECT 1.5::REAL AS price"));
+        if (isUpdatedFirst) {
+            cluster.fetchRows("UPDATE " + table + " SET price = 0");
+        }
+        var source = LoadCluster.createSource(
+                writeParquet("SELECT 2.5::REAL AS price"),
+                Map.of(),
+                new SourceOptions(Map.of(), Map.of("price", "real"), null, null));
+        cluster.runCommand(TableAdministration.APPEND_ROWS, new TableAdministration.Append(table, source, null, null));
+        cluster.fetchRows("UPDATE " + table + " SET price = 1");
+
+        loadTable(Action.REPLACE, writeParquet("SELECT 0.1::DOUBLE AS price"), Map.of(), Map.of());
+
+        assertThat(cluster.describeTable(table)).containsExactly("price REAL");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "12345-67-89 10:00:00",
+                "999999-01-01 10:00:00",
+                "12345-01-01 10:00:00+99",
+                "2026-01-01 10:00-11:30:00",
+                "2026-01-01 09:00:00-10:00:30",
+                "1950-01-01 09:00:00-10:00:00"
+            })
+    void textThatOnlyResemblesAnExportedTimestampStaysText(String text) throws IOException {
+        cluster.addTable(table, writeCsv("id,code\n1," + text + "\n"));
+
+        assertThat(cluster.fetchRows("SELECT code FROM " + table)).containsExactly("[\"" + text + "\"]");
     }
 
     @Test
