@@ -8,7 +8,8 @@ skipped a file of new `BIGINT` ids, and reported success.
 **Fix.** An integer or decimal column is compared in the file's type if that is wider: its bounds, its sample and the hashes of its rows. A scan already reads stored
 values as a wider type. Counting every such file as new would have stored a second export of the same rows twice.
 
-**What remains.** A column is still omitted if it is a REAL and the file has DOUBLEs, or if neither type includes the other.
+**What remains.** A column is still omitted if it is a REAL and the file has DOUBLEs, or if neither type includes the other. Such a file
+[is refused](file-with-an-uncompared-value-was-skipped.md) if its other columns match.
 
 **Cost.** The same scans read one more column.
 

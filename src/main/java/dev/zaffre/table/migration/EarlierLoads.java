@@ -12,6 +12,7 @@ import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.storage.file.BlockingHandlers;
 import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.storage.file.ContentHash;
+import dev.zaffre.storage.file.Partitions;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.storage.statistics.StatisticsUnion;
 import dev.zaffre.table.load.DescribedFile;
@@ -53,6 +54,9 @@ public final class EarlierLoads {
 
     private static final FileStatus PARTLY_STORED = new FileStatus.Unverified(
             "has a few rows that an earlier release loaded, so it is either a copy of a file whose other rows were deleted, or new");
+
+    private static final FileStatus MATCHED_BY_WILDCARD = new FileStatus.Unverified(
+            "resembles the rows that an earlier release loaded, but matches them only if its NULLs and long strings are ignored");
 
     private final Map<ListedFile, Inspected> fileIds = new HashMap<>();
     private final Map<ListedFile, Inspected> fileBounds = new HashMap<>();
@@ -179,8 +183,10 @@ public final class EarlierLoads {
             Predicate<List<Manifest.Entry>> hasSampledRow = entries -> !entries.isEmpty()
                     && rowSearch.hasMatchingRow(entries, inspected.sample().createScan(table.schema()));
             statuses.put(file, searchResults.computeIfAbsent(file.file(), _ -> {
-                if (hasSampledRow.test(equalFiles) || hasSampledRow.test(overlapping)) {
-                    return AMBIGUOUS;
+                for (List<Manifest.Entry> entries : List.of(equalFiles, overlapping)) {
+                    if (hasSampledRow.test(entries)) {
+                        return classifySampleMatch(table, entries, file, inspected);
+                    }
                 }
                 if (!equalFiles.isEmpty()
                         || (!overlapping.isEmpty() && file.file().modifiedMillis() <= upgrade.epochMillis())) {
@@ -192,6 +198,29 @@ public final class EarlierLoads {
             }));
         }
         return Maps.filterValues(statuses, status -> !(status instanceof FileStatus.New));
+    }
+
+    /** Returns the status of {@code file}, whose sample matches a row of {@code entries}. A match that ignores values permits no skip. */
+    private FileStatus classifySampleMatch(
+            Manifest table, List<Manifest.Entry> entries, DescribedFile file, Inspected inspected) {
+        List<Column> columns = Manifest.listStoredColumns(table.schema().columns());
+        for (String name : Iterables.concat(
+                file.content().columnNames(),
+                Partitions.parseValues(file.file().name()).keySet())) {
+            if (ColumnNames.findColumn(columns, name)
+                    .filter(column -> !inspected.bounds().containsKey(column.name()))
+                    .isPresent()) {
+                return new FileStatus.Unverified(
+                        "resembles the rows that an earlier release loaded, but the type of its column %s cannot be compared with the table's"
+                                .formatted(name));
+            }
+        }
+        boolean needsHashes =
+                inspected.sample().hasWildcard() && source.supportsVersion(file.file(), ClusterVersions.SECOND);
+        return needsHashes
+                        && !hasAnyRow(table, entries, file, inspected.sample().columns())
+                ? MATCHED_BY_WILDCARD
+                : AMBIGUOUS;
     }
 
     /** Returns whether a row of {@code entries} equals one of {@code file} in all {@code columns}. */

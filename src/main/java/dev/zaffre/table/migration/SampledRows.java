@@ -45,6 +45,11 @@ record SampledRows(List<Column> columns, List<List<Literal>> rows) {
         return new SampledRows(columns, rows);
     }
 
+    /** Returns whether {@link #createScan} ignores a value of some row. */
+    boolean hasWildcard() {
+        return rows.stream().flatMap(List::stream).anyMatch(value -> value.text() == null);
+    }
+
     /** Returns the scan of those rows of {@code table} that match any of the sample. */
     PlanNode.Scan createScan(TableSchema table) {
         List<Expression> matches = rows.stream().map(SampledRows::createMatch).toList();

@@ -2,6 +2,7 @@ package dev.zaffre.coordinator.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A query has the same result in a view as by itself, although some of its properties are known only after a first binding. */
 class ViewRepeatabilityTest {
@@ -68,6 +70,36 @@ class ViewRepeatabilityTest {
 
         assertThat(cluster.fetchRows("TABLE wide")).containsExactly("[1050]");
         assertThat(cluster.fetchRows("TABLE counts")).containsExactly("[2100]", "[2100]");
+    }
+
+    @Test
+    void anOuterConditionGuardsTheDivisionOfAnInlinedWithQuery() throws IOException {
+        assertThat(cluster.fetchRows(createGuardedDivision(1, 1))).containsExactly("[1,50]");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A stored WITH query is computed for all of its rows",
+            withExceptions = ZaffreException.class)
+    void anOuterConditionGuardsTheDivisionOfAStoredWithQuery() throws IOException {
+        assertThat(cluster.fetchRows(createGuardedDivision(1, 21))).containsExactly("[1,1050]");
+    }
+
+    @Test
+    @ExpectedToFail(value = "The condition stays above the division", withExceptions = ZaffreException.class)
+    void anOuterConditionGuardsTheDivisionOfARepeatedLargeUnion() throws IOException {
+        assertThat(cluster.fetchRows(createGuardedDivision(2, 1))).containsExactly("[1,50]");
+    }
+
+    /** With a {@code countedCopyCount} of 21, the copies exceed the fragment limit. */
+    private static String createGuardedDivision(int guardedCopyCount, int countedCopyCount) {
+        return """
+                WITH w0 AS (SELECT n %% 2 AS n FROM numbers GROUP BY 1), w1 AS (%s), w2 AS (SELECT n, 1 / n AS inverse FROM (%<s) t)
+                SELECT (SELECT max(inverse) FROM (%s) t), (SELECT count(*) FROM (%s) t)""".formatted(
+                String.join(" UNION ALL ", Collections.nCopies(25, "TABLE w0")),
+                String.join(
+                        " UNION ALL ", Collections.nCopies(guardedCopyCount, "SELECT inverse FROM w2 WHERE n <> 0")),
+                String.join(" UNION ALL ", Collections.nCopies(countedCopyCount, "TABLE w1")));
     }
 
     @Test

@@ -234,6 +234,42 @@ class EarlierLoadsTest {
         assertThat(table.appendNewFiles("new", null).appendedRowCount()).isEqualTo(6);
     }
 
+    /** The table has the prices 0.00, 0.25 and 0.50 as DECIMAL(9,2), and otherwise the rows of the file. */
+    @ParameterizedTest
+    @ValueSource(strings = {"DECIMAL(6,4)", "REAL"})
+    void aFileWithAColumnThatCannotBeComparedIsNotSkipped(String type) throws IOException {
+        cluster = new StorageCluster(root);
+        cluster.copyDisk(RESOURCES.resolve("stored-format-3").toString(), "worker-0");
+        cluster.startNodes(1);
+        TestTable table = new TestTable(cluster, "items", root, true);
+        String query =
+                "SELECT range::INT AS id, 'name ' || range AS name, %s AS price, DATE '2025-01-01' + range::INT AS day FROM range(3)";
+        table.writeFile("copy/a.parquet", query.formatted("(range / 4)::DECIMAL(9,2)"));
+        table.writeFile("new/a.parquet", query.formatted("7.25::" + type));
+
+        assertThat(table.appendNewFiles("copy", null)).isEqualTo(new RowCounts(0, 0, true, 1, 0));
+        assertThatThrownBy(() -> table.appendNewFiles("new", null))
+                .hasMessageContainingAll("column price", "--request-id", "--replace-where");
+        assertThat(table.appendFiles("new/a.parquet", null, "new").appendedRowCount())
+                .isEqualTo(3);
+    }
+
+    @Test
+    void aSampledNullDoesNotMakeANewFileSkippable() throws IOException {
+        startCluster("compacted-appends-format-4", 2);
+        TestTable table = new TestTable(cluster, "t", root, true);
+        String query =
+                "SELECT range AS id, 'name ' || range AS name, %s::TEXT AS note, %<s::INT AS amount FROM range(%s)";
+        table.writeFile("added/a.parquet", query.formatted("1", "9000, 9001"));
+        table.appendFiles("added");
+        table.writeFile("copy/a.parquet", query.formatted("NULL", "200, 204"));
+        table.writeFile("new/a.parquet", "SELECT unnest([150, NULL])::BIGINT AS id");
+
+        assertThat(table.appendNewFiles("copy", null)).isEqualTo(new RowCounts(0, 0, true, 1, 0));
+        assertThatThrownBy(() -> table.appendNewFiles("new", null))
+                .hasMessageContainingAll("NULLs and long strings", "--request-id", "--replace-where");
+    }
+
     private void startCluster(String fixture, int workerCount) throws IOException {
         cluster = new StorageCluster(root);
         cluster.copyDisk(RESOURCES.resolve(fixture).resolve(WRITER).toString(), WRITER);
