@@ -133,6 +133,11 @@ The differences are within the spread of the runs. Writes were not timed here; [
 
 A2 still pays for [one lookup row for each group](one-lookup-row-per-group.md).
 
+## At `775477a1`
+
+[The benchmarks](../docs/benchmarks.md#the-steady-mix) have the comparisons with `e4b84e15` (seed 23) and with the baseline (seed 22). The dashboards' p99 was 34, 32 and 30 ms against 49, 28 and 27, so
+a cost of about a tenth is possible, but not shown. A2 alone took 1.8 times as long. D2 alone took 9.1, 9.0 and 8.4 ms against 5.6, 8.0 and 7.3, which I did not examine. The import's time did not change.
+
 ## Method
 
 The host was an otherwise idle virtual machine with 32 AMD EPYC cores, 125 GiB of memory and Temurin 25. The commits alternated,
