@@ -143,3 +143,6 @@ further clusters shared for a part of seeds 104 and 71. No row was wrong, no rea
 
 `AlterTableFaultTest` stops two of three workers during a rewrite, and expected `DATA_UNAVAILABLE`. Twice on a saturated machine it got `BUSY`, because the catalog had no quorum.
 Those workers are also two of the four voters, so the error depends on whether the rewrite next writes or commits, and [both are documented](../docs/catalog.md). The test now accepts `BUSY` with that message only.
+An independent reviewer (model-run) accepted that, and noted that no run is now sure to reach `DATA_UNAVAILABLE`.
+
+`BlockSelectorTest` once found no summarized split after it had waited until no file was pending. Probably the worker had not yet seen the commit. The test now waits for that same count. Nobody else has reviewed this.

@@ -34,7 +34,7 @@ public final class FileStore {
     private final BiConsumer<LocalFile, IOException> failureListener = this::withdrawFile;
     private final Map<Long, LocalFile> heldFiles = new ConcurrentHashMap<>();
     private final Map<Long, String> damagedFileNames = new ConcurrentHashMap<>();
-    private final ChangeTracker<Long> changes = new ChangeTracker<>(heldFiles.keySet());
+    private final ChangeTracker<Connection, Long> changes = new ChangeTracker<>(heldFiles.keySet(), Connection::isOpen);
     private volatile LongConsumer additionListener = _ -> {};
     private volatile LongConsumer deletionListener = _ -> {};
 

@@ -86,7 +86,7 @@ public final class BlobStore {
 
     private final Set<String> readableIds = Sets.union(blobIds, unwrittenBlobs.keySet());
 
-    private final ChangeTracker<String> changes = new ChangeTracker<>(readableIds);
+    private final ChangeTracker<Connection, String> changes = new ChangeTracker<>(readableIds, Connection::isOpen);
     private final RotatingProbe<String> probe = new RotatingProbe<>(blobIds);
 
     /** Only {@link #probeBlobs} uses it. */

@@ -157,8 +157,9 @@ final class BlockSelectorTest {
                     client,
                     "ALTER TABLE f SET (cluster_join = 'd USING (code)', cluster_by = '%s')".formatted(columns));
         }
+        // No file is pending either until the worker has seen the commit.
+        Polling.waitUntil("a split is summarized", () -> cluster.sumMetric(SUMMARIZED_SPLITS) > 0);
         awaitSummaries();
-        assertThat(cluster.sumMetric(SUMMARIZED_SPLITS)).isPositive();
         restartWorker(/* damagesFiles= */ false);
     }
 
