@@ -11,8 +11,11 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.junit.AnalyzeClasses;
 import com.tngtech.archunit.junit.ArchTest;
 import com.tngtech.archunit.lang.ArchRule;
+import com.tngtech.archunit.lang.CompositeArchRule;
 import dev.zaffre.coordinator.Coordinator;
 import dev.zaffre.testing.MainClassesOnly;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 @AnalyzeClasses(packages = "dev.zaffre", importOptions = MainClassesOnly.class)
@@ -50,6 +53,25 @@ class ArchitectureTest {
             .ignoreDependency(equivalentTo(Coordinator.class), resideInAPackage("dev.zaffre.protocol.."));
 
     @ArchTest
+    static final ArchRule SUBPACKAGES_HAVE_NO_CYCLES =
+            slices().matching("dev.zaffre.(**)").should().beFreeOfCycles();
+
+    @ArchTest
+    static final ArchRule TABLE_PACKAGES_ARE_ORDERED = requireOrder(
+            "table.metadata",
+            "table.coverage",
+            "table.replica",
+            "table.catalog",
+            "table.migration",
+            "table.transaction",
+            "table.placement",
+            "table.write",
+            "table.view",
+            "table.load",
+            "table.command",
+            "table.backup");
+
+    @ArchTest
     static final ArchRule BENCHMARK_SHARES_NO_CODE_WITH_THE_ENGINE = noClasses()
             .that()
             .resideInAnyPackage(toPatterns("bench", "client"))
@@ -62,6 +84,19 @@ class ArchitectureTest {
     @ArchTest
     static final ArchRule NO_CLASS_USES_VIRTUAL_THREADS =
             noClasses().should().accessTargetWhere(target(nameMatching("ofVirtual|.*VirtualThread.*")));
+
+    /** Forbids that a package depends on one that follows it in {@code packageNames}. */
+    private static ArchRule requireOrder(String... packageNames) {
+        String[] patterns = toPatterns(packageNames);
+        return CompositeArchRule.of(IntStream.range(1, patterns.length)
+                .mapToObj(index -> noClasses()
+                        .that()
+                        .resideInAPackage(patterns[index - 1])
+                        .should()
+                        .dependOnClassesThat()
+                        .resideInAnyPackage(Arrays.copyOfRange(patterns, index, patterns.length)))
+                .toList());
+    }
 
     private static String[] toPatterns(String... packageNames) {
         return Stream.of(packageNames).map(name -> "dev.zaffre." + name + "..").toArray(String[]::new);

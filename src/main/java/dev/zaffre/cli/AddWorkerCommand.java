@@ -2,6 +2,7 @@ package dev.zaffre.cli;
 
 import dev.zaffre.cli.cluster.LocalCluster;
 import dev.zaffre.cli.cluster.NodeEntry;
+import dev.zaffre.cli.common.Arguments;
 import dev.zaffre.common.Units;
 import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.placement.WorkerAdministration;

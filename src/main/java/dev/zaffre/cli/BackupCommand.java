@@ -1,5 +1,6 @@
 package dev.zaffre.cli;
 
+import dev.zaffre.cli.common.Arguments;
 import dev.zaffre.common.Units;
 import dev.zaffre.storage.object.Locations;
 import dev.zaffre.table.backup.BackupMessages;

@@ -9,6 +9,7 @@ import dev.zaffre.bench.load.Mix;
 import dev.zaffre.bench.load.MixOptions;
 import dev.zaffre.bench.load.ReadPlan;
 import dev.zaffre.bench.workload.QueryKind;
+import dev.zaffre.cli.common.Arguments;
 import dev.zaffre.cli.shell.StatementSplitter;
 import dev.zaffre.client.PageFormat;
 import java.io.IOException;

@@ -5,6 +5,7 @@ import dev.zaffre.bench.data.DatasetSpec;
 import dev.zaffre.bench.report.Report;
 import dev.zaffre.bench.report.ReportFormatter;
 import dev.zaffre.cli.cluster.ClusterState;
+import dev.zaffre.cli.common.Arguments;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.Certificates;
 import dev.zaffre.common.Json;

@@ -5,6 +5,7 @@ import dev.zaffre.bench.change.TableClient;
 import dev.zaffre.bench.change.TransactionClient;
 import dev.zaffre.cli.cluster.ClusterState;
 import dev.zaffre.cli.cluster.Role;
+import dev.zaffre.cli.common.Arguments;
 import dev.zaffre.client.ClientSecurity;
 import dev.zaffre.common.NodeAddress;
 import java.io.IOException;

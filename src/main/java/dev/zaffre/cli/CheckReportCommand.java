@@ -2,6 +2,7 @@ package dev.zaffre.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.zaffre.bench.check.AnswerSample;
+import dev.zaffre.cli.common.Arguments;
 import dev.zaffre.common.Json;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -4,7 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.zaffre.cli.cluster.ClusterOptions;
 import dev.zaffre.cli.cluster.CpuList;
-import dev.zaffre.table.placement.CopySets;
+import dev.zaffre.cli.common.Arguments;
+import dev.zaffre.table.replica.CopySets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

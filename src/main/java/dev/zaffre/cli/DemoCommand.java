@@ -14,6 +14,7 @@ import dev.zaffre.bench.workload.QueryKind;
 import dev.zaffre.cli.cluster.ClusterState;
 import dev.zaffre.cli.cluster.Directories;
 import dev.zaffre.cli.cluster.LocalCluster;
+import dev.zaffre.cli.common.Arguments;
 import dev.zaffre.cli.shell.Destination;
 import dev.zaffre.cli.shell.OutputFormat;
 import dev.zaffre.client.ZaffreClient;

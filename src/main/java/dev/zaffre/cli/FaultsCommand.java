@@ -24,6 +24,7 @@ import dev.zaffre.cli.cluster.CoordinatorClient;
 import dev.zaffre.cli.cluster.FaultInjector;
 import dev.zaffre.cli.cluster.FaultSchedule;
 import dev.zaffre.cli.cluster.Role;
+import dev.zaffre.cli.common.Arguments;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.lookup.redis.RedisConfiguration;

@@ -1,7 +1,7 @@
 package dev.zaffre.cli;
 
 import dev.zaffre.common.ClusterVersions;
-import dev.zaffre.table.migration.ClusterUpgrade;
+import dev.zaffre.table.catalog.ClusterUpgrade;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

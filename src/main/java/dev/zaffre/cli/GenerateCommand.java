@@ -10,6 +10,7 @@ import dev.zaffre.bench.data.RetailTable;
 import dev.zaffre.bench.data.Sales;
 import dev.zaffre.bench.data.Shard;
 import dev.zaffre.bench.data.Slice;
+import dev.zaffre.cli.common.Arguments;
 import dev.zaffre.common.Units;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -4,6 +4,7 @@ import dev.zaffre.bench.data.DayRange;
 import dev.zaffre.bench.data.Shard;
 import dev.zaffre.bench.data.Slice;
 import dev.zaffre.cli.cluster.CpuList;
+import dev.zaffre.cli.common.Arguments;
 import dev.zaffre.cli.shell.FailureText;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.Units;

@@ -3,6 +3,8 @@ package dev.zaffre.cli;
 import dev.zaffre.bench.data.Shard;
 import dev.zaffre.cli.cluster.NodeProcess;
 import dev.zaffre.cli.cluster.Role;
+import dev.zaffre.cli.common.Arguments;
+import dev.zaffre.cli.common.NodeDirectoryLock;
 import dev.zaffre.common.Node;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.NodeOptions;

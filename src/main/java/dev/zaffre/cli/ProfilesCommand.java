@@ -3,6 +3,7 @@ package dev.zaffre.cli;
 import dev.zaffre.bench.data.Dataset;
 import dev.zaffre.bench.data.DatasetSpec;
 import dev.zaffre.bench.profile.RedisProfiles;
+import dev.zaffre.cli.common.Arguments;
 import dev.zaffre.lookup.redis.RedisConfiguration;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,5 +1,6 @@
 package dev.zaffre.cli;
 
+import dev.zaffre.cli.common.Arguments;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

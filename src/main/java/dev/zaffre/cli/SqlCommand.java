@@ -3,6 +3,7 @@ package dev.zaffre.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.zaffre.cli.common.Arguments;
 import dev.zaffre.cli.shell.Destination;
 import dev.zaffre.cli.shell.InteractiveShell;
 import dev.zaffre.cli.shell.OutputFormat;

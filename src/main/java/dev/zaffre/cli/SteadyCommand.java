@@ -8,6 +8,7 @@ import dev.zaffre.bench.event.EventSchedule;
 import dev.zaffre.bench.event.TableEvents;
 import dev.zaffre.bench.load.MixOptions;
 import dev.zaffre.cli.cluster.RollingRestart;
+import dev.zaffre.cli.common.Arguments;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,8 +1,10 @@
 package dev.zaffre.cli;
 
+import dev.zaffre.cli.common.Arguments;
 import dev.zaffre.common.TextTable;
 import dev.zaffre.common.Units;
 import dev.zaffre.storage.object.Locations;
+import dev.zaffre.table.coverage.ViewSummary;
 import dev.zaffre.table.load.SourceOptions;
 import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.load.TableAdministration.Action;
@@ -340,7 +342,7 @@ final class TableCommand {
     }
 
     private static List<String> formatView(TableSummary states) {
-        TableAdministration.ViewSummary view = Objects.requireNonNull(states.view());
+        ViewSummary view = Objects.requireNonNull(states.view());
         List<String> row = new ArrayList<>(formatTable(states));
         row.set(1, view.factName());
         row.add(Long.toString(view.uncoveredRowCount()));

@@ -5,6 +5,7 @@ import dev.zaffre.cli.cluster.CoordinatorClient;
 import dev.zaffre.cli.cluster.NodeEntry;
 import dev.zaffre.cli.cluster.NodeProcess;
 import dev.zaffre.cli.cluster.Role;
+import dev.zaffre.cli.common.Arguments;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.transport.RequestType;
 import java.io.IOException;

@@ -14,6 +14,9 @@ public record ClusterVersions(int oldest, int newest) {
     /** The version after {@link #FIRST}. {@code docs/deployment.md} lists what waits for it. */
     public static final int SECOND = 11;
 
+    /** The version after {@link #SECOND}. {@code docs/deployment.md} lists what waits for it. */
+    public static final int THIRD = 12;
+
     /** The versions in which this build can take part. */
     public static final ClusterVersions SUPPORTED = new ClusterVersions(FIRST, SECOND);
 

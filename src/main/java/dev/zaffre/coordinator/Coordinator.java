@@ -27,7 +27,7 @@ import dev.zaffre.protocol.monitor.ClusterSummary;
 import dev.zaffre.protocol.monitor.MonitorApi;
 import dev.zaffre.protocol.postgres.PostgresApi;
 import dev.zaffre.spool.Spool;
-import dev.zaffre.table.metadata.CoordinatorStorage;
+import dev.zaffre.table.CoordinatorStorage;
 import dev.zaffre.transport.Transport;
 import dev.zaffre.transport.http.ConnectionLimiter;
 import dev.zaffre.transport.http.HttpServer;

@@ -1,7 +1,6 @@
 package dev.zaffre.execution;
 
 import dev.zaffre.common.Futures;
-import dev.zaffre.execution.spill.SpillChannel;
 import dev.zaffre.memory.MemoryContext;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,6 @@ package dev.zaffre.execution;
 
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.common.Futures;
-import dev.zaffre.execution.spill.SwappedMemory;
 import dev.zaffre.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.List;

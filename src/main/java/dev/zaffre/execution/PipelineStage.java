@@ -3,7 +3,6 @@ package dev.zaffre.execution;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Batch;
-import dev.zaffre.execution.spill.SwappedMemory;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package dev.zaffre.plan;
 
-import dev.zaffre.plan.external.ExternalFile;
 import org.jspecify.annotations.Nullable;
 
 /**

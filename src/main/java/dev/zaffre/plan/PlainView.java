@@ -9,6 +9,7 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Type;
+import dev.zaffre.plan.access.Catalog;
 import java.util.List;
 import java.util.Map;
 

@@ -1,6 +1,5 @@
 package dev.zaffre.sql;
 
-import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.ColumnRules;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.PlainView;
@@ -8,6 +7,7 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.ScanProperties;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.access.Authorizer;
+import dev.zaffre.plan.access.Catalog;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;

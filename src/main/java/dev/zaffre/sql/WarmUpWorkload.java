@@ -2,13 +2,13 @@ package dev.zaffre.sql;
 
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Configuration;
-import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.plan.ViewDefinition;
+import dev.zaffre.plan.access.Catalog;
 import dev.zaffre.sql.ast.WriteStatement;
 import java.util.List;
 import java.util.stream.Stream;

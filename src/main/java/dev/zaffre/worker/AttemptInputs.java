@@ -11,7 +11,7 @@ import dev.zaffre.dispatch.layout.TaskGroup.AssignedSplits;
 import dev.zaffre.dispatch.layout.TaskLayout;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.PlanNode;
-import dev.zaffre.table.placement.WorkerStorage;
+import dev.zaffre.table.WorkerStorage;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;

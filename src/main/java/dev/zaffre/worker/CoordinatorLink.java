@@ -7,7 +7,7 @@ import dev.zaffre.dispatch.ControlMessages;
 import dev.zaffre.dispatch.ControlMessages.Heartbeat;
 import dev.zaffre.dispatch.ControlMessages.Join;
 import dev.zaffre.dispatch.DispatchSettings;
-import dev.zaffre.table.placement.WorkerStorage;
+import dev.zaffre.table.WorkerStorage;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.IdleTimeout;
 import dev.zaffre.transport.Transport;

@@ -2,7 +2,7 @@ package dev.zaffre.worker;
 
 import dev.zaffre.broadcast.ImageStore;
 import dev.zaffre.lookup.LookupService;
-import dev.zaffre.table.placement.WorkerStorage;
+import dev.zaffre.table.WorkerStorage;
 
 /**
  * The sources of data that a worker's tasks read.

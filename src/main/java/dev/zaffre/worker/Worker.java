@@ -18,7 +18,7 @@ import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.storage.StorageSettings;
 import dev.zaffre.storage.StorageSettings.CacheMode;
 import dev.zaffre.storage.scan.ColumnCache;
-import dev.zaffre.table.placement.WorkerStorage;
+import dev.zaffre.table.WorkerStorage;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Transport;
 import dev.zaffre.transport.TransportSettings;

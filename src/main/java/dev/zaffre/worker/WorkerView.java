@@ -8,7 +8,7 @@ import dev.zaffre.dispatch.layout.ScanSpec;
 import dev.zaffre.dispatch.layout.WorkerNumbering;
 import dev.zaffre.lookup.LookupService;
 import dev.zaffre.lookup.PeerTopology;
-import dev.zaffre.table.placement.WorkerStorage;
+import dev.zaffre.table.WorkerStorage;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -12,6 +12,7 @@ import dev.zaffre.cli.cluster.FaultInjector;
 import dev.zaffre.cli.cluster.FaultSchedule;
 import dev.zaffre.cli.cluster.NodeEntry;
 import dev.zaffre.cli.cluster.Role;
+import dev.zaffre.cli.common.NodeDirectoryLock;
 import dev.zaffre.testing.ZaffreCommand;
 import java.io.Closeable;
 import java.nio.file.Files;

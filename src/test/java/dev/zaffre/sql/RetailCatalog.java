@@ -1,12 +1,12 @@
 package dev.zaffre.sql;
 
 import dev.zaffre.columnar.Type;
-import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.ScanProperties;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
+import dev.zaffre.plan.access.Catalog;
 import java.util.List;
 
 /** Tables with the statistics of a large retail dataset, and one with awkward columns. */

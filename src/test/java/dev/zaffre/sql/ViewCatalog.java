@@ -2,7 +2,6 @@ package dev.zaffre.sql;
 
 import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.Configuration;
-import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.TableSchema;
@@ -10,6 +9,7 @@ import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.plan.ViewDefinition;
 import dev.zaffre.plan.access.AccessRules;
 import dev.zaffre.plan.access.Authorizer;
+import dev.zaffre.plan.access.Catalog;
 import dev.zaffre.plan.access.Principal;
 import dev.zaffre.plan.access.Securable;
 import dev.zaffre.sql.ast.WriteStatement;

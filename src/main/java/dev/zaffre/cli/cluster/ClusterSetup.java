@@ -2,7 +2,7 @@ package dev.zaffre.cli.cluster;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.zaffre.cli.Arguments;
+import dev.zaffre.cli.common.Arguments;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;

@@ -7,8 +7,8 @@ import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.table.backup.BackupMessages;
+import dev.zaffre.table.catalog.CatalogChange;
 import dev.zaffre.table.load.DirectoryImport;
-import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.transaction.CatalogAdministration;
 import dev.zaffre.table.write.LoadReport;
 import dev.zaffre.table.write.WriteProgress;
@@ -79,7 +79,7 @@ public record CoordinatorClient(
                 connection -> connection.call(type, request, CHANGE_TIMEOUT).exceptionally(cause -> {
                     ZaffreException failure = ZaffreException.from(cause);
                     throw failure instanceof TransportException && connection.wasEstablished()
-                            ? TableAdministration.createInDoubtException(failure)
+                            ? CatalogChange.createInDoubtException(failure)
                             : failure;
                 }));
     }

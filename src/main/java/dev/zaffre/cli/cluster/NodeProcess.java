@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
-import dev.zaffre.cli.NodeDirectoryLock;
+import dev.zaffre.cli.common.NodeDirectoryLock;
 import dev.zaffre.common.Certificates;
 import java.io.File;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import dev.zaffre.common.NodeOptions;
 import dev.zaffre.common.ReloadedValue;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.access.Authorizer;
-import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.table.catalog.TableSet;
 import dev.zaffre.table.transaction.CatalogAccess;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;

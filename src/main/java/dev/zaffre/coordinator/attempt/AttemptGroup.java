@@ -13,9 +13,6 @@ import dev.zaffre.coordinator.result.ResultTarget;
 import dev.zaffre.coordinator.retry.RetryBudget;
 import dev.zaffre.coordinator.scheduling.AttemptPlacement;
 import dev.zaffre.coordinator.scheduling.HedgingMode;
-import dev.zaffre.coordinator.stage.ExecutionServices;
-import dev.zaffre.coordinator.stage.PlanMonitor;
-import dev.zaffre.coordinator.stage.QueryScope;
 import dev.zaffre.dispatch.ControlMessages.AttemptSpec;
 import dev.zaffre.dispatch.ControlMessages.Failure;
 import dev.zaffre.dispatch.DispatchTree;
@@ -77,7 +74,7 @@ public final class AttemptGroup implements AttemptRace.Cluster {
             Predicate<Predicate<WorkerSession>> canAvoidWorkers,
             Runnable pinReleaser) {}
 
-    private final ExecutionServices services;
+    private final AttemptServices services;
     private final EventClock clock;
     private final QueryScope scope;
     private final AttemptPlacement placement;
@@ -96,7 +93,7 @@ public final class AttemptGroup implements AttemptRace.Cluster {
     private volatile boolean areWorkersReleased;
 
     public AttemptGroup(
-            ExecutionServices services, QueryScope scope, AttemptPlacement placement, AttemptSpec spec, Owner owner) {
+            AttemptServices services, QueryScope scope, AttemptPlacement placement, AttemptSpec spec, Owner owner) {
         this.services = services;
         this.scope = scope;
         this.placement = placement;

@@ -11,7 +11,7 @@ import dev.zaffre.coordinator.access.User;
 import dev.zaffre.coordinator.query.Query;
 import dev.zaffre.coordinator.query.QueryListener;
 import dev.zaffre.coordinator.query.QueryRecord;
-import dev.zaffre.table.transaction.CommittedChange;
+import dev.zaffre.table.catalog.CommittedChange;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

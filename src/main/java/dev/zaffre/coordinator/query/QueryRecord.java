@@ -5,7 +5,7 @@ import dev.zaffre.common.Units;
 import dev.zaffre.common.UserText;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.access.User;
-import dev.zaffre.sql.system.IncompleteRow;
+import dev.zaffre.sql.binder.IncompleteRow;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;

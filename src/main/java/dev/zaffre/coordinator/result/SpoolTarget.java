@@ -2,8 +2,6 @@ package dev.zaffre.coordinator.result;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.coordinator.stage.MemoryPressure;
-import dev.zaffre.coordinator.stage.SuspensionException;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.exchange.FrameTag;
 import dev.zaffre.exchange.SplitCoverage;

@@ -1,8 +1,8 @@
 package dev.zaffre.coordinator.scheduling;
 
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.table.catalog.TableSnapshot;
 import dev.zaffre.table.metadata.Split;
-import dev.zaffre.table.metadata.TableSnapshot;
 import java.util.List;
 import java.util.Map;
 

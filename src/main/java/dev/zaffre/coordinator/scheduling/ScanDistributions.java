@@ -2,12 +2,12 @@ package dev.zaffre.coordinator.scheduling;
 
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.ScanProperties;
+import dev.zaffre.table.catalog.TableSnapshot;
 import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.PartIndex;
 import dev.zaffre.table.metadata.SplitSelection.PartSplits;
 import dev.zaffre.table.metadata.TableProperties.Distribution;
-import dev.zaffre.table.metadata.TableSnapshot;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -17,7 +17,7 @@ import dev.zaffre.dispatch.layout.FileCopies;
 import dev.zaffre.dispatch.layout.FileGroup;
 import dev.zaffre.dispatch.layout.WorkerStates;
 import dev.zaffre.table.metadata.PartIndex;
-import dev.zaffre.table.placement.PartPlacement;
+import dev.zaffre.table.replica.PartPlacement;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.HandlerRegistry;
 import dev.zaffre.transport.Response;

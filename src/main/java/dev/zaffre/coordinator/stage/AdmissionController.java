@@ -7,13 +7,14 @@ import dev.zaffre.common.Workload;
 import dev.zaffre.coordinator.admission.ClassQueues;
 import dev.zaffre.coordinator.admission.QueryClassifier;
 import dev.zaffre.coordinator.admission.QueryOwner;
+import dev.zaffre.coordinator.result.MemoryPressure;
 import dev.zaffre.coordinator.routing.LimitTrials;
 import dev.zaffre.coordinator.scheduling.AttemptPlanner;
 import dev.zaffre.coordinator.scheduling.SchedulingSettings;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
-import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.catalog.TableSnapshot;
 import java.time.Duration;
 
 /** Classifies plans as interactive or batch, and assigns them to the queues of their class. Thread-safe. */

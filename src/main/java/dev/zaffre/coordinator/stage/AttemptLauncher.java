@@ -5,6 +5,7 @@ import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.coordinator.attempt.AttemptGroup;
 import dev.zaffre.coordinator.attempt.AttemptOutcome;
+import dev.zaffre.coordinator.attempt.PlanMonitor;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.coordinator.result.ResultTarget;
 import dev.zaffre.coordinator.retry.RetryBudget;
@@ -68,7 +69,7 @@ final class AttemptLauncher {
             }
             images.recordAttempt(placement);
             AttemptSpec spec = createSpec(request.plan(), placement.layout(), monitor.isTimed());
-            return new AttemptGroup(services, stage.scope(), placement, spec, owner)
+            return new AttemptGroup(services.getAttemptServices(), stage.scope(), placement, spec, owner)
                     .run(monitor)
                     .thenApply(outcome -> createResult(outcome, owner.target(), placement, startNanos));
         } catch (ZaffreException failure) {

@@ -5,14 +5,17 @@ import dev.zaffre.common.EventClock;
 import dev.zaffre.coordinator.admission.BandwidthBudget;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.attempt.AttemptRunner;
+import dev.zaffre.coordinator.attempt.AttemptServices;
 import dev.zaffre.coordinator.attempt.Hedging;
+import dev.zaffre.coordinator.attempt.QueryScope;
+import dev.zaffre.coordinator.result.MemoryPressure;
 import dev.zaffre.coordinator.retry.RetryBudget;
 import dev.zaffre.coordinator.retry.WorkerHealth;
 import dev.zaffre.coordinator.scheduling.AttemptPlanner;
 import dev.zaffre.coordinator.scheduling.ViewRegistry;
 import dev.zaffre.plan.QueryPlan;
-import dev.zaffre.table.metadata.TableSnapshot;
-import dev.zaffre.table.placement.ReplicaLocations;
+import dev.zaffre.table.catalog.ReplicaLocations;
+import dev.zaffre.table.catalog.TableSnapshot;
 import java.time.Duration;
 import java.util.function.Supplier;
 
@@ -35,6 +38,10 @@ public record ExecutionServices(
         MemoryPressure memoryPressure,
         AdmissionController admission,
         BandwidthBudget rangeBudget) {
+    AttemptServices getAttemptServices() {
+        return new AttemptServices(clock, health, attempts, hedging);
+    }
+
     /** Creates the scope of a query or build with a retry budget of its own. */
     QueryScope createScope(QueryOwner owner) {
         return new QueryScope(owner, clock, new RetryBudget(health, lookupTimeout));

@@ -4,6 +4,8 @@ import dev.zaffre.common.EventClock;
 import dev.zaffre.common.Work;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.coordinator.attempt.PlanMonitor;
+import dev.zaffre.coordinator.attempt.QueryScope;
 import dev.zaffre.coordinator.query.QueryProgress;
 import dev.zaffre.coordinator.result.CollectingTarget;
 import java.util.List;

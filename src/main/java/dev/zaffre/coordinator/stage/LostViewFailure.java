@@ -4,9 +4,9 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.ImageSpec;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
-import dev.zaffre.table.metadata.TableSnapshot;
-import dev.zaffre.table.placement.ReplicaLocations;
-import dev.zaffre.table.view.ViewCoverage;
+import dev.zaffre.table.catalog.ReplicaLocations;
+import dev.zaffre.table.catalog.TableSnapshot;
+import dev.zaffre.table.catalog.ViewCoverage;
 
 /** Ends a plan that reads lost states of a materialized view, because another plan need not wait for them. */
 public final class LostViewFailure extends ZaffreException {

@@ -9,6 +9,7 @@ import dev.zaffre.coordinator.admission.ClassQueues;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.admission.RejectionQueues;
 import dev.zaffre.coordinator.attempt.AttemptOutcome;
+import dev.zaffre.coordinator.result.MemoryPressure;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

@@ -7,6 +7,8 @@ import com.google.common.collect.Iterables;
 import dev.zaffre.broadcast.ImageDescriptor;
 import dev.zaffre.broadcast.ImageLease;
 import dev.zaffre.common.NodeAddress;
+import dev.zaffre.coordinator.attempt.PlanMonitor;
+import dev.zaffre.coordinator.attempt.QueryScope;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.coordinator.scheduling.AttemptPlacement;
 import dev.zaffre.plan.ImageSpec;

@@ -1,7 +1,8 @@
 package dev.zaffre.coordinator.stage;
 
+import dev.zaffre.coordinator.attempt.QueryScope;
 import dev.zaffre.plan.QueryPlan;
-import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.catalog.TableSnapshot;
 
 /** What the parts of one {@link PlanExecution} share. */
 record Stage(

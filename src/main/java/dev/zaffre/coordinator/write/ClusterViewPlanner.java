@@ -6,7 +6,7 @@ import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.ViewDefinition;
 import dev.zaffre.sql.ViewPlanner;
-import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.catalog.TableSnapshot;
 import dev.zaffre.table.view.MaintenancePlanner;
 import java.util.List;
 import java.util.function.Function;

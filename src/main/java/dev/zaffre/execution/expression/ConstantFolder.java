@@ -15,6 +15,7 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.LiteralRows;
 import dev.zaffre.plan.PlanningBudget;
+import dev.zaffre.plan.ScalarFunction;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
@@ -46,6 +47,10 @@ public final class ConstantFolder {
         } finally {
             pool.trim();
         }
+    }
+
+    public static Literal castLiteral(Literal value, Type type) {
+        return evaluate(new Expression.Call(ScalarFunction.CAST, List.of(value), type));
     }
 
     /** Passes the value of {@code expression} for each of {@code rows} to {@code consumer}. It holds one batch at a time. */

@@ -160,7 +160,7 @@ record EvaluatorFactory(
         }
         List<Evaluator> arguments =
                 call.arguments().stream().map(this::createKernelArgument).toList();
-        return new KernelEvaluator(Kernels.createKernel(call, memory), arguments, scratch);
+        return new KernelEvaluator(Kernels.createKernel(call, new EvaluatorEnvironment(memory)), arguments, scratch);
     }
 
     private Evaluator createNumericComparison(
@@ -175,7 +175,7 @@ record EvaluatorFactory(
         Expression time = call.arguments().getLast();
         Evaluator finiteTime = new FiniteTimeEvaluator(createEvaluator(time), new ScratchVector(time.type(), memory));
         return new KernelEvaluator(
-                Kernels.createKernel(call, memory),
+                Kernels.createKernel(call, new EvaluatorEnvironment(memory)),
                 List.of(createEvaluator(call.arguments().getFirst()), finiteTime),
                 scratch);
     }

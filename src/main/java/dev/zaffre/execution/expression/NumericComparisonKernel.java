@@ -33,7 +33,7 @@ final class NumericComparisonKernel implements Kernel {
     NumericComparisonKernel(ScalarFunction function, Call cast, MemoryContext memory) {
         this.function = function;
         operand = cast.arguments().getFirst();
-        castKernel = Kernels.createKernel(cast, memory);
+        castKernel = Kernels.createKernel(cast, new EvaluatorEnvironment(memory));
         comparison = new ComparisonKernel(function, Type.NUMERIC, Type.NUMERIC);
         castScratch = new ScratchVector(Type.NUMERIC, memory);
     }

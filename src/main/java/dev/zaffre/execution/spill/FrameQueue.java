@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.zaffre.columnar.BatchDecoder;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.SpillChannel;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import java.time.Duration;

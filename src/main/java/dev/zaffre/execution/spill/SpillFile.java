@@ -6,6 +6,7 @@ import dev.zaffre.columnar.BatchEncoder;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.SpillChannel;
 import dev.zaffre.execution.rows.RowCursor;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;

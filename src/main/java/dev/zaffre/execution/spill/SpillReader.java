@@ -4,6 +4,7 @@ import dev.zaffre.columnar.Batch;
 import dev.zaffre.columnar.BatchDecoder;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.execution.SourceOperator;
+import dev.zaffre.execution.SpillChannel;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.MemoryContext;
 import java.util.List;

@@ -6,7 +6,7 @@ import dev.zaffre.coordinator.cluster.WorkerSummary;
 import dev.zaffre.coordinator.history.SystemTables;
 import dev.zaffre.spool.Spool;
 import dev.zaffre.spool.SpoolUsage;
-import dev.zaffre.table.write.TableChanges;
+import dev.zaffre.table.command.TableChanges;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -4,10 +4,10 @@ import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 
 import com.google.common.collect.Sets;
 import dev.zaffre.columnar.Type;
-import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.PlanningBudget;
+import dev.zaffre.plan.access.Catalog;
 import dev.zaffre.sql.ast.Query;
 import dev.zaffre.sql.ast.QueryBody.Select;
 import dev.zaffre.sql.function.FunctionBinder;

@@ -1,7 +1,7 @@
 package dev.zaffre.sql.binder;
 
-import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.ViewBinding;
+import dev.zaffre.plan.access.Catalog;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.UniqueKeys;

@@ -2,8 +2,8 @@ package dev.zaffre.sql.logical;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression.ColumnReference;
+import dev.zaffre.plan.access.Catalog;
 import dev.zaffre.sql.logical.Relation.Aggregate;
 import dev.zaffre.sql.logical.Relation.Barrier;
 import dev.zaffre.sql.logical.Relation.Expand;

@@ -1,5 +1,6 @@
 package dev.zaffre.sql.system;
 
+import static dev.zaffre.sql.binder.SystemRelation.PG_CATALOG;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -24,6 +25,7 @@ import dev.zaffre.plan.access.Grant;
 import dev.zaffre.plan.access.Principal;
 import dev.zaffre.plan.access.Rights;
 import dev.zaffre.plan.access.Securable;
+import dev.zaffre.sql.binder.SystemRelation;
 import dev.zaffre.sql.binder.TableResolver;
 import dev.zaffre.sql.binder.ViewText;
 import dev.zaffre.sql.function.Session;
@@ -43,7 +45,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The objects that a statement's user may see, with their OIDs. It reads each kind once, on first use. */
 final class CatalogObjects {
-    static final String PG_CATALOG = "pg_catalog";
 
     /** Stands for the administrators, as the owner of what no user has created. */
     static final String DEFAULT_OWNER = "pg_database_owner";

@@ -10,10 +10,10 @@ import dev.zaffre.common.ArrayText;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.PropertyResources;
 import dev.zaffre.common.SqlIdentifiers;
-import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.plan.access.Catalog;
 import dev.zaffre.sql.ast.SqlExpression;
 import dev.zaffre.sql.ast.SqlExpression.CastKind;
 import dev.zaffre.sql.ast.SqlExpression.Collate;
@@ -22,6 +22,7 @@ import dev.zaffre.sql.ast.SqlExpression.TypeCast;
 import dev.zaffre.sql.ast.TypeReference;
 import dev.zaffre.sql.binder.SystemCatalog;
 import dev.zaffre.sql.binder.SystemCatalog.ConstantTable;
+import dev.zaffre.sql.binder.SystemRelation;
 import dev.zaffre.sql.binder.TableResolver;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.logical.Scalars;
@@ -132,7 +133,7 @@ public final class PostgresCatalog implements SystemCatalog {
 
     private static boolean isScalarCall(FunctionCall call) {
         String schemaName = call.name().findQualifier();
-        return (schemaName == null || schemaName.equals(CatalogObjects.PG_CATALOG))
+        return (schemaName == null || schemaName.equals(SystemRelation.PG_CATALOG))
                 && !call.isDistinct()
                 && call.orderBy().isEmpty()
                 && call.withinGroup().isEmpty()

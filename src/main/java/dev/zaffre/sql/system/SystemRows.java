@@ -9,7 +9,9 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.ColumnRules;
 import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.access.Securable;
+import dev.zaffre.sql.binder.GroupedRows;
 import dev.zaffre.sql.binder.SystemCatalog.ConstantTable;
+import dev.zaffre.sql.binder.SystemRelation;
 import dev.zaffre.sql.system.CatalogObjects.CatalogRelation;
 import dev.zaffre.storage.postgres.PostgresType;
 import java.util.ArrayList;
@@ -170,8 +172,8 @@ record SystemRows(CatalogObjects objects) {
         Map<String, Integer> oidsByKey = objects.listRelations().stream()
                 .collect(Collectors.toMap(
                         relation -> relation.name().getKey(), CatalogRelation::oid, (first, _) -> first));
-        Integer ruleClass = oidsByKey.get(new RelationName(CatalogObjects.PG_CATALOG, "pg_rewrite").getKey());
-        Integer relationClass = oidsByKey.get(new RelationName(CatalogObjects.PG_CATALOG, "pg_class").getKey());
+        Integer ruleClass = oidsByKey.get(new RelationName(SystemRelation.PG_CATALOG, "pg_rewrite").getKey());
+        Integer relationClass = oidsByKey.get(new RelationName(SystemRelation.PG_CATALOG, "pg_class").getKey());
         return streamRelations("vm")
                 .flatMap(view -> Stream.concat(
                                 Stream.of(view.oid()),

@@ -4,7 +4,6 @@ import static dev.zaffre.sql.logical.Scalars.createCase;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 
 import dev.zaffre.columnar.Column;
-import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.ScalarFunction;
@@ -12,6 +11,7 @@ import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.plan.ViewDefinition;
 import dev.zaffre.plan.ViewDefinition.State;
+import dev.zaffre.plan.access.Catalog;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Scan;

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
-import dev.zaffre.plan.Catalog;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.plan.access.Catalog;
 import dev.zaffre.plan.access.Securable;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Decomposition;

@@ -9,7 +9,7 @@ import dev.zaffre.common.TimeZones;
 import dev.zaffre.common.UserText;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
-import dev.zaffre.plan.external.ExternalFile;
+import dev.zaffre.plan.ExternalFile;
 import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.storage.file.DataFile;
 import dev.zaffre.storage.file.FileIndex;

@@ -9,7 +9,7 @@ import dev.zaffre.columnar.Vector;
 import dev.zaffre.columnar.VectorBuilder;
 import dev.zaffre.common.StoredObject;
 import dev.zaffre.memory.MemoryContext;
-import dev.zaffre.plan.external.FileFormat;
+import dev.zaffre.plan.FileFormat;
 import dev.zaffre.storage.conversion.SourceSplit;
 import dev.zaffre.storage.conversion.SplitStream;
 import dev.zaffre.storage.file.ContentHash;

@@ -8,7 +8,7 @@ import dev.zaffre.columnar.JavaValues;
 import dev.zaffre.columnar.ScratchVector;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.memory.MemoryContext;
-import dev.zaffre.plan.external.TableField;
+import dev.zaffre.plan.TableField;
 import dev.zaffre.storage.conversion.SourceSplit;
 import dev.zaffre.storage.conversion.SplitStream;
 import java.nio.ByteBuffer;

@@ -12,7 +12,7 @@ import dev.zaffre.common.StoredObject;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.plan.Expression.Literal;
-import dev.zaffre.plan.external.TableField;
+import dev.zaffre.plan.TableField;
 import dev.zaffre.storage.conversion.EncodedSplit;
 import dev.zaffre.storage.conversion.SourceSplit;
 import dev.zaffre.storage.conversion.SplitStream;

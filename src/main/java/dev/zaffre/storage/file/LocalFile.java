@@ -11,7 +11,6 @@ import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.storage.segment.ByteSource;
 import dev.zaffre.storage.statistics.BoundsFilter;
-import dev.zaffre.storage.statistics.SplitPruner;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,8 +1,8 @@
 package dev.zaffre.storage.lakehouse;
 
-import dev.zaffre.plan.external.ExternalFile;
-import dev.zaffre.plan.external.FileFormat;
-import dev.zaffre.plan.external.TableField;
+import dev.zaffre.plan.ExternalFile;
+import dev.zaffre.plan.FileFormat;
+import dev.zaffre.plan.TableField;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;

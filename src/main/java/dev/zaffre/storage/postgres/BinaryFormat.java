@@ -10,10 +10,12 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.Vector;
 import dev.zaffre.columnar.VectorBuilder;
 import dev.zaffre.common.ArrayText;
+import dev.zaffre.execution.expression.ConstantFolder;
 import dev.zaffre.execution.expression.function.TextTypes;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.memory.NativeMemory;
+import dev.zaffre.plan.Expression.Literal;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
@@ -108,8 +110,7 @@ public final class BinaryFormat {
                     builder,
                     element == null
                             ? null
-                            : TextTypes.parseElement(element, type.getElementType())
-                                    .getValue()));
+                            : parseElement(element, type.getElementType()).getValue()));
             Vector elements = builder.build();
             for (int index = 0; index < texts.size(); index++) {
                 address = writeField(elements, index, address);
@@ -168,5 +169,13 @@ public final class BinaryFormat {
                     Integer.parseInt(decimals, Math.max(0, endIndex - DECIMALS_PER_DIGIT), endIndex, 10), address);
         }
         return address;
+    }
+
+    /** Returns the value of {@code text}, which is an element of an array of {@code type}. */
+    private static Literal parseElement(String text, Type type) {
+        if (type.kind() == Type.Kind.VARCHAR || type.isInteger()) {
+            return new Literal(type, text);
+        }
+        return ConstantFolder.castLiteral(new Literal(Type.VARCHAR, text), type);
     }
 }

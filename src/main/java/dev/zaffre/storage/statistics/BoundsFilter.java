@@ -34,7 +34,7 @@ public final class BoundsFilter {
         return !root.equals(UNDECIDABLE);
     }
 
-    void pruneCandidates(Function<Column, ZoneMap> getZoneMap, BitSet candidates) {
+    public void pruneCandidates(Function<Column, ZoneMap> getZoneMap, BitSet candidates) {
         root.pruneCandidates(getZoneMap, candidates);
     }
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * The bounds of one column in every split, as ranks, so that pruning compares ints whatever the column's type. The
  * distinct bounds have the odd ranks, and a value between two of them has the even rank between theirs.
  */
-final class ZoneMap {
+public final class ZoneMap {
     private static final int BELOW_ALL = -1;
     private static final int ABOVE_ALL = Integer.MAX_VALUE;
     /** The heap of the largest bound that is an object. */
@@ -36,7 +36,7 @@ final class ZoneMap {
     private final int[] maximums;
     private final BitSet splitsWithNulls = new BitSet();
 
-    ZoneMap(Type columnType, List<ChunkStatistics> splits) {
+    public ZoneMap(Type columnType, List<ChunkStatistics> splits) {
         Type boundType = ChunkStatistics.getBoundType(columnType);
         List<Object> distinctBounds = new ArrayList<>();
         Map<@Nullable String, Integer> ranksByText = new HashMap<>();
@@ -59,7 +59,7 @@ final class ZoneMap {
         }
     }
 
-    long estimateHeapBytes() {
+    public long estimateHeapBytes() {
         return 4 * OBJECT_HEAP_BYTES
                 + (isPacked ? Long.BYTES : OBJECT_HEAP_BYTES) * bounds.size()
                 + 2L * Integer.BYTES * minimums.length;

@@ -1,7 +1,7 @@
 package dev.zaffre.table.backup;
 
 import dev.zaffre.consensus.HistoryPosition;
-import dev.zaffre.table.transaction.CopyMarker;
+import dev.zaffre.table.catalog.CopyMarker;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

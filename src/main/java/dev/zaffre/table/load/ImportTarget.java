@@ -1,9 +1,9 @@
 package dev.zaffre.table.load;
 
 import dev.zaffre.columnar.Column;
-import dev.zaffre.plan.external.TableField;
+import dev.zaffre.plan.TableField;
+import dev.zaffre.table.catalog.TableVersion;
 import dev.zaffre.table.metadata.Manifest;
-import dev.zaffre.table.metadata.TableVersion;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;

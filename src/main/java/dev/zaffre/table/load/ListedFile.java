@@ -1,6 +1,6 @@
 package dev.zaffre.table.load;
 
-import dev.zaffre.plan.external.ExternalFile;
+import dev.zaffre.plan.ExternalFile;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -15,6 +15,7 @@ import com.google.common.collect.SetMultimap;
 import dev.zaffre.storage.file.Partitions;
 import dev.zaffre.table.load.SourceStates.State;
 import dev.zaffre.table.metadata.BlobTrie;
+import dev.zaffre.table.metadata.HistoryIndex;
 import dev.zaffre.table.metadata.Lineage;
 import dev.zaffre.table.metadata.LoadHistory;
 import dev.zaffre.table.metadata.Manifest;

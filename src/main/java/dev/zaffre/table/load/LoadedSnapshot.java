@@ -3,6 +3,7 @@ package dev.zaffre.table.load;
 import com.google.common.base.CharMatcher;
 import dev.zaffre.storage.lakehouse.SourceSnapshot;
 import dev.zaffre.table.metadata.BlobTrie;
+import dev.zaffre.table.metadata.HistoryIndex;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestCodec.BlobReader;
 import java.io.IOException;

@@ -4,14 +4,15 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.io.ByteSource;
 import dev.zaffre.common.StoredObject;
-import dev.zaffre.plan.external.ExternalFile;
-import dev.zaffre.plan.external.FileFormat;
+import dev.zaffre.plan.ExternalFile;
+import dev.zaffre.plan.FileFormat;
 import dev.zaffre.storage.external.ExternalFiles;
 import dev.zaffre.storage.file.ContentHash;
 import dev.zaffre.storage.lakehouse.Lakehouses;
 import dev.zaffre.storage.lakehouse.SourceSnapshot;
 import dev.zaffre.storage.object.Locations;
 import dev.zaffre.storage.object.ObjectStore;
+import dev.zaffre.table.metadata.PartitionPaths;
 import java.util.List;
 
 /** Lists the sources that any worker can read, in S3 or in a table format, and gives local CSV files their format. Its methods block. */

@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.zaffre.table.metadata.BlobTrie;
+import dev.zaffre.table.metadata.HistoryIndex;
 import dev.zaffre.table.metadata.LoadHistory;
 import dev.zaffre.table.metadata.ManifestCodec.BlobReader;
 import java.io.IOException;

@@ -2,9 +2,9 @@ package dev.zaffre.table.load;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import dev.zaffre.plan.external.Deletion;
-import dev.zaffre.plan.external.ExternalFile;
-import dev.zaffre.plan.external.FileFormat;
+import dev.zaffre.plan.Deletion;
+import dev.zaffre.plan.ExternalFile;
+import dev.zaffre.plan.FileFormat;
 import dev.zaffre.storage.file.ContentHash;
 import dev.zaffre.storage.lakehouse.SourceSnapshot;
 import dev.zaffre.storage.lakehouse.SourceSnapshot.SnapshotFile;

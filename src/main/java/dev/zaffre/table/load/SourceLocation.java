@@ -1,6 +1,6 @@
 package dev.zaffre.table.load;
 
-import dev.zaffre.plan.external.ExternalFile;
+import dev.zaffre.plan.ExternalFile;
 import dev.zaffre.storage.external.FileSummary;
 import java.net.URI;
 import java.nio.file.Path;

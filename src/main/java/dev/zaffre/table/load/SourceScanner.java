@@ -7,7 +7,7 @@ import dev.zaffre.storage.file.ContentHash;
 import dev.zaffre.storage.file.DataFile;
 import dev.zaffre.storage.file.Partitions;
 import dev.zaffre.storage.parquet.ParquetFile;
-import dev.zaffre.table.migration.EarlierLoads;
+import dev.zaffre.table.metadata.PartitionPaths;
 import dev.zaffre.transport.RequestType;
 import java.io.IOException;
 import java.lang.foreign.Arena;

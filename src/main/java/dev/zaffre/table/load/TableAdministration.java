@@ -6,6 +6,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.sql.write.UrlOptions;
+import dev.zaffre.table.coverage.ViewSummary;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.RequestType;
 import java.util.HashMap;
@@ -197,15 +198,4 @@ public final class TableAdministration {
             int liveReplicaCount,
             @Nullable String failure,
             @Nullable ViewSummary view) {}
-
-    /** A materialized view. Queries aggregate the {@code uncoveredRowCount} rows of its fact table themselves. */
-    public record ViewSummary(String factName, long uncoveredRowCount) {}
-
-    /** Returns the error of a change whose outcome is unknown after {@code failure}. */
-    public static ZaffreException createInDoubtException(ZaffreException failure) {
-        return new ZaffreException(
-                ErrorCode.COMMIT_UNKNOWN,
-                "The change is not confirmed, but may take effect. " + failure.getCode() + ": " + failure.getMessage(),
-                failure);
-    }
 }

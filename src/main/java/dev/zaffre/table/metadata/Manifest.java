@@ -10,7 +10,7 @@ import dev.zaffre.storage.file.ContentHash;
 import dev.zaffre.storage.file.DataFile;
 import dev.zaffre.storage.file.FileIndex;
 import dev.zaffre.storage.parquet.ChunkStatistics;
-import dev.zaffre.table.load.DurationUnits.ColumnUnit;
+import dev.zaffre.table.metadata.DurationUnits.ColumnUnit;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

@@ -8,7 +8,6 @@ import dev.zaffre.common.Futures;
 import dev.zaffre.storage.file.ContentHash;
 import dev.zaffre.storage.file.MetadataCodec;
 import dev.zaffre.table.metadata.ManifestPart.Moves;
-import dev.zaffre.table.migration.ManifestMigration;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

@@ -5,7 +5,6 @@ import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.storage.file.ContentHash;
-import dev.zaffre.table.load.DurationUnits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -7,7 +7,7 @@ import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.ScalarFunction;
-import dev.zaffre.storage.statistics.SplitPruner;
+import dev.zaffre.storage.file.SplitPruner;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

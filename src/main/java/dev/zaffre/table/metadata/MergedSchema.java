@@ -14,7 +14,6 @@ import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.storage.statistics.Boundary;
 import dev.zaffre.storage.statistics.ValueOrder;
-import dev.zaffre.table.load.SchemaMerger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

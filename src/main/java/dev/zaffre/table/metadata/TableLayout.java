@@ -1,7 +1,6 @@
 package dev.zaffre.table.metadata;
 
 import dev.zaffre.columnar.Column;
-import dev.zaffre.table.load.PartitionPaths;
 import java.util.List;
 
 /** The properties of a table that decide how its new files are written. Files for one layout must not be committed to another. */

@@ -13,12 +13,12 @@ import java.util.List;
 import java.util.UUID;
 
 /** Restricts the scans of a table version to some of its files; see {@link ScanScopes}. Immutable. */
-final class TableScope {
+public final class TableScope {
     private final IdentityHashMap<PartFiles, BitSet> splitIndexesByPart = new IdentityHashMap<>();
     private final long rowCount;
 
     /** {@code files} are disjoint. */
-    TableScope(Collection<PartSubset> files) {
+    public TableScope(Collection<PartSubset> files) {
         rowCount = PartSubset.countRows(files);
         for (PartSubset subset : files) {
             PartIndex part = subset.part();
@@ -31,7 +31,7 @@ final class TableScope {
     }
 
     /** Returns {@code table} with a version of its own, the rows of the scope, and only the parts that have one of its files. */
-    Manifest createManifest(Manifest table) {
+    public Manifest createManifest(Manifest table) {
         return createManifest(
                 table,
                 table.parts().stream()
@@ -40,7 +40,7 @@ final class TableScope {
                 rowCount);
     }
 
-    static Manifest createManifest(Manifest table, List<ManifestPart> parts, long rowCount) {
+    public static Manifest createManifest(Manifest table, List<ManifestPart> parts, long rowCount) {
         TableSchema schema = table.schema();
         List<TableColumn> columns = schema.columns().stream()
                 .map(column -> new TableColumn(
@@ -64,7 +64,7 @@ final class TableScope {
     }
 
     /** Returns those of the {@code candidates} of a {@link PlanNode.Scan} that belong to the scope. */
-    SplitSelection restrictSplits(SplitSelection candidates) {
+    public SplitSelection restrictSplits(SplitSelection candidates) {
         List<PartSplits> parts = new ArrayList<>();
         long selectedRowCount = 0;
         for (PartSplits part : candidates.getParts()) {

@@ -4,8 +4,8 @@ import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.storage.file.SplitPruner;
 import dev.zaffre.storage.statistics.BoundsFilter;
-import dev.zaffre.storage.statistics.SplitPruner;
 import dev.zaffre.table.metadata.SplitSelection.PartSplits;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -34,7 +34,7 @@ public final class TableSplits {
                     .build()
                     .asMap());
 
-    TableSplits(ManifestIndex table) {
+    public TableSplits(ManifestIndex table) {
         manifest = table.getManifest();
         parts = table.getParts();
         partPruner =
@@ -61,7 +61,7 @@ public final class TableSplits {
     }
 
     /** Returns the selection of {@code splits}, which belong to this version. */
-    SplitSelection selectSplits(List<Split> splits) {
+    public SplitSelection selectSplits(List<Split> splits) {
         Map<Integer, PartSplits> splitsByPart = new TreeMap<>();
         for (Split split : splits) {
             PartSplits part = splitsByPart.computeIfAbsent(

@@ -1,10 +1,10 @@
 package dev.zaffre.table.migration;
 
 import com.google.common.collect.Lists;
-import dev.zaffre.table.metadata.TableSet;
-import dev.zaffre.table.metadata.TableVersion;
-import dev.zaffre.table.transaction.CatalogChange;
-import dev.zaffre.table.transaction.CatalogUpdate;
+import dev.zaffre.table.catalog.CatalogChange;
+import dev.zaffre.table.catalog.CatalogUpdate;
+import dev.zaffre.table.catalog.TableSet;
+import dev.zaffre.table.catalog.TableVersion;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;

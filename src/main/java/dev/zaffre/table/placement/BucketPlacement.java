@@ -3,6 +3,8 @@ package dev.zaffre.table.placement;
 import com.google.common.collect.Streams;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableProperties;
+import dev.zaffre.table.replica.CopySets;
+import dev.zaffre.table.replica.Rebalancer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;

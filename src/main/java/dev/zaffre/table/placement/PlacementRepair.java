@@ -1,7 +1,10 @@
 package dev.zaffre.table.placement;
 
+import dev.zaffre.table.catalog.ReplicaLocations;
 import dev.zaffre.table.metadata.AssignedFile;
 import dev.zaffre.table.metadata.Manifest;
+import dev.zaffre.table.replica.CopySets;
+import dev.zaffre.table.transaction.RackPolicy;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.zaffre.table.placement;
 
 import dev.zaffre.storage.file.MetadataCodec;
 import dev.zaffre.storage.file.StorageDirectory;
+import dev.zaffre.table.catalog.ReplicaLocations;
 import java.io.IOException;
 import java.util.Map;
 import org.slf4j.Logger;

@@ -16,10 +16,13 @@ import dev.zaffre.storage.file.FileTransfer;
 import dev.zaffre.storage.file.IoErrors;
 import dev.zaffre.storage.file.Scrubber;
 import dev.zaffre.storage.file.StorageDirectory;
-import dev.zaffre.table.placement.StorageMessages.FileCopy;
-import dev.zaffre.table.placement.StorageMessages.Garbage;
-import dev.zaffre.table.placement.StorageMessages.Instructions;
-import dev.zaffre.table.placement.StorageMessages.Report;
+import dev.zaffre.table.catalog.StorageMessages;
+import dev.zaffre.table.catalog.StorageMessages.FileCopy;
+import dev.zaffre.table.catalog.StorageMessages.Garbage;
+import dev.zaffre.table.catalog.StorageMessages.Instructions;
+import dev.zaffre.table.catalog.StorageMessages.Report;
+import dev.zaffre.table.replica.BlobStore;
+import dev.zaffre.table.replica.GarbageCollector;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Transport;
 import java.io.IOException;
@@ -140,7 +143,7 @@ public final class Reconciler {
         return files;
     }
 
-    Scrubber getScrubber() {
+    public Scrubber getScrubber() {
         return scrubber;
     }
 

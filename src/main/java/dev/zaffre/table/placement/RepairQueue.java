@@ -1,7 +1,7 @@
 package dev.zaffre.table.placement;
 
-import dev.zaffre.table.placement.StorageMessages.FileCopy;
-import dev.zaffre.table.placement.StorageMessages.Instructions;
+import dev.zaffre.table.catalog.StorageMessages.FileCopy;
+import dev.zaffre.table.catalog.StorageMessages.Instructions;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;

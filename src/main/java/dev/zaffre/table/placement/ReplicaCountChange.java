@@ -6,6 +6,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.Manifest;
+import dev.zaffre.table.replica.CopySets;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -2,8 +2,11 @@ package dev.zaffre.table.placement;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
+import dev.zaffre.table.catalog.ReplicaLocations;
 import dev.zaffre.table.metadata.AssignedFile;
-import dev.zaffre.table.placement.ReplicaIndex.PlacedFile;
+import dev.zaffre.table.replica.CopySets;
+import dev.zaffre.table.replica.ReplicaIndex;
+import dev.zaffre.table.replica.ReplicaIndex.PlacedFile;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

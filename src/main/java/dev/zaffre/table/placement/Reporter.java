@@ -1,8 +1,9 @@
 package dev.zaffre.table.placement;
 
 import com.google.common.collect.Maps;
-import dev.zaffre.table.placement.StorageMessages.Instructions;
-import dev.zaffre.table.placement.StorageMessages.Report;
+import dev.zaffre.table.catalog.StorageMessages;
+import dev.zaffre.table.catalog.StorageMessages.Instructions;
+import dev.zaffre.table.catalog.StorageMessages.Report;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
 import java.time.Duration;

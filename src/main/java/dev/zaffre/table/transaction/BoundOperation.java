@@ -2,7 +2,10 @@ package dev.zaffre.table.transaction;
 
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.table.catalog.CatalogState;
+import dev.zaffre.table.catalog.CatalogUpdate;
+import dev.zaffre.table.catalog.EntryKind;
+import dev.zaffre.table.catalog.TableSet;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;

@@ -6,8 +6,10 @@ import dev.zaffre.storage.StorageSettings;
 import dev.zaffre.storage.file.BlockingHandlers;
 import dev.zaffre.storage.file.DiskMonitor;
 import dev.zaffre.storage.file.StorageDirectory;
-import dev.zaffre.table.placement.BlobStore;
-import dev.zaffre.table.placement.StorageMessages;
+import dev.zaffre.table.catalog.CatalogFile;
+import dev.zaffre.table.catalog.CopyMarker;
+import dev.zaffre.table.catalog.StorageMessages;
+import dev.zaffre.table.replica.BlobStore;
 import java.io.IOException;
 
 /** The parts of the catalog that both coordinators and workers run. */

@@ -1,6 +1,7 @@
 package dev.zaffre.table.transaction;
 
-import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.table.catalog.CatalogUpdate;
+import dev.zaffre.table.catalog.TableSet;
 import dev.zaffre.transport.codec.RecordCodec;
 import java.io.IOException;
 import java.util.ArrayList;

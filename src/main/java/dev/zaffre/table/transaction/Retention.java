@@ -1,9 +1,9 @@
 package dev.zaffre.table.transaction;
 
 import dev.zaffre.consensus.CatalogVersion.OpenChange;
-import dev.zaffre.table.placement.GarbageCollector.ChangeOwners;
-import dev.zaffre.table.placement.GarbageCollector.Horizon;
-import dev.zaffre.table.transaction.CatalogFollower.LoadedVersion;
+import dev.zaffre.table.catalog.CatalogFollower.LoadedVersion;
+import dev.zaffre.table.replica.GarbageCollector.ChangeOwners;
+import dev.zaffre.table.replica.GarbageCollector.Horizon;
 import dev.zaffre.transport.Peer;
 import java.util.HashMap;
 import java.util.HashSet;

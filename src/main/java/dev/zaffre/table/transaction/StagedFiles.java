@@ -2,7 +2,7 @@ package dev.zaffre.table.transaction;
 
 import com.google.common.collect.TreeMultiset;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.table.catalog.TableSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;

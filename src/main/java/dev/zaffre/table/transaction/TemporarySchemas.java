@@ -2,7 +2,13 @@ package dev.zaffre.table.transaction;
 
 import dev.zaffre.consensus.CatalogClient;
 import dev.zaffre.plan.RelationName;
-import dev.zaffre.table.metadata.TablePins;
+import dev.zaffre.table.catalog.CatalogChange;
+import dev.zaffre.table.catalog.CatalogState;
+import dev.zaffre.table.catalog.CatalogUpdate;
+import dev.zaffre.table.catalog.Definitions;
+import dev.zaffre.table.catalog.EntryKind;
+import dev.zaffre.table.catalog.SchemaEntry;
+import dev.zaffre.table.catalog.TablePins;
 import dev.zaffre.transport.Peer;
 import java.io.IOException;
 import java.time.Duration;

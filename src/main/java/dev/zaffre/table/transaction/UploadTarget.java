@@ -6,6 +6,8 @@ import dev.zaffre.sql.ast.Identifier;
 import dev.zaffre.sql.ast.Position;
 import dev.zaffre.sql.ast.QualifiedName;
 import dev.zaffre.sql.ast.WriteStatement.CopyFrom;
+import dev.zaffre.table.catalog.CatalogState;
+import dev.zaffre.table.catalog.CatalogUpdate;
 import java.util.List;
 
 /** The table and the {@code columns} to which a COPY FROM STDIN was bound before its client sent the rows. */

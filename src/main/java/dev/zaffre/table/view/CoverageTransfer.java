@@ -1,6 +1,8 @@
 package dev.zaffre.table.view;
 
 import com.google.common.collect.Iterables;
+import dev.zaffre.table.coverage.CoverageUnit;
+import dev.zaffre.table.coverage.FileSet;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestRevision.Rewrite;
 import dev.zaffre.table.view.FactPartitions.FileKind;

@@ -2,6 +2,7 @@ package dev.zaffre.table.view;
 
 import com.google.common.primitives.Doubles;
 import dev.zaffre.plan.ViewDefinition;
+import dev.zaffre.table.catalog.ViewCoverage;
 import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.TableProperties;
 import java.util.Comparator;

@@ -4,7 +4,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.ViewDefinition;
-import dev.zaffre.table.metadata.TableSnapshot;
+import dev.zaffre.table.catalog.TableSnapshot;
 import java.util.List;
 
 /** Plans the maintenance of materialized views against {@code tables}. The result of a plan has the stored columns. Thread-safe. */

@@ -7,12 +7,12 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.write.WritePlan;
+import dev.zaffre.table.catalog.CatalogUpdate;
+import dev.zaffre.table.catalog.TableSet;
+import dev.zaffre.table.catalog.TableVersion;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestRevision;
 import dev.zaffre.table.metadata.TableProperties;
-import dev.zaffre.table.metadata.TableSet;
-import dev.zaffre.table.metadata.TableVersion;
-import dev.zaffre.table.transaction.CatalogUpdate;
 import dev.zaffre.table.transaction.Operation;
 import dev.zaffre.table.transaction.RevisionCommitter;
 import java.io.IOException;
@@ -22,7 +22,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Adds columns to a table. It rewrites nothing, because a column is NULL in the files that lack it. */
-record ColumnAddition(TableIdentity table, List<WritePlan.NewColumn> columns, RevisionCommitter committer)
+public record ColumnAddition(TableIdentity table, List<WritePlan.NewColumn> columns, RevisionCommitter committer)
         implements Operation {
     @Override
     public void applyTo(TableSet tables, CatalogUpdate update) throws IOException {

@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.UUID;
 
 /** Merges what the writers of one write report about its columns. Thread-safe. */
-final class ColumnEstimates {
+public final class ColumnEstimates {
     private final List<Column> columns;
 
     @GuardedBy("this")
@@ -45,7 +45,8 @@ final class ColumnEstimates {
     }
 
     /** Returns the manifest of {@code entries}. Those of {@code columnNames} that were not written have an unsupported type. */
-    synchronized Manifest createManifest(WriteTarget target, List<String> columnNames, List<Manifest.Entry> entries) {
+    public synchronized Manifest createManifest(
+            WriteTarget target, List<String> columnNames, List<Manifest.Entry> entries) {
         long rowCount = Manifest.countRows(entries);
         Map<String, TableColumn> columnsByName = new LinkedHashMap<>();
         columnNames.forEach(name -> columnsByName.put(name, new TableColumn(name, null, 0, 0, null, null)));

@@ -37,7 +37,7 @@ public final class Compaction {
     private Compaction() {}
 
     /** Returns the tail of {@code table}, and its Parquet files, except the files that a change of its layout has yet to rewrite. */
-    static List<Manifest.Entry> listCandidates(ManifestIndex table) {
+    public static List<Manifest.Entry> listCandidates(ManifestIndex table) {
         int layoutId = table.getManifest().properties().layoutId();
         return table.getParts().stream()
                 .flatMap(part -> part.getCompactionCandidates().stream())
@@ -70,7 +70,7 @@ public final class Compaction {
     }
 
     /** Marks those of the appended {@code files} that a later rewrite will merge or distribute. */
-    static List<Manifest.Entry> markAsTail(List<Manifest.Entry> files, TableProperties properties) {
+    public static List<Manifest.Entry> markAsTail(List<Manifest.Entry> files, TableProperties properties) {
         return files.stream()
                 .map(file -> properties.requiresShuffle() || isSmall(file, properties)
                         ? file.withDistribution(FileDistribution.TAIL.withLayoutId(properties.layoutId()))
@@ -79,7 +79,7 @@ public final class Compaction {
     }
 
     /** Returns whether {@code tail} is due for distribution: it would fill a few files, or is much of a smaller table. */
-    static boolean isTailDue(List<Manifest.Entry> tail, Manifest table) {
+    public static boolean isTailDue(List<Manifest.Entry> tail, Manifest table) {
         TableProperties properties = table.properties();
         long rowCount = Manifest.countRows(tail);
         return properties.requiresShuffle()
@@ -89,7 +89,7 @@ public final class Compaction {
     }
 
     /** Returns the inputs of the rewrites of one round. For each worker, those are groups of small files, or else a Parquet file to convert. */
-    static List<List<Manifest.Entry>> selectInputs(List<Manifest.Entry> files, TableProperties properties) {
+    public static List<List<Manifest.Entry>> selectInputs(List<Manifest.Entry> files, TableProperties properties) {
         Map<String, List<Manifest.Entry>> candidatesByWorkerId = files.stream()
                 .filter(entry -> entry.isParquet() || isSmall(entry, properties))
                 .collect(Collectors.groupingBy(entry -> entry.workerIds().getFirst()));

@@ -4,23 +4,23 @@ import com.google.common.collect.Iterables;
 import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.sql.write.AccessChange;
 import dev.zaffre.sql.write.WritePlan;
-import dev.zaffre.table.migration.ClusterUpgrade;
+import dev.zaffre.table.catalog.CatalogState;
+import dev.zaffre.table.catalog.ClusterUpgrade;
+import dev.zaffre.table.catalog.Definitions;
+import dev.zaffre.table.catalog.EntryKind;
+import dev.zaffre.table.catalog.SchemaEntry;
 import dev.zaffre.table.transaction.AccessUpdater;
-import dev.zaffre.table.transaction.CatalogState;
-import dev.zaffre.table.transaction.Definitions;
-import dev.zaffre.table.transaction.EntryKind;
 import dev.zaffre.table.transaction.Operation;
 import dev.zaffre.table.transaction.RelationIdentities;
-import dev.zaffre.table.transaction.SchemaEntry;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Creates the operations of the statements that store no file. */
-final class DefinitionOperations {
+public final class DefinitionOperations {
     private DefinitionOperations() {}
 
     /** {@code planned} is the state in which {@code plan} has resolved its names and checked its privileges. */
-    static Operation createOperation(WritePlan plan, CatalogState planned, String userName) {
+    public static Operation createOperation(WritePlan plan, CatalogState planned, String userName) {
         Long newId = ClusterUpgrade.readVersion(planned) >= ClusterVersions.SECOND
                 ? ThreadLocalRandom.current().nextLong()
                 : null;

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * Selects the deltas that are merged with the earlier files of their partitions, which makes the ranges of those disjoint again and
  * joins small files.
  */
-final class DeltaMerge {
+public final class DeltaMerge {
     /** A merge rewrites at most this many earlier rows for each new one, unless the deltas are numerous. */
     private static final int MAX_EARLIER_ROW_FACTOR = 8;
 
@@ -26,7 +26,7 @@ final class DeltaMerge {
     private DeltaMerge() {}
 
     /** Returns the files of the first run of overlapping deltas that is due, with their neighbors; empty if there is none. */
-    static List<Manifest.Entry> selectFiles(ManifestIndex table) {
+    public static List<Manifest.Entry> selectFiles(ManifestIndex table) {
         TableProperties properties = table.getManifest().properties();
         MergeNeighbors neighbors = MergeNeighbors.of(table);
         Function<Manifest.Entry, KeyRange> getRange = file -> neighbors.key().getRange(file.statistics());

@@ -10,12 +10,13 @@ import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
+import dev.zaffre.table.catalog.ReplicaLocations;
 import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.KeyRange;
 import dev.zaffre.table.metadata.LeadingKey;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableProperties;
-import dev.zaffre.table.placement.ReplicaLocations;
+import dev.zaffre.table.transaction.WorkerCalls;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Cuts one write into units. Only the files of a unit's one successful attempt are returned; the garbage collector deletes all
  * others when the change has ended. Its methods block. Thread-safe.
  */
-final class DistributedWrite {
+public final class DistributedWrite {
     /** The rows that each worker sorts in one shuffle, in files. A lost worker makes the cluster repeat that much. */
     private static final int SHUFFLED_FILES_PER_WORKER = 16;
     /** Every worker receives and searches the bounds of all ranges of a shuffle. */
@@ -52,7 +53,7 @@ final class DistributedWrite {
     private final WriteTarget target;
     private final UnitRunner runner;
 
-    DistributedWrite(WriteJob job, WriteSteps steps, WriteServices services) {
+    public DistributedWrite(WriteJob job, WriteSteps steps, WriteServices services) {
         this.job = job;
         target = services.placeBuckets(steps.target(), job);
         this.steps = new WriteSteps(target, steps.rows(), steps.rowCount());
@@ -60,12 +61,12 @@ final class DistributedWrite {
                 job, target, services, new ColumnEstimates(steps.rows().storedColumns()));
     }
 
-    ColumnEstimates getEstimates() {
+    public ColumnEstimates getEstimates() {
         return runner.estimates();
     }
 
     /** Writes each of {@code slices} to a file of its own. */
-    List<Manifest.Entry> convertSlices(List<InputSlice> slices, FilePlacement placement) {
+    public List<Manifest.Entry> convertSlices(List<InputSlice> slices, FilePlacement placement) {
         List<List<String>> placements = placement.placeSlices(target, runner.createRing(), slices);
         List<List<Manifest.Entry>> files = job.runUnits(
                 IntStream.range(0, slices.size()).boxed().toList(),
@@ -112,7 +113,7 @@ final class DistributedWrite {
     }
 
     /** Writes {@code slices} in the table's layout, in batches of consecutive partitions. */
-    List<Manifest.Entry> distributeSlices(List<InputSlice> slices) {
+    public List<Manifest.Entry> distributeSlices(List<InputSlice> slices) {
         LayoutSweep.BatchLimits limits = getBatchLimits();
         if (InputSlice.sumRowCounts(slices) <= limits.minRowCount()) {
             return distributeBatch(slices);

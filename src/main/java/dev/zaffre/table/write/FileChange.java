@@ -8,13 +8,13 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.TableSchema;
+import dev.zaffre.table.catalog.CatalogUpdate;
+import dev.zaffre.table.catalog.TableSet;
+import dev.zaffre.table.catalog.TableVersion;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestRevision;
 import dev.zaffre.table.metadata.MergedSchema;
 import dev.zaffre.table.metadata.TableProperties;
-import dev.zaffre.table.metadata.TableSet;
-import dev.zaffre.table.metadata.TableVersion;
-import dev.zaffre.table.transaction.CatalogUpdate;
 import dev.zaffre.table.transaction.Operation;
 import dev.zaffre.table.transaction.RevisionCommitter;
 import java.io.IOException;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param appended manifests with rows
  */
-record FileChange(
+public record FileChange(
         TableIdentity table,
         List<FileRewrites.Rewrite> rewrites,
         List<Manifest> appended,
@@ -93,11 +93,11 @@ record FileChange(
         return rewrites.isEmpty();
     }
 
-    long countRemovedRows() {
+    public long countRemovedRows() {
         return countRemovedRows(rewrites);
     }
 
-    static long countRemovedRows(List<FileRewrites.Rewrite> rewrites) {
+    public static long countRemovedRows(List<FileRewrites.Rewrite> rewrites) {
         return rewrites.stream()
                 .mapToLong(rewrite -> Manifest.countRows(rewrite.inputs()) - Manifest.countRows(rewrite.outputs()))
                 .sum();

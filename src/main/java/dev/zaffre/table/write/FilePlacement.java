@@ -8,7 +8,7 @@ import com.google.common.collect.Multiset;
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.Manifest;
-import dev.zaffre.table.placement.CopySets;
+import dev.zaffre.table.replica.CopySets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Chooses the workers of new files. Each coordinator balances its own writes. Thread-safe. */
-final class FilePlacement {
+public final class FilePlacement {
     private static final int MAX_BALANCED_TABLE_COUNT = 256;
 
     /** A writer keeps the first copies of its files up to this multiple of an even share of the rows. */

@@ -4,9 +4,9 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.table.catalog.TableSet;
+import dev.zaffre.table.catalog.TableVersion;
 import dev.zaffre.table.metadata.Manifest;
-import dev.zaffre.table.metadata.TableSet;
-import dev.zaffre.table.metadata.TableVersion;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
 /** Rewrites stored files for one write. A new file has the workers of its last input, or others in place of absent ones. */
 public final class FileRewrites {
     /** The {@code outputs} that replace {@code inputs}, or else why there are none. */
-    record Rewrite(
+    public record Rewrite(
             List<Manifest.Entry> inputs,
             List<Manifest.Entry> outputs,
             @Nullable ZaffreException failure) {
         /** Throws {@code failure}, if there is one. */
-        List<Manifest.Entry> requireOutputs() {
+        public List<Manifest.Entry> requireOutputs() {
             if (failure != null) {
                 throw failure;
             }
@@ -37,7 +37,7 @@ public final class FileRewrites {
     private final WriteJob job;
     private final WriteServices services;
 
-    FileRewrites(WriteJob job, WriteServices services) {
+    public FileRewrites(WriteJob job, WriteServices services) {
         this.job = job;
         this.services = services;
     }
@@ -56,7 +56,8 @@ public final class FileRewrites {
     }
 
     /** Rewrites {@code files} of {@code table} with the column names and the properties of {@code renamed}. */
-    List<Rewrite> renameColumns(TableSet tables, TableVersion table, List<Manifest.Entry> files, Manifest renamed) {
+    public List<Rewrite> renameColumns(
+            TableSet tables, TableVersion table, List<Manifest.Entry> files, Manifest renamed) {
         WriteTarget target = WriteTarget.forExistingTable(
                         table, tables.getState().drainedWorkerIds())
                 .withProperties(renamed.properties());
@@ -94,7 +95,7 @@ public final class FileRewrites {
     }
 
     /** Merges each of {@code inputGroups} into one file. */
-    List<Rewrite> mergeFiles(TableSet tables, TableVersion table, List<List<Manifest.Entry>> inputGroups) {
+    public List<Rewrite> mergeFiles(TableSet tables, TableVersion table, List<List<Manifest.Entry>> inputGroups) {
         DistributedWrite write = createWrite(tables, table, keepAllRows(table));
         return runRewrites(inputGroups, inputs -> {
             List<Manifest.Entry> outputs = write.writeFile(

@@ -4,13 +4,13 @@ import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.ExternalSlice;
 import dev.zaffre.plan.PlanNode;
+import dev.zaffre.table.catalog.ReplicaLocations;
 import dev.zaffre.table.metadata.Lineage;
 import dev.zaffre.table.metadata.Manifest;
-import dev.zaffre.table.placement.ReplicaLocations;
 import java.util.List;
 
 /** Consecutive splits of one immutable file, which every attempt of a unit reads identically. */
-sealed interface InputSlice {
+public sealed interface InputSlice {
     String name();
 
     List<Integer> splitRowCounts();

@@ -8,10 +8,10 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.sql.write.ClusterJoinSyntax;
 import dev.zaffre.storage.file.ColumnNames;
+import dev.zaffre.table.catalog.TableSet;
 import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TableProperties.Distribution;
 import dev.zaffre.table.metadata.TableProperties.Partitioning;
-import dev.zaffre.table.metadata.TableSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -22,7 +22,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the layout properties of a table with {@code columns}, whose dimension is among {@code tables}. Its methods throw INVALID_REQUEST, or PERMISSION_DENIED. */
-record LayoutProperties(String tableName, List<Column> columns, TableSet tables, OwnerAuthorizers owners) {
+public record LayoutProperties(String tableName, List<Column> columns, TableSet tables, OwnerAuthorizers owners) {
     private static final String PARTITION_BY = "partition_by";
     private static final String DISTRIBUTE_BY = "distribute_by";
     private static final String BUCKET_COUNT = "bucket_count";
@@ -86,7 +86,7 @@ record LayoutProperties(String tableName, List<Column> columns, TableSet tables,
     }
 
     /** Throws unless {@code values} only repeats what {@code current} has. */
-    void requireUnchanged(Map<String, String> values, TableProperties current) {
+    public void requireUnchanged(Map<String, String> values, TableProperties current) {
         TableProperties named = parseProperties(values, current, 1);
         TableProperties unchanged = parseProperties(Map.of(), current, 1);
         if (!named.equals(unchanged)) {

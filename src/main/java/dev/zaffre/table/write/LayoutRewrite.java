@@ -4,6 +4,9 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.table.catalog.CatalogChange;
+import dev.zaffre.table.catalog.TableSet;
+import dev.zaffre.table.catalog.TableVersion;
 import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.LeadingKey;
 import dev.zaffre.table.metadata.Manifest;
@@ -11,9 +14,6 @@ import dev.zaffre.table.metadata.ManifestRevision;
 import dev.zaffre.table.metadata.MergeNeighbors;
 import dev.zaffre.table.metadata.PartIndex;
 import dev.zaffre.table.metadata.TableProperties;
-import dev.zaffre.table.metadata.TableSet;
-import dev.zaffre.table.metadata.TableVersion;
-import dev.zaffre.table.transaction.CatalogChange;
 import dev.zaffre.table.transaction.RevisionCommitter;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * continues, and a failure keeps the earlier batches. A batch is discarded if another change has replaced one of its inputs. Its
  * methods block. Not thread-safe.
  */
-final class LayoutRewrite {
+public final class LayoutRewrite {
     private final WriteJob job;
     private final WriteServices services;
     private final RevisionCommitter committer;
@@ -48,7 +48,7 @@ final class LayoutRewrite {
     private boolean hasLostBatch;
 
     /** {@code table} is one of {@code tables}. {@code layout} is its own, or one with the next layout id. */
-    LayoutRewrite(
+    public LayoutRewrite(
             WriteJob job,
             WriteServices services,
             TableCommits commits,
@@ -70,7 +70,7 @@ final class LayoutRewrite {
                         layout, Manifest.listStoredColumns(manifest.schema().columns())));
     }
 
-    void addFile(Manifest.Entry file) {
+    public void addFile(Manifest.Entry file) {
         if (queuedFileIds.add(file.fileId())) {
             sweep.addFile(file.fileId(), file);
             job.addPendingRows(file.countRows());
@@ -78,7 +78,7 @@ final class LayoutRewrite {
     }
 
     /** Adds the files of the current version of the table that {@code selectsFile} accepts. It decodes only their parts. */
-    void addFiles(Predicate<FileDistribution> selectsFile) {
+    public void addFiles(Predicate<FileDistribution> selectsFile) {
         for (PartIndex part : getTable(services.pins().getCurrent()).getIndex().getParts()) {
             for (int index = 0; index < part.getFileCount(); index++) {
                 if (selectsFile.test(part.getDistribution(index)) && !queuedFileIds.contains(part.getFileId(index))) {
@@ -88,12 +88,12 @@ final class LayoutRewrite {
         }
     }
 
-    boolean isComplete() {
+    public boolean isComplete() {
         return sweep.isEmpty() && pendingLayout == null;
     }
 
     /** Returns false if the batch was discarded. Its remaining inputs are then part of a later one, and each later batch reserves the table's files. */
-    boolean rewriteBatch() throws IOException {
+    public boolean rewriteBatch() throws IOException {
         job.checkCancellation();
         try (CatalogChange change = beginChange.get()) {
             change.addPrecondition(job::checkCancellation);
@@ -113,7 +113,8 @@ final class LayoutRewrite {
             List<Manifest.Entry> inputs = findFiles(table, batch);
             long completedRowCount = job.getProgress().completedRowCount();
             List<Manifest.Entry> outputs = writeFiles(write, target.properties(), inputs);
-            services.workerCalls().awaitSecondRack(inputs, tables.getState().drainedWorkerIds(), job);
+            services.workerCalls()
+                    .awaitSecondRack(inputs, tables.getState().drainedWorkerIds(), job::checkCancellation);
             if (outputs == null || !commitBatch(change, target.properties(), inputs, outputs)) {
                 job.addCompletedRows(completedRowCount - job.getProgress().completedRowCount());
                 batch.forEach(sweep::addInput);

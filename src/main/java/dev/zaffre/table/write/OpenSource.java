@@ -1,13 +1,13 @@
 package dev.zaffre.table.write;
 
 import dev.zaffre.plan.WriteSpec;
-import dev.zaffre.table.load.DurationUnits;
-import dev.zaffre.table.load.SchemaMerger;
+import dev.zaffre.table.metadata.DurationUnits;
+import dev.zaffre.table.metadata.SchemaMerger;
 import java.util.List;
 import java.util.stream.LongStream;
 
 /** Some source files of one load, ready to be read by the workers. Its methods block. */
-interface OpenSource extends AutoCloseable {
+public interface OpenSource extends AutoCloseable {
     /** Returns the schemas of the files. In an error message, {@code role} follows a file's name. */
     List<SchemaMerger.FileSchema> describeSchemas(String role);
 

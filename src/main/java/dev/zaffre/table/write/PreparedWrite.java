@@ -10,12 +10,12 @@ import java.util.function.LongSupplier;
  * @param lockName the table to which it commits, or the empty string
  * @param rowCount valid once {@code operation} is staged or committed
  */
-record PreparedWrite(Operation operation, String lockName, LongSupplier rowCount) {
-    PreparedWrite(Operation operation) {
+public record PreparedWrite(Operation operation, String lockName, LongSupplier rowCount) {
+    public PreparedWrite(Operation operation) {
         this(operation, "", () -> 0);
     }
 
-    Set<String> listLockNames() {
+    public Set<String> listLockNames() {
         return lockName.isEmpty() ? Set.of() : Set.of(lockName);
     }
 }

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * Runs {@code COPY TO} a URL. The workers upload the files, which stay invisible until this completes those of the one successful
  * attempt. So neither a failed attempt nor a worker that was paused can add a file. The manifest comes last. Thread-safe.
  */
-final class QueryExporter {
+public final class QueryExporter {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryExporter.class);
 
     /** A smaller result, like a sorted one, is written by one task, whose file names sort in the order of its rows. */
@@ -43,12 +43,12 @@ final class QueryExporter {
     private final Semaphore permits = new Semaphore(ExternalFiles.CONCURRENT_EXPORT_COUNT - 1, true);
     private final ObjectStores store;
 
-    QueryExporter(ObjectStores store) {
+    public QueryExporter(ObjectStores store) {
         this.store = store;
     }
 
     /** Blocks until the manifest is durable, and returns the number of rows. */
-    long exportRows(UrlExport export, WriteJob job) {
+    public long exportRows(UrlExport export, WriteJob job) {
         while (!Uninterruptibles.tryAcquireUninterruptibly(permits, CANCELLATION_INTERVAL)) {
             job.checkCancellation();
         }

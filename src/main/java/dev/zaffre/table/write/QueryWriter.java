@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the rows of a query, of which no task may write more than {@code maxTaskByteCount}. Its methods block. */
-record QueryWriter(WriteJob job, WriteServices services, long maxTaskByteCount) {
+public record QueryWriter(WriteJob job, WriteServices services, long maxTaskByteCount) {
     QueryWriter(WriteJob job, WriteServices services) {
         this(job, services, Long.MAX_VALUE);
     }
@@ -19,7 +19,7 @@ record QueryWriter(WriteJob job, WriteServices services, long maxTaskByteCount) 
      * Returns the manifest of the new files. A query may give other rows each time, so it cannot be sampled or cut into units. Its
      * rows are therefore stored as they arrive, and a layout is made from those files.
      */
-    Manifest writeRows(WriteTarget table, List<Column> columns, WritePlan.@Nullable NewRows rows) {
+    public Manifest writeRows(WriteTarget table, List<Column> columns, WritePlan.@Nullable NewRows rows) {
         WriteTarget target = services.placeBuckets(table, job);
         RowFilter allRows = RowFilter.keepAllRows(columns);
         long estimatedRowCount = rows == null ? 0 : rows.query().estimatedRowCount();

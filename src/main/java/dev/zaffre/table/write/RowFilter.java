@@ -27,11 +27,11 @@ import java.util.stream.Stream;
  *
  * @param readColumns {@code storedColumns}, followed by those that only {@code conjuncts} read
  */
-record RowFilter(List<Column> storedColumns, List<Column> readColumns, List<Expression> conjuncts) {
+public record RowFilter(List<Column> storedColumns, List<Column> readColumns, List<Expression> conjuncts) {
     private static final Literal TRUE = Literal.of(Type.BOOLEAN, true);
     private static final Literal FALSE = Literal.of(Type.BOOLEAN, false);
 
-    static RowFilter keepAllRows(List<Column> columns) {
+    public static RowFilter keepAllRows(List<Column> columns) {
         return new RowFilter(columns, columns, List.of());
     }
 
@@ -41,12 +41,12 @@ record RowFilter(List<Column> storedColumns, List<Column> readColumns, List<Expr
     }
 
     /** Fails with INVALID_REQUEST and {@code message} unless the filter of {@code requirement} is true for every row. */
-    RowFilter requireRows(PlanNode.Scan requirement, String message) {
+    public RowFilter requireRows(PlanNode.Scan requirement, String message) {
         return addCondition(requirement, TRUE, createFailure(ErrorCode.INVALID_REQUEST, message));
     }
 
     /** Fails with INVALID_VALUE for a row that violates a constraint of {@code target}. */
-    RowFilter enforceConstraints(WriteTarget target) {
+    public RowFilter enforceConstraints(WriteTarget target) {
         List<Expression> checks = new ArrayList<>(conjuncts);
         for (TableProperties.ColumnConstraint constraint : target.properties().constraints()) {
             Expression value = findColumn(constraint.column()).orElse(new Literal(Type.VARCHAR, null));

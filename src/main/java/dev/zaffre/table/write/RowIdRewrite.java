@@ -12,10 +12,10 @@ import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.write.EffectQueries;
 import dev.zaffre.sql.write.InternalQuery;
 import dev.zaffre.sql.write.WritePlan;
+import dev.zaffre.table.catalog.TableVersion;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.PartIndex;
 import dev.zaffre.table.metadata.PartSubset;
-import dev.zaffre.table.metadata.TableVersion;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -29,20 +29,20 @@ import org.jspecify.annotations.Nullable;
  * Applies the stored {@code effects} of a {@link WritePlan.RowIdChange}. It rewrites each file that loses rows by itself, so the
  * remaining rows keep their position in the layout. Its methods block.
  */
-record RowIdRewrite(
+public record RowIdRewrite(
         TableIdentity table,
         ScratchTable effects,
         List<Column> assignedColumns,
         StatementContext context,
         WriteServices services) {
-    record Result(
+    public record Result(
             List<FileRewrites.Rewrite> rewrites, @Nullable Manifest newRows) {}
 
     /** The effects remove {@code rowCount} rows of {@code file}, and write a new version of {@code updatedRowCount} of those. */
     private record Removal(Manifest.Entry file, long rowCount, long updatedRowCount) {}
 
     /** {@code writeRows} stores new rows of the table. */
-    Result applyEffects(Function<WritePlan.NewRows, Manifest> writeRows) {
+    public Result applyEffects(Function<WritePlan.NewRows, Manifest> writeRows) {
         long effectCount = effects.getSchema().rowCount();
         if (effectCount == 0) {
             return new Result(List.of(), null);

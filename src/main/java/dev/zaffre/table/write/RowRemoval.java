@@ -6,12 +6,12 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.PredicatePlanner;
+import dev.zaffre.table.catalog.TableSet;
+import dev.zaffre.table.catalog.TableVersion;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestRevision;
 import dev.zaffre.table.metadata.MatchingFiles;
 import dev.zaffre.table.metadata.TableLayout;
-import dev.zaffre.table.metadata.TableSet;
-import dev.zaffre.table.metadata.TableVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,7 +40,8 @@ public final class RowRemoval {
     }
 
     /** {@code planFilter} returns the scan of the rows to remove from a version of the table, if there can be any. */
-    RowRemoval(FileRewrites fileRewrites, BiFunction<TableSet, TableSchema, Optional<PlanNode.Scan>> planFilter) {
+    public RowRemoval(
+            FileRewrites fileRewrites, BiFunction<TableSet, TableSchema, Optional<PlanNode.Scan>> planFilter) {
         this.fileRewrites = fileRewrites;
         this.planFilter = planFilter;
     }
@@ -72,7 +73,7 @@ public final class RowRemoval {
     }
 
     /** Returns the replacement of each file of {@code table} that has one of the rows. */
-    List<FileRewrites.Rewrite> rewriteFiles(TableSet tables, TableVersion table) {
+    public List<FileRewrites.Rewrite> rewriteFiles(TableSet tables, TableVersion table) {
         MatchingFiles files = findFiles(tables, table);
         Throwable failure = rewriteNewFiles(tables, table, files.undecided());
         if (failure != null) {

@@ -4,10 +4,11 @@ import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.sql.write.WritePlan;
+import dev.zaffre.table.catalog.TableSet;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.PartIndex;
 import dev.zaffre.table.metadata.TableProperties;
-import dev.zaffre.table.metadata.TableSet;
+import dev.zaffre.table.transaction.WorkerCalls;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -30,13 +31,13 @@ public final class StateWriter {
     private final WriteJob job;
     private final WriteServices services;
 
-    StateWriter(WriteJob job, WriteServices services) {
+    public StateWriter(WriteJob job, WriteServices services) {
         this.job = job;
         this.services = services;
     }
 
     /** Counts the views that a write of {@code rowCount} rows to a table will update toward the progress of {@code job}. */
-    static void reserveProgress(WriteJob job, TableSet tables, String tableName, long rowCount) {
+    public static void reserveProgress(WriteJob job, TableSet tables, String tableName, long rowCount) {
         tables.getState().listDependentViewNames(tableName).stream()
                 .flatMap(name -> Stream.ofNullable(tables.findView(name)))
                 .map(view -> view.getFact().getManifest().schema())

@@ -3,8 +3,8 @@ package dev.zaffre.table.write;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.sql.write.InternalQuery;
 import dev.zaffre.sql.write.WritePlan;
-import dev.zaffre.table.metadata.TableSnapshot;
-import dev.zaffre.table.transaction.CatalogChange;
+import dev.zaffre.table.catalog.CatalogChange;
+import dev.zaffre.table.catalog.TableSnapshot;
 import java.time.Duration;
 
 /** What a coordinator supplies to one write statement. */

@@ -4,9 +4,9 @@ import com.google.common.math.LongMath;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
+import dev.zaffre.table.catalog.CatalogUpdate;
+import dev.zaffre.table.catalog.TableSet;
 import dev.zaffre.table.metadata.Manifest;
-import dev.zaffre.table.metadata.TableSet;
-import dev.zaffre.table.transaction.CatalogUpdate;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
@@ -14,17 +14,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Enforces the {@code storage_limit} of resource groups: the bytes of one copy of the tables and materialized views that a user owns. */
 public record StorageQuota(ToLongFunction<String> getLimit) {
-    static long countBytes(List<Manifest.Entry> files) {
+    public static long countBytes(List<Manifest.Entry> files) {
         return files.stream().mapToLong(Manifest.Entry::size).sum();
     }
 
     /** Ends a runaway query before it fills the disks. Its files may still shrink when they are sorted for a layout. */
-    long getMaxTaskByteCount(@Nullable String owner) {
+    public long getMaxTaskByteCount(@Nullable String owner) {
         return owner == null ? Long.MAX_VALUE : LongMath.saturatedMultiply(2, getLimit.applyAsLong(owner));
     }
 
     /** Like {@link #requireSpace}, and repeats the check at the commit of {@code update}, because other tables may grow meanwhile. */
-    void reserveSpace(TableSet tables, CatalogUpdate update, @Nullable String owner, long addedByteCount) {
+    public void reserveSpace(TableSet tables, CatalogUpdate update, @Nullable String owner, long addedByteCount) {
         requireSpace(tables, owner, addedByteCount);
         if (owner != null && getLimit.applyAsLong(owner) != Long.MAX_VALUE && addedByteCount > 0) {
             update.requireLimit(
@@ -35,7 +35,7 @@ public record StorageQuota(ToLongFunction<String> getLimit) {
     }
 
     /** A table without an {@code owner} has no limit. */
-    void requireSpace(TableSet tables, @Nullable String owner, long addedByteCount) {
+    public void requireSpace(TableSet tables, @Nullable String owner, long addedByteCount) {
         long limit = owner == null ? Long.MAX_VALUE : getLimit.applyAsLong(owner);
         if (limit == Long.MAX_VALUE || addedByteCount <= 0) {
             return;

@@ -7,13 +7,13 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.RelationName;
+import dev.zaffre.table.catalog.CatalogUpdate;
+import dev.zaffre.table.catalog.EntryKind;
+import dev.zaffre.table.catalog.TableEntry;
+import dev.zaffre.table.catalog.TableSet;
+import dev.zaffre.table.catalog.TableVersion;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.MatchingFiles;
-import dev.zaffre.table.metadata.TableSet;
-import dev.zaffre.table.metadata.TableVersion;
-import dev.zaffre.table.transaction.CatalogUpdate;
-import dev.zaffre.table.transaction.EntryKind;
-import dev.zaffre.table.transaction.TableEntry;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -21,8 +21,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table as a statement has read it. Its {@code id} tells it from another one that later has the same name. */
-record TableIdentity(String name, long id, List<Column> columns) {
-    static TableIdentity read(TableSet tables, String name) {
+public record TableIdentity(String name, long id, List<Column> columns) {
+    public static TableIdentity read(TableSet tables, String name) {
         return new TableIdentity(
                 name,
                 requireNonNull(tables.getState().findEntry(EntryKind.TABLE, name))
@@ -31,7 +31,7 @@ record TableIdentity(String name, long id, List<Column> columns) {
     }
 
     /** Returns the table's version in {@code tables}, or throws WRITE_CONFLICT. */
-    TableVersion resolveIn(TableSet tables) {
+    public TableVersion resolveIn(TableSet tables) {
         TableEntry entry = tables.getState().findEntry(EntryKind.TABLE, name);
         if (entry == null || entry.id() != id) {
             throw createConflict("was dropped or replaced");
@@ -40,7 +40,7 @@ record TableIdentity(String name, long id, List<Column> columns) {
     }
 
     /** Throws WRITE_CONFLICT unless the files in which {@code filter} may be true, or all files, are the same in {@code tables} as in {@code read}. */
-    void requireSameRows(Manifest read, TableSet tables, CatalogUpdate update, PlanNode.@Nullable Scan filter) {
+    public void requireSameRows(Manifest read, TableSet tables, CatalogUpdate update, PlanNode.@Nullable Scan filter) {
         update.requireUnchanged(EntryKind.TABLE, name);
         Manifest latest = resolveIn(tables).getManifest();
 
@@ -50,22 +50,22 @@ record TableIdentity(String name, long id, List<Column> columns) {
         }
     }
 
-    boolean hasSameColumns(Manifest latest) {
+    public boolean hasSameColumns(Manifest latest) {
         return columns.equals(listColumns(latest));
     }
 
-    ZaffreException createConflict(String event) {
+    public ZaffreException createConflict(String event) {
         return new ZaffreException(
                 ErrorCode.WRITE_CONFLICT,
                 "Table " + RelationName.formatKey(name) + " " + event + " during the write, which had no effect");
     }
 
-    static Set<Long> listFileIds(Manifest table, PlanNode.@Nullable Scan filter) {
+    public static Set<Long> listFileIds(Manifest table, PlanNode.@Nullable Scan filter) {
         return streamFiles(table, filter).map(Manifest.Entry::fileId).collect(Collectors.toSet());
     }
 
     /** Returns the files in which {@code filter} may be true, or all files. */
-    static Stream<Manifest.Entry> streamFiles(Manifest table, PlanNode.@Nullable Scan filter) {
+    public static Stream<Manifest.Entry> streamFiles(Manifest table, PlanNode.@Nullable Scan filter) {
         if (filter == null) {
             return table.entries().stream();
         }

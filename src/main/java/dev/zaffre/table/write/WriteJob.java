@@ -72,7 +72,7 @@ public final class WriteJob {
     }
 
     /** Precedes each attempt to commit, and throws if the write is cancelled. */
-    void beginCommit() {
+    public void beginCommit() {
         checkCancellation();
         mayCommit = true;
         // A concurrent cancellation either has seen the flag, or is seen here.
@@ -84,15 +84,15 @@ public final class WriteJob {
     }
 
     /** Returns that of the last attempt to load files. */
-    LoadReport getLoadReport() {
+    public LoadReport getLoadReport() {
         return loadReport;
     }
 
-    void setLoadReport(LoadReport report) {
+    public void setLoadReport(LoadReport report) {
         loadReport = report;
     }
 
-    void addPendingRows(long count) {
+    public void addPendingRows(long count) {
         meter.addPendingRows(count);
     }
 
@@ -105,7 +105,7 @@ public final class WriteJob {
     }
 
     /** Blocks until one attempt of {@code plan} has ended, and returns its rows. */
-    List<List<@Nullable Object>> runPlan(QueryPlan plan) {
+    public List<List<@Nullable Object>> runPlan(QueryPlan plan) {
         checkCancellation();
         CompletableFuture<List<List<@Nullable Object>>> rows = executor.startObservedPlan(
                 plan, statistics -> meter.updatePlan(plan, estimateWrittenRows(plan, statistics)));

@@ -3,17 +3,19 @@ package dev.zaffre.table.write;
 import dev.zaffre.common.FinalFailure;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.external.ExternalFiles;
-import dev.zaffre.table.metadata.TablePins;
+import dev.zaffre.table.catalog.ReplicaLocations;
+import dev.zaffre.table.catalog.ReplicaLocations.Worker;
+import dev.zaffre.table.catalog.TablePins;
 import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.placement.BucketPlacement;
-import dev.zaffre.table.placement.ReplicaLocations;
-import dev.zaffre.table.placement.ReplicaLocations.Worker;
+import dev.zaffre.table.transaction.OutageWait;
+import dev.zaffre.table.transaction.WorkerCalls;
 import dev.zaffre.transport.Transport;
 import java.util.List;
 import java.util.Set;
 
 /** What all writes of one coordinator share. */
-record WriteServices(
+public record WriteServices(
         Transport transport,
         TablePins pins,
         ReplicaLocations locations,
@@ -22,7 +24,7 @@ record WriteServices(
         ExternalFiles externalFiles,
         OwnerAuthorizers owners) {
     /** Returns the workers that may get files, and throws if they stay fewer than {@code replicaCount}. */
-    List<Worker> awaitReceivers(Set<String> drainedWorkerIds, int replicaCount, WriteJob job) {
+    public List<Worker> awaitReceivers(Set<String> drainedWorkerIds, int replicaCount, WriteJob job) {
         OutageWait.awaitWorkers(locations, () -> {
             job.checkCancellation();
             return workerCalls.listEligibleWorkers(drainedWorkerIds).size() >= replicaCount;
@@ -38,7 +40,7 @@ record WriteServices(
     }
 
     /** Returns {@code target} with workers for each bucket. */
-    WriteTarget placeBuckets(WriteTarget target, WriteJob job) {
+    public WriteTarget placeBuckets(WriteTarget target, WriteJob job) {
         TableProperties properties = target.properties();
         return properties.listBucketWorkers().size() == properties.getBucketCount()
                 ? target

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowCount the rows that the write adds to the table, or an estimate
  * @param dimension absent if the rows are sorted only by their own columns
  */
-record WriteSteps(
+public record WriteSteps(
         WriteTarget target,
         RowFilter rows,
         long rowCount,
@@ -31,7 +31,7 @@ record WriteSteps(
     /** Smaller splits are joined with those that follow, except in the rewrite of one file. */
     private static final int MIN_SPLIT_ROW_COUNT = WriteSpec.MAX_SPLIT_ROW_COUNT / 4;
 
-    WriteSteps(WriteTarget target, RowFilter rows, long rowCount) {
+    public WriteSteps(WriteTarget target, RowFilter rows, long rowCount) {
         this(target, rows, rowCount, null);
     }
 

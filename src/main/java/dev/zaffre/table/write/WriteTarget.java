@@ -1,8 +1,8 @@
 package dev.zaffre.table.write;
 
+import dev.zaffre.table.catalog.TableVersion;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableProperties;
-import dev.zaffre.table.metadata.TableVersion;
 import java.util.Set;
 
 /**
@@ -20,12 +20,12 @@ public record WriteTarget(
         long existingSplitCount,
         int replicaCount,
         Set<String> drainedWorkerIds) {
-    static WriteTarget forNewTable(
+    public static WriteTarget forNewTable(
             String tableName, TableProperties properties, int replicaCount, Set<String> drainedWorkerIds) {
         return new WriteTarget(tableName, properties, true, false, 0, replicaCount, drainedWorkerIds);
     }
 
-    static WriteTarget forExistingTable(TableVersion table, Set<String> drainedWorkerIds) {
+    public static WriteTarget forExistingTable(TableVersion table, Set<String> drainedWorkerIds) {
         Manifest manifest = table.getManifest();
         return new WriteTarget(
                 manifest.schema().name(),
@@ -38,7 +38,7 @@ public record WriteTarget(
     }
 
     /** Returns whether {@code rowCount} new rows are distributed at once. A smaller append joins the table's tail. */
-    boolean requiresShuffle(long rowCount) {
+    public boolean requiresShuffle(long rowCount) {
         return properties.requiresShuffle() && (!allowsTail || rowCount >= properties.fileRowCount());
     }
 
@@ -47,7 +47,7 @@ public record WriteTarget(
         return properties.clusterJoin() != null && (isNewTable || !properties.isSmallFile(rowCount));
     }
 
-    WriteTarget withProperties(TableProperties newProperties) {
+    public WriteTarget withProperties(TableProperties newProperties) {
         return new WriteTarget(
                 tableName, newProperties, isNewTable, allowsTail, existingSplitCount, replicaCount, drainedWorkerIds);
     }

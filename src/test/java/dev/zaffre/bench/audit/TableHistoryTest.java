@@ -21,7 +21,7 @@ import dev.zaffre.bench.history.Request.Failure;
 import dev.zaffre.bench.history.TableRead;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.table.load.TableAdministration;
+import dev.zaffre.table.catalog.CatalogChange;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,7 +129,7 @@ class TableHistoryTest {
     @ParameterizedTest
     @CsvSource({"BUSY, ", "INTERNAL_ERROR, CHANGE_PROGRESS"})
     void aChangeInDoubtNeedsARetryableCause(ErrorCode cause, @Nullable Guarantee expected) {
-        ZaffreException error = TableAdministration.createInDoubtException(new ZaffreException(cause, "failed"));
+        ZaffreException error = CatalogChange.createInDoubtException(new ZaffreException(cause, "failed"));
         addFault(Target.WORKER, 500, 2000);
         addAppend(
                 createFailure(1000, 1010, error.getCode().name(), error.getMessage()),

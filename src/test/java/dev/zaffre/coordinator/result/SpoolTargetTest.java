@@ -16,8 +16,6 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Metrics;
 import dev.zaffre.common.Workload;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.coordinator.stage.MemoryPressure;
-import dev.zaffre.coordinator.stage.SuspensionException;
 import dev.zaffre.exchange.FrameSink;
 import dev.zaffre.exchange.FrameTag;
 import dev.zaffre.exchange.ResultSources;

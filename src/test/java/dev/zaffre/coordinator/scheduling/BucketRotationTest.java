@@ -9,7 +9,7 @@ import dev.zaffre.dispatch.layout.WorkerNumbering;
 import dev.zaffre.dispatch.layout.WorkerStates;
 import dev.zaffre.table.metadata.Split;
 import dev.zaffre.table.placement.BucketPlacement;
-import dev.zaffre.table.placement.CopySets;
+import dev.zaffre.table.replica.CopySets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

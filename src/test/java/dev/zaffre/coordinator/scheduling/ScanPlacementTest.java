@@ -12,7 +12,7 @@ import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.table.metadata.ManifestIndex;
 import dev.zaffre.table.metadata.SplitSelection;
 import dev.zaffre.table.metadata.TestManifests;
-import dev.zaffre.table.placement.PartPlacement;
+import dev.zaffre.table.replica.PartPlacement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -9,6 +9,7 @@ import dev.zaffre.coordinator.admission.AdmissionQueue.Permit;
 import dev.zaffre.coordinator.admission.QueryOwner;
 import dev.zaffre.coordinator.admission.ResourceGroup;
 import dev.zaffre.coordinator.attempt.AttemptOutcome;
+import dev.zaffre.coordinator.result.MemoryPressure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import dev.zaffre.table.StorageCluster;
+import dev.zaffre.table.catalog.TableSnapshot;
 import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.load.TableAdministration.Append;
 import dev.zaffre.table.load.TableAdministration.RowCounts;
 import dev.zaffre.table.metadata.Manifest;
-import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.testing.Polling;
 import java.io.IOException;
 import java.nio.file.Path;

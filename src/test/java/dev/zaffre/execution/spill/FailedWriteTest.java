@@ -13,6 +13,7 @@ import dev.zaffre.execution.Operator;
 import dev.zaffre.execution.OperatorFactory;
 import dev.zaffre.execution.Pipeline;
 import dev.zaffre.execution.SourceOperator;
+import dev.zaffre.execution.SpillChannel;
 import dev.zaffre.execution.aggregate.AggregateFactory;
 import dev.zaffre.execution.sort.SortFactory;
 import dev.zaffre.execution.window.WindowOperator;

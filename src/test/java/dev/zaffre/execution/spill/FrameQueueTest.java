@@ -6,6 +6,7 @@ import dev.zaffre.columnar.BatchEncoder;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ScratchDirectories;
 import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.SpillChannel;
 import dev.zaffre.memory.Buffer;
 import dev.zaffre.memory.NativeMemory;
 import dev.zaffre.testing.OperatorHarness;

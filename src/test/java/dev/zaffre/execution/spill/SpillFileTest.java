@@ -9,6 +9,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.execution.OperatorContext;
+import dev.zaffre.execution.SpillChannel;
 import dev.zaffre.testing.Fuzzer;
 import dev.zaffre.testing.OperatorHarness;
 import java.io.IOException;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.consensus.StoredGroup;
 import dev.zaffre.consensus.VoterGroup;
-import dev.zaffre.table.placement.GarbageCollector;
-import dev.zaffre.table.placement.GarbageCollector.Horizon;
-import dev.zaffre.table.transaction.CatalogFile;
+import dev.zaffre.table.catalog.CatalogFile;
+import dev.zaffre.table.replica.GarbageCollector;
+import dev.zaffre.table.replica.GarbageCollector.Horizon;
 import dev.zaffre.testing.SmallDisk;
 import java.io.IOException;
 import java.nio.file.Files;

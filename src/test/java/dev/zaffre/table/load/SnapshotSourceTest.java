@@ -15,6 +15,7 @@ import dev.zaffre.storage.object.ObjectStores;
 import dev.zaffre.table.load.TableAdministration.Append;
 import dev.zaffre.table.load.TableAdministration.RowCounts;
 import dev.zaffre.table.metadata.BlobTrie;
+import dev.zaffre.table.metadata.HistoryIndex;
 import dev.zaffre.table.metadata.LoadHistory;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestCodec.BlobReader;

@@ -1,7 +1,8 @@
 package dev.zaffre.table.metadata;
 
+import dev.zaffre.table.CoordinatorStorage;
 import dev.zaffre.table.load.DirectoryImport;
-import dev.zaffre.table.write.WorkerCalls;
+import dev.zaffre.table.transaction.WorkerCalls;
 import java.io.IOException;
 import java.util.List;
 

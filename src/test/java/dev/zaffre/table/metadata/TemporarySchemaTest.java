@@ -2,10 +2,12 @@ package dev.zaffre.table.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.zaffre.table.CoordinatorStorage;
 import dev.zaffre.table.StorageCluster;
-import dev.zaffre.table.transaction.Definitions;
-import dev.zaffre.table.transaction.EntryKind;
-import dev.zaffre.table.transaction.SchemaEntry;
+import dev.zaffre.table.catalog.Definitions;
+import dev.zaffre.table.catalog.EntryKind;
+import dev.zaffre.table.catalog.SchemaEntry;
+import dev.zaffre.table.catalog.TableSnapshot;
 import dev.zaffre.table.transaction.WriteTransaction;
 import dev.zaffre.testing.Polling;
 import java.nio.file.Path;

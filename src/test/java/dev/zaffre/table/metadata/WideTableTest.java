@@ -14,6 +14,7 @@ import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.storage.file.StorageDirectory;
 import dev.zaffre.storage.parquet.ParquetFile;
 import dev.zaffre.table.StorageCluster;
+import dev.zaffre.table.catalog.TableSnapshot;
 import dev.zaffre.table.load.SourceTable;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.Source;

@@ -7,8 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.zaffre.storage.file.StorageDirectory;
+import dev.zaffre.table.CoordinatorStorage;
 import dev.zaffre.table.StorageCluster;
-import dev.zaffre.table.metadata.CoordinatorStorage;
+import dev.zaffre.table.catalog.LegacyCatalog;
 import dev.zaffre.table.transaction.CatalogAdministration;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.transport.Empty;

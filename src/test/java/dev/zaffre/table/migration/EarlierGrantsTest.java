@@ -8,6 +8,7 @@ import dev.zaffre.client.ClientSecurity;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.table.StorageCluster;
+import dev.zaffre.table.load.EarlierLoadsTest;
 import dev.zaffre.testing.QueryRows;
 import dev.zaffre.testing.TestCluster;
 import java.io.IOException;

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.zaffre.storage.file.MetadataCodec;
 import dev.zaffre.storage.file.StorageDirectory;
+import dev.zaffre.table.CoordinatorStorage;
 import dev.zaffre.table.StorageCluster;
+import dev.zaffre.table.catalog.CatalogFile;
+import dev.zaffre.table.catalog.Format3Catalog;
+import dev.zaffre.table.catalog.LegacyCatalog;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.TableChange;
-import dev.zaffre.table.metadata.CoordinatorStorage;
-import dev.zaffre.table.transaction.CatalogFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

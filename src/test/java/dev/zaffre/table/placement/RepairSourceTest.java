@@ -4,8 +4,8 @@ import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.zaffre.storage.file.StorageDirectory;
+import dev.zaffre.table.CoordinatorStorage;
 import dev.zaffre.table.StorageCluster;
-import dev.zaffre.table.metadata.CoordinatorStorage;
 import dev.zaffre.table.transaction.CatalogAdministration;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.transport.Empty;

@@ -6,6 +6,7 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableProperties.Distribution;
 import dev.zaffre.table.metadata.TestManifests;
+import dev.zaffre.table.replica.CopySets;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

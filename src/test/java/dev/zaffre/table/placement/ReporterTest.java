@@ -2,9 +2,10 @@ package dev.zaffre.table.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.zaffre.table.placement.StorageMessages.FileIds;
-import dev.zaffre.table.placement.StorageMessages.Instructions;
-import dev.zaffre.table.placement.StorageMessages.Report;
+import dev.zaffre.table.catalog.StorageMessages;
+import dev.zaffre.table.catalog.StorageMessages.FileIds;
+import dev.zaffre.table.catalog.StorageMessages.Instructions;
+import dev.zaffre.table.catalog.StorageMessages.Report;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Response;
 import dev.zaffre.transport.TestNodes;

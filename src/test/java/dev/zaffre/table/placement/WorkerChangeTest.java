@@ -1,19 +1,19 @@
 package dev.zaffre.table.placement;
 
 import static dev.zaffre.table.StorageCluster.WRITER;
-import static dev.zaffre.table.placement.StorageMessages.COPY_FILES;
-import static dev.zaffre.table.write.SourceHost.OPEN_SOURCE;
+import static dev.zaffre.table.catalog.StorageMessages.COPY_FILES;
+import static dev.zaffre.table.load.SourceHost.OPEN_SOURCE;
 import static dev.zaffre.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.table.CoordinatorStorage;
 import dev.zaffre.table.StorageCluster;
+import dev.zaffre.table.catalog.TableSnapshot;
 import dev.zaffre.table.load.SourceScanner;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.Source;
 import dev.zaffre.table.load.TableAdministration.TableChange;
-import dev.zaffre.table.metadata.CoordinatorStorage;
-import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.table.placement.WorkerAdministration.DrainStatus;
 import dev.zaffre.table.placement.WorkerAdministration.WorkerChange;
 import dev.zaffre.table.placement.WorkerAdministration.WorkerShare;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.zaffre.common.BlockingTasks;
 import dev.zaffre.storage.file.StorageDirectory;
 import dev.zaffre.table.StorageCluster;
+import dev.zaffre.table.catalog.CatalogFile;
 import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.Source;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Stopwatch;
 import dev.zaffre.storage.file.StorageDirectory;
 import dev.zaffre.table.StorageCluster;
+import dev.zaffre.table.catalog.CatalogFile;
 import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.Append;

@@ -1,6 +1,7 @@
 package dev.zaffre.table.transaction;
 
 import dev.zaffre.storage.file.BlockingHandlers;
+import dev.zaffre.table.catalog.ClientProbe;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Transport;
 import java.io.IOException;

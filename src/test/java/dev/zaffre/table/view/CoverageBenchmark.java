@@ -1,5 +1,7 @@
 package dev.zaffre.table.view;
 
+import dev.zaffre.table.catalog.ViewCoverage;
+import dev.zaffre.table.coverage.CoverageUnit;
 import dev.zaffre.table.metadata.Manifest;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -11,7 +11,7 @@ import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableProperties;
 import dev.zaffre.table.metadata.TestManifests;
 import dev.zaffre.table.placement.BucketPlacement;
-import dev.zaffre.table.placement.CopySets;
+import dev.zaffre.table.replica.CopySets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

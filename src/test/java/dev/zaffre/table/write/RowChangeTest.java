@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.table.StorageCluster;
+import dev.zaffre.table.catalog.TableSnapshot;
 import dev.zaffre.table.load.TableAdministration;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.Append;
@@ -15,7 +16,6 @@ import dev.zaffre.table.load.TableAdministration.RowCounts;
 import dev.zaffre.table.load.TableAdministration.Source;
 import dev.zaffre.table.load.TableAdministration.TableChange;
 import dev.zaffre.table.metadata.Split;
-import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.testing.DuckDb;
 import dev.zaffre.transport.LinkProbe;
 import dev.zaffre.transport.Transport;

@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.columnar.Hashing;
+import dev.zaffre.table.CoordinatorStorage;
 import dev.zaffre.table.StorageCluster;
+import dev.zaffre.table.catalog.TableSnapshot;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.Source;
 import dev.zaffre.table.load.TableAdministration.TableChange;
-import dev.zaffre.table.metadata.CoordinatorStorage;
 import dev.zaffre.table.metadata.Split;
-import dev.zaffre.table.metadata.TableSnapshot;
 import dev.zaffre.testing.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;

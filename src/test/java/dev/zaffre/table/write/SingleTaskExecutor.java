@@ -11,7 +11,7 @@ import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.storage.file.BlockingHandlers;
-import dev.zaffre.table.placement.ReplicaLocations;
+import dev.zaffre.table.catalog.ReplicaLocations;
 import dev.zaffre.testing.OperatorHarness;
 import dev.zaffre.transport.RequestType;
 import dev.zaffre.transport.Transport;

@@ -28,13 +28,14 @@ final class Casts {
 
     private Casts() {}
 
-    static Kernel createKernel(Call call) {
+    static Kernel createKernel(Call call, KernelEnvironment environment) {
         Type source = call.arguments().getFirst().type();
         Type target = call.type();
         boolean isSourceExact = source.isExactNumeric() || (source.kind() == Kind.BOOLEAN && target.isInteger());
         if (source.kind() == Kind.VARCHAR) {
             return new HeapCopyingKernel(
-                    new ParseKernel(target, Kernels.getLiteralZone(call)), target.isArray() || target.isJson());
+                    new ParseKernel(target, Kernels.getLiteralZone(call), environment),
+                    target.isArray() || target.isJson());
         } else if (target.equals(Type.TIME)) {
             return Casts::convertTimestampToTime;
         } else if (target.kind() == Kind.VARCHAR) {

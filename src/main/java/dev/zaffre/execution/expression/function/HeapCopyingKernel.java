@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Wraps a kernel that copies its first argument, a string, to the Java heap one row at a time. Threads take turns with large
  * strings, so that all copies together fit a quarter of the heap.
  */
-record HeapCopyingKernel(Kernel kernel, boolean parsesArguments) implements Kernel {
+public record HeapCopyingKernel(Kernel kernel, boolean parsesArguments) implements Kernel {
     /** The UTF-8 and UTF-16 forms of the argument and of the result. */
     private static final int HEAP_BYTES_PER_BYTE = 8;
 

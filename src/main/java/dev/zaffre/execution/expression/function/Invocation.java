@@ -44,7 +44,7 @@ public record Invocation(
         output.setLong(2L * row + 1, length);
     }
 
-    void setString(int row, byte[] bytes) {
+    public void setString(int row, byte[] bytes) {
         NativeMemory.copyFromArray(bytes, 0, allocateString(row, bytes.length), bytes.length);
     }
 

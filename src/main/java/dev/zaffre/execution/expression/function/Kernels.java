@@ -18,14 +18,15 @@ public final class Kernels {
     private Kernels() {}
 
     /** Returns the kernel of a function whose result is NULL whenever an argument is. */
-    public static Kernel createKernel(Call call, MemoryContext memory) {
+    public static Kernel createKernel(Call call, KernelEnvironment environment) {
+        MemoryContext memory = environment.memory();
         Type firstType = call.arguments().getFirst().type();
 
         return switch (call.function()) {
             case EQUAL, NOT_EQUAL, LESS_THAN, LESS_THAN_OR_EQUAL, GREATER_THAN, GREATER_THAN_OR_EQUAL ->
                 new ComparisonKernel(
                         call.function(), firstType, call.arguments().getLast().type());
-            case CAST, CAST_IN_ZONE -> Casts.createKernel(call);
+            case CAST, CAST_IN_ZONE -> Casts.createKernel(call, environment);
             case ADD, SUBTRACT, MULTIPLY ->
                 chooseByType(call, ExactArithmeticKernel::new, NumericArithmeticKernel::new);
             case DIVIDE, MODULO -> chooseByType(call, ExactDivisionKernel::new, NumericArithmeticKernel::new);
@@ -38,7 +39,7 @@ public final class Kernels {
             case REGEXP_LIKE -> new HeapCopyingKernel(new RegexKernel(getLiteralText(call, 1), memory));
             case REGEXP_EXTRACT -> new HeapCopyingKernel(new RegexExtractKernel(call, memory));
             case MAP_VALUE -> new HeapCopyingKernel(new MapValueKernel(getLiteralText(call, 1)));
-            case MAP_ELEMENTS -> ElementMapKernel.create(call, memory);
+            case MAP_ELEMENTS -> environment.createElementMapKernel(call);
             case TIME_SERIES -> new TimeSeriesKernel(TimeZones.parseName(getLiteralText(call, 3)));
             case TEXT_FUNCTION -> TextFunctionKernel.create(call);
             case BITWISE_AND, BITWISE_OR -> new BitwiseKernel(call.function() == ScalarFunction.BITWISE_AND);
@@ -110,7 +111,7 @@ public final class Kernels {
     }
 
     /** Returns the text of a literal argument. NULL gives the empty string, as no row of the result is computed. */
-    static String getLiteralText(Call call, int argumentIndex) {
+    public static String getLiteralText(Call call, int argumentIndex) {
         return Objects.requireNonNullElse(((Literal) call.arguments().get(argumentIndex)).text(), "");
     }
 }

@@ -33,11 +33,13 @@ final class ParseKernel implements Kernel {
 
     private final Type type;
     private final ZoneOffsets zone;
+    private final KernelEnvironment environment;
     private final ExactResult exactResult;
     private final boolean hasPlainSyntax;
     private final Int128 unscaled = new Int128();
 
-    ParseKernel(Type type, ZoneOffsets zone) {
+    ParseKernel(Type type, ZoneOffsets zone, KernelEnvironment environment) {
+        this.environment = environment;
         this.zone = zone;
         this.type = type;
         this.exactResult = new ExactResult(type);
@@ -116,7 +118,8 @@ final class ParseKernel implements Kernel {
             case VARBINARY -> invocation.setString(row, type.equals(Type.UUID) ? parseUuid(text) : parseBytes(text));
             case VARCHAR ->
                 invocation.setString(
-                        row, TextTypes.normalizeText(text, type, zone).getBytes(UTF_8));
+                        row,
+                        TextTypes.normalizeText(text, type, zone, environment).getBytes(UTF_8));
         }
     }
 

@@ -11,12 +11,9 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.columnar.ZoneOffsets;
 import dev.zaffre.common.ArrayText;
 import dev.zaffre.common.TimeZones;
-import dev.zaffre.execution.expression.ConstantFolder;
 import dev.zaffre.execution.expression.text.ExpansionLimit;
 import dev.zaffre.execution.expression.text.JsonText;
-import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.Literal;
-import dev.zaffre.plan.ScalarFunction;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -35,26 +32,19 @@ public final class TextTypes {
     private TextTypes() {}
 
     /** Throws IllegalArgumentException or a ZaffreException if {@code text} is no value of {@code type}. */
-    static String normalizeText(String text, Type type, ZoneOffsets zone) {
+    static String normalizeText(String text, Type type, ZoneOffsets zone, KernelEnvironment environment) {
         if (type.isArray()) {
             List<@Nullable String> elements = ArrayText.listElements(text.strip());
             ExpansionLimit limit = new ExpansionLimit(text);
-            elements.replaceAll(element ->
-                    element == null ? null : limit.countPart(normalizeElement(element, type.getElementType(), zone)));
+            elements.replaceAll(element -> element == null
+                    ? null
+                    : limit.countPart(normalizeElement(element, type.getElementType(), zone, environment)));
             return ArrayText.formatArray(elements);
         }
         if (type.isJson()) {
             return type.equals(Type.JSON) ? JsonText.validateText(text) : JsonText.normalizeText(text);
         }
         return type.equals(Type.TIME) ? formatTime(parseTime(text.strip())) : text;
-    }
-
-    /** Returns the value of {@code text}, which is an element of an array of {@code type}. */
-    public static Literal parseElement(String text, Type type) {
-        if (type.kind() == Type.Kind.VARCHAR || type.isInteger()) {
-            return new Literal(type, text);
-        }
-        return castLiteral(new Literal(Type.VARCHAR, text), type);
     }
 
     /** Returns the microseconds since midnight. */
@@ -93,9 +83,9 @@ public final class TextTypes {
     }
 
     /** An instant is written in UTC, whatever the session's zone. */
-    private static String normalizeElement(String text, Type type, ZoneOffsets zone) {
+    private static String normalizeElement(String text, Type type, ZoneOffsets zone, KernelEnvironment environment) {
         if (type.kind() == Type.Kind.VARCHAR) {
-            return normalizeText(text, type, zone);
+            return normalizeText(text, type, zone, environment);
         }
         if (type.equals(Type.TIMESTAMPTZ)) {
             return TimeText.format(TimeText.parse(text.strip(), type, zone), type, new ZoneOffsets(TimeZones.UTC));
@@ -104,12 +94,9 @@ public final class TextTypes {
         if (number != null) {
             return number.toString();
         }
-        String normalized = requireNonNull(castLiteral(castLiteral(new Literal(Type.VARCHAR, text), type), Type.VARCHAR)
-                .text());
+        Literal value = environment.castLiteral(new Literal(Type.VARCHAR, text), type);
+        String normalized =
+                requireNonNull(environment.castLiteral(value, Type.VARCHAR).text());
         return type.equals(Type.BOOLEAN) ? normalized.substring(0, 1) : normalized;
-    }
-
-    private static Literal castLiteral(Literal value, Type type) {
-        return ConstantFolder.evaluate(new Call(ScalarFunction.CAST, List.of(value), type));
     }
 }

@@ -17,7 +17,7 @@ import jdk.incubator.vector.VectorSpecies;
  * Code point arithmetic on UTF-8 bytes from {@code start} to {@code end}, which are addresses. Every byte that is not a
  * continuation byte starts a code point, so invalid text is never read past its end by more than one word.
  */
-final class Utf8 {
+public final class Utf8 {
     static final long LOW_BITS = 0x0101010101010101L;
     static final long HIGH_BITS = 0x8080808080808080L;
     static final long NOT_FOUND = -1;
@@ -34,7 +34,7 @@ final class Utf8 {
         return NativeMemory.toArray(vector.getStringAddress(row), vector.getStringLength(row));
     }
 
-    static String decode(Vector vector, int row) {
+    public static String decode(Vector vector, int row) {
         requireValidText(vector, row);
         return new String(getBytes(vector, row), UTF_8);
     }

@@ -1,8 +1,0 @@
-package dev.zaffre.sql.system;
-
-import java.util.Set;
-
-/** A record for a system relation, of which some components may not be known yet. Their columns are NULL. */
-public interface IncompleteRow {
-    Set<String> listUnknownComponents();
-}

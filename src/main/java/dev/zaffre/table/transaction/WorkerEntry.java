@@ -1,4 +1,0 @@
-package dev.zaffre.table.transaction;
-
-/** A worker that {@code isDrained} gets no files, and no work from the queries that see this entry. */
-public record WorkerEntry(boolean isDrained) {}
