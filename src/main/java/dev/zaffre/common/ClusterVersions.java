@@ -18,7 +18,7 @@ public record ClusterVersions(int oldest, int newest) {
     public static final int THIRD = 12;
 
     /** The versions in which this build can take part. */
-    public static final ClusterVersions SUPPORTED = new ClusterVersions(FIRST, SECOND);
+    public static final ClusterVersions SUPPORTED = new ClusterVersions(FIRST, THIRD);
 
     public boolean contains(int version) {
         return version >= oldest && version <= newest;
