@@ -145,8 +145,17 @@ public final class QueryScope {
 
     /** Records an attempt's release, which gives what its workers used. */
     public void addRelease(CompletableFuture<Usage> release) {
+        addWork(release.thenApply(Usage::work));
+    }
+
+    /** Records the releases and the work of a subquery or an image build that has ended. Any thread may call this. */
+    public void addBuild(QueryScope build) {
+        addWork(build.getReleases().thenApply(_ -> build.getWork()));
+    }
+
+    private synchronized void addWork(CompletableFuture<Work> release) {
         releases = CompletableFuture.allOf(
-                releases, release.thenAccept(usage -> work.accumulateAndGet(usage.work(), Work::add)));
+                releases, release.thenAccept(releasedWork -> work.accumulateAndGet(releasedWork, Work::add)));
     }
 
     /** Returns a future that completes when the workers have released every attempt so far, or are lost. */

@@ -15,22 +15,25 @@ import dev.zaffre.table.catalog.TableSnapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
  * Runs the plan of an image build, which may outlive the query that asked for it. Its result has one column.
  *
  * @param retryBudgets gives a subquery the budget of its query, and each build of a table's image a new one
+ * @param endedScopes gets the scope of each plan before its result, so that the query that started it counts its work
  */
 record BuildRunner(
         ExecutionServices services,
         QueryOwner owner,
         PlanMonitor monitor,
         Map<Integer, ImageDescriptor> inheritedImages,
-        Function<QueryPlan, RetryBudget> retryBudgets)
+        Function<QueryPlan, RetryBudget> retryBudgets,
+        Consumer<QueryScope> endedScopes)
         implements PlanRunner {
     BuildRunner(ExecutionServices services, QueryOwner owner, PlanMonitor monitor) {
-        this(services, owner, monitor, Map.of(), services::createSharedBuildBudget);
+        this(services, owner, monitor, Map.of(), services::createSharedBuildBudget, _ -> {});
     }
 
     @Override
@@ -47,6 +50,7 @@ record BuildRunner(
                     PlanExecution execution = new PlanExecution(stage, monitor, inheritedImages);
                     return execution.runAfter(execution.requestBuildStartPermit(), target);
                 })
+                .whenComplete((_, _) -> endedScopes.accept(scope))
                 .whenCompleteAsync((_, _) -> tables.close(), services.clock())
                 .thenApply(_ -> rows.complete(target.getRows().stream()
                         .map(row -> List.of(requireNonNull(row.getFirst())))

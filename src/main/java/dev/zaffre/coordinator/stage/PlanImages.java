@@ -153,7 +153,8 @@ final class PlanImages {
                                 scope.getOwner(),
                                 monitor.getSubqueryMonitor(imageId),
                                 snapshots,
-                                _ -> scope.getRetries()));
+                                _ -> scope.getRetries(),
+                                scope::addBuild));
         return scope.await(acquisition, outageCheck).whenComplete((lease, failure) -> {
             if (failure == null) {
                 leases.add(lease);

@@ -87,6 +87,23 @@ class SystemTablesTest {
     }
 
     @Test
+    void aQueryCountsTheWorkOfItsSubqueries() throws IOException {
+        DuckDb.writeParquet(directory.resolve("data/items/0.parquet"), "SELECT range AS id FROM range(100000)");
+        try (var _ = startCluster()) {
+            fetchRows(ROOT, "SELECT sum(id % 7) FROM items");
+            fetchRows(ROOT, "SELECT sum(id % 7) FROM items WHERE id % 11 < (SELECT max(id % 5) FROM items)");
+
+            String scannedBytes =
+                    "SELECT scanned_bytes FROM system.queries WHERE sql LIKE 'SELECT sum%' AND scanned_bytes > 0 ORDER BY submitted_at";
+            waitUntil(
+                    "both queries are released",
+                    () -> fetchRows(ROOT, scannedBytes).size() == 2);
+            assertThat(fetchRows(ROOT, "SELECT max(scanned_bytes) / min(scanned_bytes) FROM (" + scannedBytes + ") q"))
+                    .containsExactly("[2]");
+        }
+    }
+
+    @Test
     void aPostgresStatementIsRecordedWithItsComments() throws IOException, SQLException {
         Files.createDirectory(directory.resolve("data"));
         try (var _ = startCluster();
