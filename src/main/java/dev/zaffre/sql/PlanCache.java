@@ -6,10 +6,12 @@ import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.sql.ast.Statement;
+import dev.zaffre.sql.optimizer.OptimizerRule;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +36,8 @@ final class PlanCache {
             ZoneId literalZone,
             String searchPath,
             @Nullable String temporarySchema,
-            boolean usesViews) {
+            boolean usesViews,
+            Set<OptimizerRule> disabledRules) {
         Key(SqlStatement statement) {
             this(
                     statement.text(),
@@ -47,7 +50,8 @@ final class PlanCache {
                     statement.session().literalZone(),
                     statement.session().getSearchPath(),
                     statement.session().findTemporarySchema(),
-                    statement.usesViews());
+                    statement.usesViews(),
+                    statement.getDisabledRules());
         }
     }
 

@@ -24,13 +24,11 @@ import dev.zaffre.sql.binder.BoundQuery;
 import dev.zaffre.sql.binder.ParameterValues;
 import dev.zaffre.sql.binder.TableResolver;
 import dev.zaffre.sql.function.Session;
-import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.SharedOperands;
-import dev.zaffre.sql.logical.UniqueKeys;
-import dev.zaffre.sql.optimizer.Estimator;
 import dev.zaffre.sql.optimizer.Optimizer;
+import dev.zaffre.sql.optimizer.PlanningContext;
 import dev.zaffre.sql.parser.Parser;
 import dev.zaffre.sql.physical.Fragmenter;
 import dev.zaffre.sql.system.PostgresCatalog;
@@ -295,19 +293,15 @@ public final class QueryPlanner {
 
     private BindInputs createInputs(
             SqlStatement statement, Map<Integer, Type> declaredTypes, RecordingCatalog recorded, boolean isDescribed) {
-        ColumnRegistry columns = new ColumnRegistry();
-        UniqueKeys uniqueKeys = new UniqueKeys(recorded);
-        Estimator estimator =
-                new Estimator(recorded, columns, sharedImageRowLimit, fragmenterOptions.avoidsBroadcasts());
+        PlanningContext planning = PlanningContext.create(
+                recorded, sharedImageRowLimit, fragmenterOptions.avoidsBroadcasts(), statement.getDisabledRules());
         return new BindInputs(
                 recorded,
                 new PostgresCatalog(recorded, statement.session()),
                 statement.session(),
                 new ParameterValues(statement.parameters(), statement.arraysByIndex(), declaredTypes, isDescribed),
-                columns,
-                uniqueKeys,
-                estimator,
-                new ViewRewriter(columns, estimator, uniqueKeys, statement.usesViews()));
+                planning,
+                new ViewRewriter(planning, statement.usesViews()));
     }
 
     public QueryPlan planLogicalQuery(LogicalQuery query, BindInputs inputs) {
@@ -317,8 +311,8 @@ public final class QueryPlanner {
                 query.names(),
                 query.isVolatile(),
                 query.repeatability());
-        Relation optimized = Optimizer.optimize(rewritten, inputs.columns(), inputs.estimator(), inputs.uniqueKeys());
-        return new Fragmenter(inputs.columns(), inputs.estimator(), inputs.uniqueKeys(), fragmenterOptions)
+        Relation optimized = new Optimizer(inputs.planning()).optimize(rewritten);
+        return new Fragmenter(inputs.planning(), fragmenterOptions)
                 .createPlan(optimized, query.outputs(), query.names());
     }
 

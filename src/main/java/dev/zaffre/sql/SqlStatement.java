@@ -8,6 +8,7 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.sql.ast.Statement;
 import dev.zaffre.sql.function.Session;
+import dev.zaffre.sql.optimizer.OptimizerRule;
 import dev.zaffre.sql.system.SessionParameter;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -18,6 +19,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +77,10 @@ public record SqlStatement(
         return SessionParameter.USE_MATERIALIZED_VIEWS
                 .getValue(session.settings())
                 .equals("on");
+    }
+
+    public Set<OptimizerRule> getDisabledRules() {
+        return SessionParameter.parseRules(SessionParameter.DISABLED_OPTIMIZER_RULES.getValue(session.settings()));
     }
 
     /** Returns this statement with {@code use_materialized_views = off}. */

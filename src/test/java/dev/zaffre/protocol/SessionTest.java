@@ -111,6 +111,28 @@ class SessionTest {
     }
 
     @Test
+    void eachProtocolCanDisableAnOptimizerRule() throws SQLException, IOException {
+        String sql = "EXPLAIN SELECT count(*) FROM numbers a JOIN numbers b ON a.id = b.id WHERE b.id = 12345";
+        List<String> defaultPlan = runSql(sql);
+        assertThat(runSql(sql)).isEqualTo(defaultPlan);
+        assertThat(runSql("SELECT name FROM system.optimizer_rules")).contains("implied_filters");
+        runSql("SET disabled_optimizer_rules = 'Implied_Filters,view_rewrite'");
+        assertThat(runSql("SHOW disabled_optimizer_rules")).containsExactly("view_rewrite, implied_filters");
+        List<String> plan = runSql(sql);
+        assertThat(plan).isNotEqualTo(defaultPlan);
+        assertThatThrownBy(() -> runSql("SET disabled_optimizer_rules = 'join_order'"))
+                .hasMessageContaining("unknown rule 'join_order', expected a name from system.optimizer_rules");
+        try (ZaffreClient client = cluster.createClient();
+                var reader = client.readResult(
+                        QueryRequest.of(sql).withSettings(Map.of("disabled_optimizer_rules", "implied_filters")),
+                        new JsonRowsDecoder())) {
+            assertThat(reader.readPage().content()).asString().contains(plan);
+        }
+        connectToFlight("&zaffre-disabled-optimizer-rules=implied_filters");
+        assertThat(runSql(sql)).isEqualTo(plan);
+    }
+
+    @Test
     void eachProtocolCanTurnMaterializedViewsOff() throws SQLException, IOException {
         String sql = "EXPLAIN SELECT sum(id) FROM numbers";
         String rejection = "Rejected view total: use_materialized_views is off";

@@ -17,8 +17,12 @@ import org.apache.arrow.flight.grpc.ServerInterceptorAdapter;
 /** The coordinator keeps no state for a Flight client, so each call has its own session, which its headers define. */
 final class CallSessions {
     private static final Map<String, SessionParameter> PARAMETERS_BY_HEADER = Map.of(
-            "zaffre-timezone", SessionParameter.TIME_ZONE,
-            "zaffre-use-materialized-views", SessionParameter.USE_MATERIALIZED_VIEWS);
+            "zaffre-timezone",
+            SessionParameter.TIME_ZONE,
+            "zaffre-use-materialized-views",
+            SessionParameter.USE_MATERIALIZED_VIEWS,
+            "zaffre-disabled-optimizer-rules",
+            SessionParameter.DISABLED_OPTIMIZER_RULES);
 
     private record GrpcCallContext(Context grpcContext) implements CallContext {
         @Override

@@ -132,7 +132,7 @@ public final class ApiRequests {
         }
         Map<String, String> values = new TreeMap<>();
         settings.fieldNames().forEachRemaining(name -> {
-            checkName(name, List.of("timezone", "use_materialized_views"));
+            checkName(name, List.of("timezone", "use_materialized_views", "disabled_optimizer_rules"));
             values.compute(name, (_, _) -> readProperty(settings, name, JsonNode::isTextual, "a string"));
         });
         return values;

@@ -20,6 +20,8 @@ import dev.zaffre.sql.logical.Repeatability;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.optimizer.Estimator;
+import dev.zaffre.sql.optimizer.Optimizer;
+import dev.zaffre.sql.optimizer.PlanningContext;
 import dev.zaffre.sql.view.ViewRewriter;
 import java.time.ZoneId;
 import java.util.Collections;
@@ -42,6 +44,8 @@ final class BindContext {
     final ColumnRegistry columns;
     final UniqueKeys uniqueKeys;
     final Estimator estimator;
+    final PlanningContext planning;
+    final Optimizer optimizer;
     final ViewRewriter views;
     final ZoneId zone;
     final Repeatability repeatability;
@@ -87,6 +91,8 @@ final class BindContext {
         this.access = new AccessChecker(catalog.getAuthorizer(), columns);
         this.uniqueKeys = inputs.uniqueKeys();
         this.estimator = inputs.estimator();
+        this.planning = inputs.planning();
+        this.optimizer = new Optimizer(planning);
         this.views = inputs.views();
         this.zone = inputs.session().zone();
         this.repeatability = new Repeatability(columns, uniqueKeys);

@@ -6,11 +6,12 @@ import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.optimizer.Estimator;
+import dev.zaffre.sql.optimizer.PlanningContext;
 import dev.zaffre.sql.view.ViewRewriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that the binding of one statement reads, and the {@code columns} in which it allocates ids.
+ * All that the binding of one statement reads, and the {@code planning} context in which it allocates ids.
  *
  * @param binding present if the statement is the query of an existing view
  */
@@ -19,9 +20,7 @@ public record BindInputs(
         SystemCatalog systemCatalog,
         Session session,
         ParameterValues parameters,
-        ColumnRegistry columns,
-        UniqueKeys uniqueKeys,
-        Estimator estimator,
+        PlanningContext planning,
         ViewRewriter views,
         @Nullable ViewBinding binding) {
     public BindInputs(
@@ -29,16 +28,25 @@ public record BindInputs(
             SystemCatalog systemCatalog,
             Session session,
             ParameterValues parameters,
-            ColumnRegistry columns,
-            UniqueKeys uniqueKeys,
-            Estimator estimator,
+            PlanningContext planning,
             ViewRewriter views) {
-        this(catalog, systemCatalog, session, parameters, columns, uniqueKeys, estimator, views, null);
+        this(catalog, systemCatalog, session, parameters, planning, views, null);
+    }
+
+    public ColumnRegistry columns() {
+        return planning.columns();
+    }
+
+    public UniqueKeys uniqueKeys() {
+        return planning.uniqueKeys();
+    }
+
+    public Estimator estimator() {
+        return planning.estimator();
     }
 
     /** Returns the inputs of the query of an existing view, whose names denote tables of {@code sources}. */
     public BindInputs withSources(Catalog sources, @Nullable ViewBinding newBinding) {
-        return new BindInputs(
-                sources, systemCatalog, session, parameters, columns, uniqueKeys, estimator, views, newBinding);
+        return new BindInputs(sources, systemCatalog, session, parameters, planning, views, newBinding);
     }
 }

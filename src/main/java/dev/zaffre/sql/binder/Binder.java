@@ -12,6 +12,7 @@ import dev.zaffre.sql.function.FunctionBinder;
 import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.ViewBarriers;
+import dev.zaffre.sql.optimizer.Optimizer;
 import dev.zaffre.sql.optimizer.SnapshotSizes;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -106,7 +107,7 @@ public final class Binder {
         if (WithSnapshots.countLookupScans(inlined.query().root()) > MAX_INLINED_LOOKUP_COUNT) {
             return runPass(new WithSnapshots(WithSnapshots.Policy.ALL_LOOKUPS));
         }
-        SnapshotSizes sizes = new SnapshotSizes(inputs.columns(), inputs.estimator(), inputs.uniqueKeys());
+        SnapshotSizes sizes = new SnapshotSizes(inputs.columns(), inputs.estimator(), new Optimizer(inputs.planning()));
         double inlinedByteCount = snapshots.hasReducedLookup() ? sizes.estimateByteCount(inlined.query()) : 0;
         if (inlinedByteCount <= MAX_INLINED_SNAPSHOT_BYTES) {
             return inlined;

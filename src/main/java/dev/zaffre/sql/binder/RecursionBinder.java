@@ -23,7 +23,6 @@ import dev.zaffre.sql.logical.Relation.RecursiveReference;
 import dev.zaffre.sql.logical.Relation.Unnest;
 import dev.zaffre.sql.logical.Relation.Values;
 import dev.zaffre.sql.logical.Relations;
-import dev.zaffre.sql.optimizer.Optimizer;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -124,8 +123,7 @@ record RecursionBinder(BindContext context, WithDefinition definition) {
         }
         BoundRelation anchorRows = convertRows(anchor, columns);
         BoundRelation stepRows = convertRows(step, columns);
-        Relation orderedStep =
-                Optimizer.orderJoins(stepRows.relation(), context.columns, context.estimator, context.uniqueKeys);
+        Relation orderedStep = context.optimizer.orderJoins(stepRows.relation());
         // A condition that is always false leaves only an empty relation.
         Relation chain = Decomposition.of(orderedStep).base() instanceof Values values
                         && values.rows().isEmpty()
@@ -184,7 +182,6 @@ record RecursionBinder(BindContext context, WithDefinition definition) {
     }
 
     private Relation optimize(Relation rows) {
-        return Optimizer.applyRewrites(
-                rows, context.columns, context.estimator, context.uniqueKeys, context.repeatability);
+        return context.optimizer.applyRewrites(rows, context.repeatability);
     }
 }

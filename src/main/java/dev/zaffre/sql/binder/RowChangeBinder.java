@@ -30,7 +30,6 @@ import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
-import dev.zaffre.sql.optimizer.Optimizer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -251,7 +250,7 @@ public final class RowChangeBinder {
                 || !(input.equals(target.rows().relation()) || isEmpty(input))) {
             return null;
         }
-        Relation pushed = Optimizer.pushPredicates(matches, context.columns, context.estimator);
+        Relation pushed = context.optimizer.pushPredicates(matches);
         if (pushed instanceof Relation.Scan scan) {
             return new ByFilter(scan.toPlanNode(List.of()));
         }

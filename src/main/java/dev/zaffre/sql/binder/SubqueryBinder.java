@@ -138,7 +138,7 @@ final class SubqueryBinder {
         Decomposition parts = Decomposition.of(removeDistinct(query));
         Scan lookup = parts.base() instanceof Scan scan && scan.table().lookupKey() != null ? scan : null;
         if (key != null && lookup == null && Decorrelator.findFreeIds(query).isEmpty()) {
-            return context.estimator.avoidsBroadcasts()
+            return context.planning.joinPolicy().avoidsBroadcasts()
                     ? bindPartitionableMark(comparison, key, query)
                     : bindNullAwareMark(key, query);
         }

@@ -15,7 +15,6 @@ import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Union;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
-import dev.zaffre.sql.optimizer.Optimizer;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -88,8 +87,7 @@ final class WithSnapshots {
     }
 
     private static double estimateRowCount(BindContext context, Relation rows) {
-        return context.estimator.estimateRowCount(Optimizer.applyRewrites(
-                rows, context.columns, context.estimator, context.uniqueKeys, context.repeatability));
+        return context.estimator.estimateRowCount(context.optimizer.applyRewrites(rows, context.repeatability));
     }
 
     /** Lists the columns in operand order, which is the same for each reference. */
@@ -125,12 +123,9 @@ final class WithSnapshots {
 
     /** Returns nothing if a lookup of {@code rows} needs the keys of a reference. */
     static Optional<Snapshot> createSnapshot(BindContext context, Relation rows, List<ColumnReference> outputs) {
-        Relation optimized = Optimizer.applyRewrites(
+        Relation optimized = context.optimizer.applyRewrites(
                 context.views.rewriteSnapshot(
                         new ReproducibleSums(context.columns).replaceSums(Relations.removeOrder(rows))),
-                context.columns,
-                context.estimator,
-                context.uniqueKeys,
                 context.repeatability);
         if (needsOuterKeys(optimized)) {
             return Optional.empty();

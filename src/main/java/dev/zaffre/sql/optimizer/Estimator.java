@@ -15,8 +15,6 @@ import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.ScanProperties;
-import dev.zaffre.plan.ScanScopes;
-import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.plan.access.Catalog;
 import dev.zaffre.sql.logical.ColumnRegistry;
@@ -67,34 +65,23 @@ public final class Estimator {
     private static final double UNKNOWN_SELECTIVITY = 0.33;
     private static final double UNKNOWN_DISTINCT_COUNT = 1e12;
     private static final int UNKNOWN_STRING_SIZE = 32;
-    /** The filter of a smaller table is applied to its shared image faster than a private image is built. */
-    private static final long MIN_FACT_ROW_COUNT = 500_000;
 
-    /** A table above the shared row limit gets a private image if its filter keeps less than this fraction. */
-    private static final double SELECTIVE_FRACTION = 0.25;
+    /** A table is clustered by a column if one value of it is in less than this fraction of the splits. */
+    private static final double CLUSTERED_FRACTION = 0.25;
 
     private static final Map<String, Integer> DAYS_PER_UNIT =
             Map.of("day", 1, "week", 7, "month", 30, "quarter", 91, "year", 365);
 
     private final Catalog catalog;
     private final ColumnRegistry columns;
-    private final long sharedRowLimit;
-    private final boolean avoidsBroadcasts;
     private final IdentityHashMap<Relation, Double> rowCounts = new IdentityHashMap<>();
     private final IdentityHashMap<Scan, PlanNode.Scan> scanSteps = new IdentityHashMap<>();
     private final IdentityHashMap<Scan, ScanProperties> scanProperties = new IdentityHashMap<>();
     private final Map<ColumnReference, Double> distinctCounts = new HashMap<>();
 
-    public Estimator(Catalog catalog, ColumnRegistry columns, long sharedRowLimit, boolean avoidsBroadcasts) {
+    public Estimator(Catalog catalog, ColumnRegistry columns) {
         this.catalog = catalog;
         this.columns = columns;
-        this.sharedRowLimit = sharedRowLimit;
-        this.avoidsBroadcasts = avoidsBroadcasts;
-    }
-
-    /** Returns whether an execution has disproved the estimated image sizes, so that joins should be partitionable. */
-    public boolean avoidsBroadcasts() {
-        return avoidsBroadcasts;
     }
 
     public double estimateRowCount(Relation relation) {
@@ -105,24 +92,6 @@ public final class Estimator {
             rowCounts.put(relation, rowCount);
         }
         return rowCount;
-    }
-
-    /** Returns whether a join should probe the shared image of the whole table of {@code scan}. */
-    public boolean shouldShareImage(Scan scan) {
-        return scan.table().lookupKey() == null
-                && !ScanScopes.isScope(scan.table().version())
-                && (isShareable(scan.table())
-                        || estimateRowCount(scan)
-                                > SELECTIVE_FRACTION * scan.table().rowCount());
-    }
-
-    /** Like {@link #shouldShareImage(Scan)}, unless each probe would meet many rows of its key that the filter of {@code scan} rejects. */
-    public boolean shouldShareImage(Scan scan, Collection<? extends Expression> keys) {
-        double rowCount = (double) scan.table().rowCount();
-        return shouldShareImage(scan)
-                && !(rowCount >= MIN_FACT_ROW_COUNT
-                        && estimateRowCount(scan) <= SELECTIVE_FRACTION * rowCount
-                        && repeatsKeys(scan, keys));
     }
 
     /** Returns whether the whole table of {@code scan} has several rows for each value of {@code keys}. */
@@ -161,17 +130,12 @@ public final class Estimator {
                 Scalars.createPredicate(ScalarFunction.GREATER_THAN_OR_EQUAL, column, value),
                 Scalars.createPredicate(ScalarFunction.LESS_THAN_OR_EQUAL, column, value));
         return catalog.countCandidateRows(new Scan(scan.table(), scan.columns(), range).toPlanNode(List.of()))
-                < SELECTIVE_FRACTION * scan.table().rowCount();
+                < CLUSTERED_FRACTION * scan.table().rowCount();
     }
 
     /** Returns the distribution of the rows of {@code scan}, which reads a stored table. */
     public ScanProperties describeScan(Scan scan) {
         return scanProperties.computeIfAbsent(scan, _ -> catalog.describeScan(getScanStep(scan)));
-    }
-
-    /** See {@link Catalog#supportsVersion}. */
-    public boolean supportsVersion(int clusterVersion) {
-        return catalog.supportsVersion(clusterVersion);
     }
 
     /** Returns the workers that the rows of {@code relation} are spread over. */
@@ -230,10 +194,6 @@ public final class Estimator {
     /** The catalog caches the pruned splits by the identity of the step. */
     private PlanNode.Scan getScanStep(Scan scan) {
         return scanSteps.computeIfAbsent(scan, _ -> scan.toPlanNode(List.of()));
-    }
-
-    boolean isShareable(TableSchema table) {
-        return table.rowCount() <= sharedRowLimit && !ScanScopes.isScope(table.version());
     }
 
     /** Returns the bytes of a value of {@code column}. */

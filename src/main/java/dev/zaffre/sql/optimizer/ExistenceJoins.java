@@ -28,7 +28,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Shrinks the right side of a join that only tests whether a match exists. */
-record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
+record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys, JoinPolicy joinPolicy) {
     private static final double MIN_DUPLICATION = 2;
     /** Testing fewer rows for each key in a shared image is cheaper than aggregating the table for each query. */
     private static final double MIN_SHARED_DUPLICATION = 16;
@@ -68,7 +68,7 @@ record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys un
         List<Expression> operands = comparison.arguments();
         int operandIndex = reads(operands.getFirst(), rightIds) ? 0 : 1;
         List<ColumnReference> keys = listRightColumns(join, conditions);
-        boolean isShared = join.right() instanceof Scan scan && estimator.isShareable(scan.table());
+        boolean isShared = join.right() instanceof Scan scan && joinPolicy.isShareable(scan.table());
         Expression operand = operands.get(operandIndex);
         Expression outerOperand = operands.get(1 - operandIndex);
         Expression guard = Scalars.TRUE;
@@ -172,11 +172,11 @@ record ExistenceJoins(ColumnRegistry columns, Estimator estimator, UniqueKeys un
         boolean hasDuplicates =
                 estimator.estimateRowCount(right) > minDuplication * estimator.estimateGroupCount(right, keys)
                         || (right instanceof Scan scan
-                                && (!estimator.isShareable(scan.table())
+                                && (!joinPolicy.isShareable(scan.table())
                                         // A filter hides duplicates, which a shared image would still have.
                                         || estimator.countRowsPerKey(scan, keys) > minDuplication));
         boolean isDimension = right instanceof Scan scan
-                && estimator.isShareable(scan.table())
+                && joinPolicy.isShareable(scan.table())
                 && scan.table().rowCount() < Estimator.countLargestTable(join.left());
         return hasDuplicates && !isDimension && !uniqueKeys.hasAtMostOneMatch(join);
     }

@@ -24,9 +24,12 @@ import java.util.Map;
 import java.util.Set;
 
 /** Derives redundant filters that reduce an input before it is joined. */
-record ImpliedFilters(ColumnRegistry columns, Estimator estimator) {
+record ImpliedFilters(PlanningContext context) {
     /** Returns the comparisons with literals that follow from {@code conjuncts}, as b = 1 does from a = b and a = 1. */
     List<Expression> transferAcrossEqualities(List<Expression> conjuncts) {
+        if (!context.isEnabled(OptimizerRule.IMPLIED_FILTERS)) {
+            return List.of();
+        }
         Map<ColumnReference, List<ColumnReference>> equalColumns = new HashMap<>();
         for (Expression conjunct : conjuncts) {
             if (conjunct instanceof Call call
@@ -97,12 +100,13 @@ record ImpliedFilters(ColumnRegistry columns, Estimator estimator) {
 
     /** A filter on the key of a shared image or a lookup table only repeats what the probe does. */
     private boolean isWorthFiltering(ColumnReference source, ColumnReference target) {
-        ColumnRegistry.Origin from = columns.findOrigin(source);
-        ColumnRegistry.Origin to = columns.findOrigin(target);
+        ColumnRegistry.Origin from = context.columns().findOrigin(source);
+        ColumnRegistry.Origin to = context.columns().findOrigin(target);
         if (from == null || to == null || from.table().lookupKey() != null) {
             return true;
         }
         return to.table().lookupKey() == null
-                && (to.table().rowCount() >= from.table().rowCount() || !estimator.isShareable(to.table()));
+                && (to.table().rowCount() >= from.table().rowCount()
+                        || !context.joinPolicy().isShareable(to.table()));
     }
 }

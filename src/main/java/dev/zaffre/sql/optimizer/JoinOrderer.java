@@ -23,7 +23,6 @@ import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relation.Values;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
-import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.optimizer.JoinGraph.Step;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -50,14 +49,16 @@ final class JoinOrderer {
     /** A cross join with up to this many rows is preferred to building the largest input. */
     private static final int MAX_KEYLESS_ROW_COUNT = 100;
 
+    private final PlanningContext context;
     private final ColumnRegistry columns;
     private final Estimator estimator;
     private final ExistenceJoins existenceJoins;
 
-    JoinOrderer(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
-        this.columns = columns;
-        this.estimator = estimator;
-        this.existenceJoins = new ExistenceJoins(columns, estimator, uniqueKeys);
+    JoinOrderer(PlanningContext context) {
+        this.context = context;
+        this.columns = context.columns();
+        this.estimator = context.estimator();
+        this.existenceJoins = new ExistenceJoins(columns, estimator, context.uniqueKeys(), context.joinPolicy());
     }
 
     Relation order(Relation relation) {
@@ -94,11 +95,15 @@ final class JoinOrderer {
 
     private Relation chooseSides(Join join) {
         if (join.kind() == JoinKind.NULL_AWARE_MARK) {
-            return existenceJoins.shrinkRightSide(join);
+            return shrinkRightSide(join);
         }
         return join.kind() == JoinKind.LEFT || shouldSwap(join)
                 ? join.swapSides(join.kind() == JoinKind.LEFT ? JoinKind.RIGHT : JoinKind.FULL)
                 : join;
+    }
+
+    private Relation shrinkRightSide(Join join) {
+        return context.isEnabled(OptimizerRule.EXISTENCE_JOIN_GROUPING) ? existenceJoins.shrinkRightSide(join) : join;
     }
 
     /** Joins a lookup table whose filter lists its keys with those keys. */
@@ -301,7 +306,7 @@ final class JoinOrderer {
         }
         ColumnReference lookupKey = findLookupKey(step);
         if (lookupKey == null) {
-            return existenceJoins.shrinkRightSide(join);
+            return shrinkRightSide(join);
         }
         // A key has at most one row, so a lookup's existence tests are plain joins.
         Relation lookup = new Join(
@@ -330,7 +335,7 @@ final class JoinOrderer {
         if (!(table instanceof Scan scan)
                 || isLookup(scan)
                 || (result instanceof Scan && !readsScope(result))
-                || !estimator.isShareable(scan.table())) {
+                || !context.joinPolicy().isShareable(scan.table())) {
             return false;
         }
         BitSet resultIds = Relations.findOutputs(result);

@@ -32,7 +32,7 @@ import java.util.function.UnaryOperator;
  * Fetches the columns of a table that is joined on a unique key after the aggregation or top-N that only carries them.
  * The physical planner reduces the first join to a semi join, and drops a second one whose columns nothing reads.
  */
-record LateMaterialization(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
+record LateMaterialization(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys, JoinPolicy joinPolicy) {
     /** One task fetches the columns after a top-N, so it must be small. */
     private static final long MAX_ROW_COUNT = 10_000;
 
@@ -122,7 +122,7 @@ record LateMaterialization(ColumnRegistry columns, Estimator estimator, UniqueKe
         return (join.kind() == JoinKind.INNER
                         || (join.kind() == JoinKind.LEFT
                                 && keys.size() == join.conditions().size()))
-                && estimator.shouldShareImage(scan)
+                && joinPolicy.shouldShareImage(scan)
                 && keys.stream()
                         .allMatch(key -> !key.nullSafe()
                                 && key.left() instanceof ColumnReference

@@ -37,7 +37,7 @@ record LookupReduction(ColumnRegistry columns, Estimator estimator, Repeatabilit
 
     private Relation reduceGroups(Join join) {
         JoinKey key = JoinKey.findLookupKey(join.right(), join.conditions());
-        if (key == null || estimator.avoidsBroadcasts() || columns.hasHiddenRows()) {
+        if (key == null || columns.hasHiddenRows()) {
             return join;
         }
         Scan table = (Scan) join.right();

@@ -10,57 +10,110 @@ import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.logical.ViewBarriers;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
-/** Applies the logical rewrites, each once and in a fixed order. */
+/** Applies the logical rewrites, each once and in the order of their list. */
 public final class Optimizer {
-    private Optimizer() {}
+    /** Tests run with assertions, and so validate the plan after each pass. */
+    private static final boolean VALIDATES_PLANS = Optimizer.class.desiredAssertionStatus();
 
-    public static Relation optimize(
-            LogicalQuery query, ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
-        return LookupSnapshots.rewrite(
-                applyRewrites(query.root(), columns, estimator, uniqueKeys, query.repeatability()), query, columns);
+    private record Pass(String name, boolean isEnabled, UnaryOperator<Relation> rewrite) {}
+
+    private final PlanningContext context;
+    private final ColumnRegistry columns;
+    private final Estimator estimator;
+    private final UniqueKeys uniqueKeys;
+    private final JoinPolicy joinPolicy;
+
+    public Optimizer(PlanningContext context) {
+        this.context = context;
+        this.columns = context.columns();
+        this.estimator = context.estimator();
+        this.uniqueKeys = context.uniqueKeys();
+        this.joinPolicy = context.joinPolicy();
+    }
+
+    public Relation optimize(LogicalQuery query) {
+        return runPasses(
+                applyRewrites(query.root(), query.repeatability()),
+                List.of(require("lookup_snapshots", root -> LookupSnapshots.rewrite(root, query, columns))));
     }
 
     /** Optimizes {@code root}, except for the rows of its snapshots. */
-    public static Relation applyRewrites(
-            Relation root,
-            ColumnRegistry columns,
-            Estimator estimator,
-            UniqueKeys uniqueKeys,
-            Repeatability repeatability) {
-        Relation ordered =
-                removeBarriers(placeJoins(root, columns, estimator, uniqueKeys), ViewBarriers::allowsReductions);
-        Relation expanded = new AggregationBelowExpand(columns, estimator).rewrite(ordered);
-        Relation aggregated = new EagerAggregation(columns, estimator).rewrite(expanded);
-        Relation narrowed = new LateMaterialization(columns, estimator, uniqueKeys).rewrite(aggregated);
-        Relation reduced = new SemiJoinReduction(columns, estimator, uniqueKeys).rewrite(narrowed);
-        Relation deferred = new LateGroupKeys(columns, estimator).rewrite(removeBarriers(reduced, _ -> true));
-        Relation separated = new SeparateDistincts(estimator).rewrite(deferred);
-        Relation bounded = new ClusteredScans(columns, estimator)
-                .rewrite(new EnumeratedFilters(columns, estimator).rewrite(separated));
-        Relation grouped = new OuterJoinGroups(columns, estimator).rewrite(bounded);
-        Relation reversed =
-                estimator.avoidsBroadcasts() ? grouped : new ReversedExistenceJoins(estimator).rewrite(grouped);
-        Relation totaled = new PartitionTotals(columns, estimator).rewrite(reversed);
-        return new LookupReduction(columns, estimator, repeatability)
-                .rewrite(new GroupedLookups(columns, repeatability).rewrite(totaled));
+    public Relation applyRewrites(Relation root, Repeatability repeatability) {
+        return runPasses(root, Relations.concatenate(listPlacementPasses(), listLaterPasses(repeatability)));
     }
 
     /** Applies the first rewrites, which place the conjuncts and the joins of {@code root} and repeat no relation. */
-    public static Relation orderJoins(
-            Relation root, ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
-        return removeBarriers(placeJoins(root, columns, estimator, uniqueKeys), _ -> true);
+    public Relation orderJoins(Relation root) {
+        return removeBarriers(runPasses(root, listPlacementPasses()), _ -> true);
     }
 
     /** Moves each conjunct of {@code root} to the lowest node that can evaluate it. */
-    public static Relation pushPredicates(Relation root, ColumnRegistry columns, Estimator estimator) {
-        return new PredicatePushdown(columns, estimator).push(root, List.of());
+    public Relation pushPredicates(Relation root) {
+        return new PredicatePushdown(context).push(root, List.of());
     }
 
-    private static Relation placeJoins(
-            Relation root, ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
-        return new JoinOrderer(columns, estimator, uniqueKeys)
-                .order(GroupSelection.rewrite(pushPredicates(root, columns, estimator)));
+    private List<Pass> listPlacementPasses() {
+        return List.of(
+                require("predicate_pushdown", this::pushPredicates),
+                allow(OptimizerRule.GROUP_SELECTION, GroupSelection::rewrite),
+                require("join_order", new JoinOrderer(context)::order));
+    }
+
+    private List<Pass> listLaterPasses(Repeatability repeatability) {
+        return List.of(
+                require("reducible_barrier_removal", root -> removeBarriers(root, ViewBarriers::allowsReductions)),
+                allow(OptimizerRule.AGGREGATION_BELOW_EXPAND, new AggregationBelowExpand(columns, estimator)::rewrite),
+                allow(OptimizerRule.EAGER_AGGREGATION, new EagerAggregation(columns, estimator)::rewrite),
+                allow(
+                        OptimizerRule.LATE_MATERIALIZATION,
+                        new LateMaterialization(columns, estimator, uniqueKeys, joinPolicy)::rewrite),
+                allow(
+                        OptimizerRule.SEMI_JOIN_REDUCTION,
+                        new SemiJoinReduction(columns, estimator, uniqueKeys, joinPolicy)::rewrite),
+                require("barrier_removal", root -> removeBarriers(root, _ -> true)),
+                allow(OptimizerRule.LATE_GROUP_KEYS, new LateGroupKeys(columns, estimator)::rewrite),
+                allow(OptimizerRule.SEPARATE_DISTINCTS, new SeparateDistincts(estimator, joinPolicy)::rewrite),
+                allow(OptimizerRule.ENUMERATED_FILTERS, new EnumeratedFilters(columns, estimator)::rewrite),
+                allow(OptimizerRule.CLUSTERED_SCANS, new ClusteredScans(columns, estimator)::rewrite),
+                allow(OptimizerRule.OUTER_JOIN_GROUPS, new OuterJoinGroups(columns, estimator)::rewrite),
+                allow(
+                        OptimizerRule.REVERSED_EXISTENCE_JOINS,
+                        root -> joinPolicy.avoidsBroadcasts()
+                                ? root
+                                : new ReversedExistenceJoins(estimator, joinPolicy).rewrite(root)),
+                allow(OptimizerRule.PARTITION_TOTALS, new PartitionTotals(columns, estimator)::rewrite),
+                require("grouped_lookups", root -> new GroupedLookups(columns, repeatability).rewrite(root)),
+                allow(
+                        OptimizerRule.LOOKUP_REDUCTION,
+                        root -> joinPolicy.avoidsBroadcasts()
+                                ? root
+                                : new LookupReduction(columns, estimator, repeatability).rewrite(root)));
+    }
+
+    /** Returns a pass without which a plan would be wrong, or could not be executed. */
+    private static Pass require(String name, UnaryOperator<Relation> rewrite) {
+        return new Pass(name, /* isEnabled= */ true, rewrite);
+    }
+
+    /** Returns a pass that a session may disable. */
+    private Pass allow(OptimizerRule rule, UnaryOperator<Relation> rewrite) {
+        return new Pass(rule.getName(), context.isEnabled(rule), rewrite);
+    }
+
+    private static Relation runPasses(Relation root, List<Pass> passes) {
+        Relation plan = root;
+        for (Pass pass : passes) {
+            if (pass.isEnabled()) {
+                Relation rewritten = pass.rewrite().apply(plan);
+                if (VALIDATES_PLANS) {
+                    PlanValidator.validateRewrite(pass.name(), plan, rewritten);
+                }
+                plan = rewritten;
+            }
+        }
+        return plan;
     }
 
     private static Relation removeBarriers(Relation relation, Predicate<Barrier> isRemoved) {

@@ -51,9 +51,9 @@ final class PredicatePushdown {
     private final ColumnRegistry columns;
     private final ImpliedFilters impliedFilters;
 
-    PredicatePushdown(ColumnRegistry columns, Estimator estimator) {
-        this.columns = columns;
-        this.impliedFilters = new ImpliedFilters(columns, estimator);
+    PredicatePushdown(PlanningContext context) {
+        this.columns = context.columns();
+        this.impliedFilters = new ImpliedFilters(context);
     }
 
     /** Returns the rows of {@code relation} that pass {@code conjuncts}. */

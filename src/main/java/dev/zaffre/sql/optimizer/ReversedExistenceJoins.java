@@ -14,7 +14,7 @@ import java.util.List;
  * Finds the rows of a dimension that a large input references, or does not, by marking them in the dimension's shared
  * image, instead of grouping that input into a private image of its keys.
  */
-record ReversedExistenceJoins(Estimator estimator) {
+record ReversedExistenceJoins(Estimator estimator, JoinPolicy joinPolicy) {
     /** One task reads the unmarked rows, so they must be a small part of the work. */
     private static final double MIN_ANTI_SIZE_RATIO = 8;
 
@@ -54,7 +54,7 @@ record ReversedExistenceJoins(Estimator estimator) {
                 && keys.getFirst().left() instanceof ColumnReference key
                 && dimension.columns().containsKey(key)
                 && 2 * estimator.estimateDistinctCount(key) >= rowCount
-                && estimator.isShareable(dimension.table())
+                && joinPolicy.isShareable(dimension.table())
                 && estimator.estimateRowCount(references)
                         >= (join.kind() == JoinKind.SEMI ? MIN_SEMI_SIZE_RATIO : MIN_ANTI_SIZE_RATIO) * rowCount
                 && Estimator.countLargestTable(references) > rowCount

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Shrinks an input of a join to the keys that can match. If every key of one side occurs in a filtered table, the scan
  * below the other side is semi-joined with that table before it is aggregated or built into a private image.
  */
-record SemiJoinReduction(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
+record SemiJoinReduction(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys, JoinPolicy joinPolicy) {
     /** A smaller input is processed faster than another image is built. */
     private static final double MIN_INPUT_ROW_COUNT = 100_000;
 
@@ -74,7 +74,7 @@ record SemiJoinReduction(ColumnRegistry columns, Estimator estimator, UniqueKeys
                         join.right(),
                         keys.stream().map(Equality::swapSides).toList())
                 : join.left();
-        if (!(join.right() instanceof Scan scan && estimator.isShareable(scan.table()))) {
+        if (!(join.right() instanceof Scan scan && joinPolicy.isShareable(scan.table()))) {
             return join.withInputs(left, reduce(join.right(), join.left(), keys));
         }
         Relation reduced =
@@ -184,7 +184,7 @@ record SemiJoinReduction(ColumnRegistry columns, Estimator estimator, UniqueKeys
                 || !(node instanceof Join join && dropsUnmatchedRows(join))
                 || !(join.right() instanceof Scan scan
                         && scan.table().lookupKey() == null
-                        && estimator.isShareable(scan.table()))) {
+                        && joinPolicy.isShareable(scan.table()))) {
             return input;
         }
         BitSet availableIds = Relations.unite(Relations.findOutputs(input), Relations.findOutputs(scan));
@@ -273,7 +273,7 @@ record SemiJoinReduction(ColumnRegistry columns, Estimator estimator, UniqueKeys
     private boolean isWorthwhile(Relation source, ColumnReference sourceKey, ScanColumn target) {
         double rowCount = estimator.estimateRowCount(target.scan());
         return (rowCount >= MIN_INPUT_ROW_COUNT
-                        || !estimator.isShareable(target.scan().table()))
+                        || !joinPolicy.isShareable(target.scan().table()))
                 && estimator.estimateRowCount(source) <= MAX_RETAINED_FRACTION * rowCount
                 && estimateRetainedFraction(source, sourceKey, target) <= MAX_RETAINED_FRACTION;
     }
@@ -290,7 +290,7 @@ record SemiJoinReduction(ColumnRegistry columns, Estimator estimator, UniqueKeys
         Map<ColumnReference, ColumnReference> copies = new LinkedHashMap<>();
         Scan copy = Relations.copyScan(source, columns, copies);
         ColumnReference key = requireNonNull(copies.get(reduction.source().column()));
-        boolean isDimension = estimator.isShareable(source.table())
+        boolean isDimension = joinPolicy.isShareable(source.table())
                 && source.table().rowCount() < reduction.target().scan().table().rowCount()
                 && 2 * estimator.estimateDistinctCount(key)
                         >= (double) source.table().rowCount();

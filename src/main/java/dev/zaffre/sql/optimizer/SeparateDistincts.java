@@ -25,7 +25,7 @@ import java.util.Set;
  * Splits the inner aggregation of DISTINCT aggregates with many values into one for each argument, and one for the other
  * aggregates. Each reads the input again, but its many groups have only the columns that they need.
  */
-record SeparateDistincts(Estimator estimator) {
+record SeparateDistincts(Estimator estimator, JoinPolicy joinPolicy) {
     private static final double MIN_GROUP_COUNT = 100_000;
 
     /** With more, reading the rows again costs more than narrower groups save. */
@@ -124,7 +124,7 @@ record SeparateDistincts(Estimator estimator) {
             case Join join ->
                 !join.kind().preservesRight()
                         && join.right() instanceof Scan dimension
-                        && estimator.shouldShareImage(dimension)
+                        && joinPolicy.shouldShareImage(dimension)
                         && isCheap(join.left());
             default -> false;
         };

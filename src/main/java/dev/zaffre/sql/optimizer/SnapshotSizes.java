@@ -12,16 +12,15 @@ import dev.zaffre.sql.logical.Relation.Snapshot;
 import dev.zaffre.sql.logical.Relation.Sort;
 import dev.zaffre.sql.logical.Relation.Window;
 import dev.zaffre.sql.logical.Relations;
-import dev.zaffre.sql.logical.UniqueKeys;
 import java.util.List;
 
 /** Estimates the memory that the snapshots of a query need on each worker. */
-public record SnapshotSizes(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys) {
+public record SnapshotSizes(ColumnRegistry columns, Estimator estimator, Optimizer optimizer) {
     /** Lookup tables have no statistics, so the estimator takes their columns as unique, which a group key rarely is. */
     private static final double LOOKUP_GROUP_COUNT = 200;
 
     public double estimateByteCount(LogicalQuery query) {
-        return LookupSnapshots.listNodes(Optimizer.optimize(query, columns, estimator, uniqueKeys))
+        return LookupSnapshots.listNodes(optimizer.optimize(query))
                 .mapToDouble(node -> node instanceof Snapshot snapshot
                         ? estimateRowCount(snapshot.rows())
                                 * snapshot.columns().stream()

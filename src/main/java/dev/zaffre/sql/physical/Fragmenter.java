@@ -32,6 +32,7 @@ import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.optimizer.CostModel;
 import dev.zaffre.sql.optimizer.Estimator;
+import dev.zaffre.sql.optimizer.PlanningContext;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -59,6 +60,7 @@ public final class Fragmenter {
         }
     }
 
+    final PlanningContext context;
     final ColumnRegistry columns;
     final Estimator estimator;
     final UniqueKeys uniqueKeys;
@@ -68,20 +70,15 @@ public final class Fragmenter {
     /** Whether the rows that are being planned reach the result without passing an aggregation, a window or a top-N. */
     final boolean isStreamed;
 
-    public Fragmenter(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys, Options options) {
-        this(columns, estimator, uniqueKeys, options, new PlanBuilder(), true);
+    public Fragmenter(PlanningContext context, Options options) {
+        this(context, options, new PlanBuilder(), true);
     }
 
-    private Fragmenter(
-            ColumnRegistry columns,
-            Estimator estimator,
-            UniqueKeys uniqueKeys,
-            Options options,
-            PlanBuilder builder,
-            boolean isStreamed) {
-        this.columns = columns;
-        this.estimator = estimator;
-        this.uniqueKeys = uniqueKeys;
+    private Fragmenter(PlanningContext context, Options options, PlanBuilder builder, boolean isStreamed) {
+        this.context = context;
+        this.columns = context.columns();
+        this.estimator = context.estimator();
+        this.uniqueKeys = context.uniqueKeys();
         this.options = options;
         this.builder = builder;
         this.isStreamed = isStreamed;
@@ -106,7 +103,7 @@ public final class Fragmenter {
 
     /** Returns the separate plan of a query image. */
     QueryPlan createNestedPlan(Relation root, List<ColumnReference> outputs) {
-        Fragmenter nested = new Fragmenter(columns, estimator, uniqueKeys, options, builder.createNested(), true);
+        Fragmenter nested = new Fragmenter(context, options, builder.createNested(), true);
         return nested.buildPlan(
                 root,
                 nested.plan(root, outputs).select(outputs),
@@ -118,8 +115,7 @@ public final class Fragmenter {
         boolean streamsInput = relation instanceof Sort sort
                 ? sort.order().isEmpty() || sort.getEnd() > MAX_ROOT_ROW_COUNT
                 : isStreamed && !(relation instanceof Aggregate || relation instanceof Window);
-        return new Fragmenter(columns, estimator, uniqueKeys, options, builder, streamsInput)
-                .planNode(relation, required);
+        return new Fragmenter(context, options, builder, streamsInput).planNode(relation, required);
     }
 
     private RowStream planNode(Relation relation, List<ColumnReference> required) {
@@ -128,7 +124,7 @@ public final class Fragmenter {
             case Values values -> planValues(values, required);
             case Relation.Generated rows ->
                 RowStream.start(
-                        GeneratedValues.buildValues(rows, required, estimator.supportsVersion(ClusterVersions.SECOND)),
+                        GeneratedValues.buildValues(rows, required, context.supportsVersion(ClusterVersions.SECOND)),
                         Placement.ROOT,
                         estimator.estimateRowCount(rows),
                         required);

@@ -64,7 +64,10 @@ record JoinDistribution(Fragmenter fragmenter, Join join, List<ColumnReference> 
         Fragmenter.Options options = fragmenter.options;
         if (join.right() instanceof Scan scan
                 && hasStoredKeys()
-                && fragmenter.estimator.shouldShareImage(scan, Lists.transform(JoinKey.list(join), JoinKey::right))) {
+                && fragmenter
+                        .context
+                        .joinPolicy()
+                        .shouldShareImage(scan, Lists.transform(JoinKey.list(join), JoinKey::right))) {
             double imageSize = estimateImageSize((double) scan.table().rowCount());
             if (options.avoidsBroadcasts()
                     ? MAX_SIZE_ERROR_FACTOR * imageSize > options.maxImageSize()

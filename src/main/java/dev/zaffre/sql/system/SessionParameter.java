@@ -1,10 +1,12 @@
 package dev.zaffre.sql.system;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.zaffre.common.TimeZones;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.sql.function.Session;
+import dev.zaffre.sql.optimizer.OptimizerRule;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
@@ -13,7 +15,9 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The parameters of SET and SHOW. Each accepts only the values under which Zaffre behaves as PostgreSQL would. */
@@ -34,6 +38,7 @@ public enum SessionParameter {
     CLIENT_MIN_MESSAGES("client_min_messages", "notice", "\\w+"),
     DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "parquet"),
     DEFAULT_TRANSACTION_ISOLATION("default_transaction_isolation", "read committed"),
+    DISABLED_OPTIMIZER_RULES("disabled_optimizer_rules", "", "(?s).*"),
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1", "[1-3]"),
     IDLE_IN_TRANSACTION_SESSION_TIMEOUT("idle_in_transaction_session_timeout", "0", TimeoutSettings.VALUE_PATTERN),
     JIT("jit", "off", "on|off"),
@@ -57,6 +62,7 @@ public enum SessionParameter {
     public static final String DATABASE_KEY = "database";
 
     private static final int MAX_VALUE_LENGTH = 256;
+    private static final int MAX_RULE_LIST_LENGTH = 4_096;
 
     private final String key;
     private final String defaultValue;
@@ -88,9 +94,10 @@ public enum SessionParameter {
 
     /** Returns the value to store under {@code key}, or throws if {@code value} is not accepted. */
     public static String normalizeValue(String key, String value) {
-        if (value.length() > MAX_VALUE_LENGTH) {
+        int maxLength = DISABLED_OPTIMIZER_RULES.key.equalsIgnoreCase(key) ? MAX_RULE_LIST_LENGTH : MAX_VALUE_LENGTH;
+        if (value.length() > maxLength) {
             throw SettingException.createInvalidValueError(
-                    "%s has %d characters, expected up to %d".formatted(key, value.length(), MAX_VALUE_LENGTH));
+                    "%s has %d characters, expected up to %d".formatted(key, value.length(), maxLength));
         }
         return findByKey(key)
                 .map(parameter -> parameter.toCanonicalValue(value))
@@ -105,6 +112,18 @@ public enum SessionParameter {
         ZoneId zone =
                 values.containsKey(TIME_ZONE.key) ? TimeZones.parseSetting(TIME_ZONE.getValue(values)) : TimeZones.UTC;
         return new Session(userName, zone, time, time, Map.copyOf(values));
+    }
+
+    /** Returns the rules in a comma-separated list of {@code names}, or throws if one of them is unknown. */
+    public static Set<OptimizerRule> parseRules(String names) {
+        Set<OptimizerRule> rules = EnumSet.noneOf(OptimizerRule.class);
+        for (String name : Splitter.on(',').trimResults().omitEmptyStrings().split(names)) {
+            rules.add(OptimizerRule.findByName(name)
+                    .orElseThrow(() -> SettingException.createInvalidValueError(
+                            "disabled_optimizer_rules has the unknown rule '%s', expected a name from system.optimizer_rules"
+                                    .formatted(name))));
+        }
+        return rules;
     }
 
     public String getKey() {
@@ -126,6 +145,8 @@ public enum SessionParameter {
             case CLIENT_ENCODING, DATE_STYLE, INTERVAL_STYLE, STANDARD_CONFORMING_STRINGS -> defaultValue;
             case DEFAULT_TRANSACTION_READ_ONLY, TRANSACTION_READ_ONLY, USE_MATERIALIZED_VIEWS ->
                 value.matches("(?i)on|true") ? "on" : "off";
+            case DISABLED_OPTIMIZER_RULES ->
+                parseRules(value).stream().map(OptimizerRule::getName).collect(Collectors.joining(", "));
             case TIME_ZONE -> normalizeZone(value);
             default -> value;
         };

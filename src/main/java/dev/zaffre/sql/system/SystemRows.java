@@ -12,6 +12,7 @@ import dev.zaffre.plan.access.Securable;
 import dev.zaffre.sql.binder.GroupedRows;
 import dev.zaffre.sql.binder.SystemCatalog.ConstantTable;
 import dev.zaffre.sql.binder.SystemRelation;
+import dev.zaffre.sql.optimizer.OptimizerRule;
 import dev.zaffre.sql.system.CatalogObjects.CatalogRelation;
 import dev.zaffre.storage.postgres.PostgresType;
 import java.util.ArrayList;
@@ -40,6 +41,9 @@ record SystemRows(CatalogObjects objects) {
     }
 
     ConstantTable createTable(SystemRelation relation) {
+        if (relation.name().equals("optimizer_rules")) {
+            return relation.convertRecords(OptimizerRule.listRows());
+        }
         if (relation.schemaName().equals("system") || relation.name().equals("pg_stat_activity")) {
             return relation.convertRecords(objects.listClusterRows(relation.name()));
         }

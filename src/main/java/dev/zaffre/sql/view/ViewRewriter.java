@@ -27,6 +27,8 @@ import dev.zaffre.sql.optimizer.AggregationBelowExpand;
 import dev.zaffre.sql.optimizer.CostModel;
 import dev.zaffre.sql.optimizer.Estimator;
 import dev.zaffre.sql.optimizer.Optimizer;
+import dev.zaffre.sql.optimizer.OptimizerRule;
+import dev.zaffre.sql.optimizer.PlanningContext;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -47,6 +49,7 @@ public final class ViewRewriter {
 
     private record Candidate(MaterializedView view, Relation rows, double cost) {}
 
+    private final PlanningContext context;
     private final Catalog catalog;
     private final ColumnRegistry columns;
     private final Estimator estimator;
@@ -58,11 +61,12 @@ public final class ViewRewriter {
     private final List<MaterializedView> viewsWithRoundedSums = new ArrayList<>();
     private boolean acceptsRoundedSums;
 
-    public ViewRewriter(ColumnRegistry columns, Estimator estimator, UniqueKeys uniqueKeys, boolean isEnabled) {
-        this.catalog = uniqueKeys.catalog();
-        this.columns = columns;
-        this.estimator = estimator;
-        this.uniqueKeys = uniqueKeys;
+    public ViewRewriter(PlanningContext context, boolean isEnabled) {
+        this.context = context;
+        this.catalog = context.uniqueKeys().catalog();
+        this.columns = context.columns();
+        this.estimator = context.estimator();
+        this.uniqueKeys = context.uniqueKeys();
         this.isEnabled = isEnabled;
     }
 
@@ -79,6 +83,7 @@ public final class ViewRewriter {
     private Relation rewrite(Relation root, boolean isWholeStatement) {
         collectTables(root);
         if (!isEnabled
+                || !context.isEnabled(OptimizerRule.VIEW_REWRITE)
                 || !Relations.containsNode(root, ViewRewriter::ignoresOrCountsCopies)
                 || !Relations.containsNode(root, this::hasViews)) {
             return root;
@@ -92,7 +97,7 @@ public final class ViewRewriter {
 
     private Relation matchViews(Relation root, boolean isWholeStatement) {
         // A filter above an aggregation may decide whether a view has its rows.
-        Relation filtered = Optimizer.pushPredicates(root, columns, estimator);
+        Relation filtered = new Optimizer(context).pushPredicates(root);
         acceptsRoundedSums = isWholeStatement;
         Relation rewritten = rewriteNode(filtered);
         if (!haveOneSourceEach(rewritten)) {
@@ -131,6 +136,9 @@ public final class ViewRewriter {
     private String getReason(MaterializedView view) {
         if (!isEnabled) {
             return "use_materialized_views is off";
+        }
+        if (!context.isEnabled(OptimizerRule.VIEW_REWRITE)) {
+            return "the optimizer rule view_rewrite is disabled";
         }
         if (!mayServeUser(view)) {
             return "it reads a table on which the user has no privilege";

@@ -270,6 +270,7 @@ components:
           properties:
             timezone: {type: string, default: UTC, description: The time zone of the session.}
             use_materialized_views: {type: string, default: "on", description: With "off" the statement reads only base tables.}
+            disabled_optimizer_rules: {type: string, default: "", description: Comma-separated names from system.optimizer_rules.}
         retain:
           type: boolean
           default: false

@@ -23,12 +23,10 @@ import dev.zaffre.sql.binder.ParameterValues;
 import dev.zaffre.sql.function.FunctionBinder;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.function.TypeName;
-import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Decomposition;
 import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.logical.Scalars;
-import dev.zaffre.sql.logical.UniqueKeys;
-import dev.zaffre.sql.optimizer.Estimator;
+import dev.zaffre.sql.optimizer.PlanningContext;
 import dev.zaffre.sql.parser.Parser;
 import dev.zaffre.sql.system.PostgresCatalog;
 import dev.zaffre.sql.view.ViewRewriter;
@@ -40,6 +38,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Evaluates expressions with the parser, the binder and the kernels, which takes a fraction of the time of a query. */
@@ -80,17 +79,14 @@ final class ZaffreEvaluator {
                 new TableColumn("a", types.getFirst(), 0, 0, null, null),
                 new TableColumn("b", types.getLast(), 0, 0, null, null));
         Catalog catalog = new OperandCatalog(new TableSchema("operands", "v1", columns, 1, null));
-        ColumnRegistry registry = new ColumnRegistry();
-        Estimator estimator = new Estimator(catalog, registry, 0, false);
+        PlanningContext planning = PlanningContext.create(catalog, 0, /* avoidsBroadcasts= */ false, Set.of());
         BindInputs inputs = new BindInputs(
                 catalog,
                 new PostgresCatalog(catalog, session),
                 session,
                 new ParameterValues(List.of(), Map.of(), Map.of(), false),
-                registry,
-                new UniqueKeys(catalog),
-                estimator,
-                new ViewRewriter(registry, estimator, new UniqueKeys(catalog), /* isEnabled= */ false));
+                planning,
+                new ViewRewriter(planning, /* isEnabled= */ false));
         LogicalQuery query = Binder.bindQuery(
                         (Query) Parser.parseStatement("SELECT a, b, " + sql + " FROM operands")
                                 .syntax(),

@@ -1,0 +1,35 @@
+package dev.zaffre.sql.optimizer;
+
+import dev.zaffre.plan.access.Catalog;
+import dev.zaffre.sql.logical.ColumnRegistry;
+import dev.zaffre.sql.logical.UniqueKeys;
+import java.util.Set;
+
+/** What the phases that plan one statement share. */
+public record PlanningContext(
+        ColumnRegistry columns,
+        Estimator estimator,
+        UniqueKeys uniqueKeys,
+        JoinPolicy joinPolicy,
+        Set<OptimizerRule> disabledRules) {
+    public static PlanningContext create(
+            Catalog catalog, long sharedRowLimit, boolean avoidsBroadcasts, Set<OptimizerRule> disabledRules) {
+        ColumnRegistry columns = new ColumnRegistry();
+        Estimator estimator = new Estimator(catalog, columns);
+        return new PlanningContext(
+                columns,
+                estimator,
+                new UniqueKeys(catalog),
+                new JoinPolicy(estimator, sharedRowLimit, avoidsBroadcasts),
+                disabledRules);
+    }
+
+    public boolean isEnabled(OptimizerRule rule) {
+        return !disabledRules.contains(rule);
+    }
+
+    /** See {@link Catalog#supportsVersion}. */
+    public boolean supportsVersion(int clusterVersion) {
+        return uniqueKeys.catalog().supportsVersion(clusterVersion);
+    }
+}
