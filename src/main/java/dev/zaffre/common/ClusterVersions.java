@@ -8,17 +8,17 @@ package dev.zaffre.common;
  * a new message only on a connection that has negotiated that version.
  */
 public record ClusterVersions(int oldest, int newest) {
-    /** The version of a catalog that records none. */
+    /** The version of a catalog that records none. A coordinator raises it to {@link #SECOND} before any other change. */
     public static final int FIRST = 10;
 
-    /** The version after {@link #FIRST}. {@code docs/deployment.md} lists what waits for it. */
+    /** The version of the previous release. */
     public static final int SECOND = 11;
 
     /** The version after {@link #SECOND}. {@code docs/deployment.md} lists what waits for it. */
     public static final int THIRD = 12;
 
     /** The versions in which this build can take part. */
-    public static final ClusterVersions SUPPORTED = new ClusterVersions(FIRST, THIRD);
+    public static final ClusterVersions SUPPORTED = new ClusterVersions(SECOND, THIRD);
 
     public boolean contains(int version) {
         return version >= oldest && version <= newest;

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.MapMaker;
 import dev.zaffre.common.BlockingTasks;
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
@@ -148,10 +147,8 @@ final class CatalogNetwork {
     private void sendPacket(Connection connection, Packet packet) {
         if (RecordCodec.measureValue(packet, MAX_SMALL_PACKET_BYTES) <= MAX_SMALL_PACKET_BYTES) {
             connection.send(PACKET, packet);
-        } else if (connection.getProtocolVersion() >= ClusterVersions.SECOND) {
+        } else {
             sendLargePacket(connection, packet);
-        } else if (connection.wasEstablished()) {
-            connection.send(PACKET, packet);
         }
     }
 

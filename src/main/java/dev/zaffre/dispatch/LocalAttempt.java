@@ -102,13 +102,10 @@ public final class LocalAttempt {
     }
 
     /**
-     * Exempts the attempt from preemption. It throws if the attempt has been preempted or has failed. With {@code checksSpace},
-     * it also does while the attempt and other exempt ones might need each other's space.
+     * Exempts the attempt from preemption. It throws if the attempt has been preempted or has failed, and while the attempt and other exempt ones might need each other's space.
      */
-    public void markDelivering(boolean checksSpace) {
-        boolean isMarked = checksSpace
-                ? fragment.spillAccount().tryMarkDelivering(growth.computeMaxGrowth())
-                : fragment.queryMemory().tryMarkDelivering();
+    public void markDelivering() {
+        boolean isMarked = fragment.spillAccount().tryMarkDelivering(growth.computeMaxGrowth());
         if (isMarked) {
             var _ = growth.whenBounded().thenRun(() -> fragment.spillAccount().reduceClaim(growth.computeMaxGrowth()));
             var _ = CompletableFuture.anyOf(growth.whenComplete(), end)

@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * The columns that identify a stored row for as long as its file exists. No schema lists them and no file stores them: a {@link
- * PlanNode.Scan} computes them. A worker of cluster version 10 reads them as NULL.
+ * PlanNode.Scan} computes them.
  */
 public final class RowIds {
     public static final Column FILE_ID = new Column("\u001ffile_id", Type.BIGINT);

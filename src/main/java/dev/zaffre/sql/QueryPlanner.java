@@ -6,7 +6,6 @@ import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Type;
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -317,8 +316,7 @@ public final class QueryPlanner {
     }
 
     private <T> T runStep(Supplier<T> step) {
-        return refuseDeepNesting(
-                () -> SharedOperands.runPlanning(catalog.supportsVersion(ClusterVersions.SECOND), step));
+        return refuseDeepNesting(() -> SharedOperands.runPlanning(step));
     }
 
     static <T> T refuseDeepNesting(Supplier<T> step) {

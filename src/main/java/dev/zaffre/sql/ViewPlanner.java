@@ -9,7 +9,6 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.SqlIdentifiers;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Expression;
@@ -31,7 +30,6 @@ import dev.zaffre.sql.binder.BoundQuery;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.logical.Repeatability;
-import dev.zaffre.sql.view.Version10Expressions;
 import dev.zaffre.sql.view.ViewAnalyzer;
 import dev.zaffre.sql.view.ViewRelations;
 import dev.zaffre.storage.file.ColumnNames;
@@ -297,11 +295,7 @@ public record ViewPlanner(QueryPlanner planner) {
         if (definitions.size() > 1) {
             throw ViewAnalyzer.createZoneRefusal();
         }
-        ViewDefinition definition = definitions.iterator().next();
-        if (!planner.getCatalog().supportsVersion(ClusterVersions.SECOND)) {
-            Version10Expressions.requireSupported(definition);
-        }
-        return definition;
+        return definitions.iterator().next();
     }
 
     private static List<ZoneId> chooseProbeZones(String queryText) {

@@ -2,7 +2,6 @@ package dev.zaffre.worker;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Timers;
 import dev.zaffre.common.ZaffreException;
@@ -65,8 +64,8 @@ final class AttemptRegistry {
                 (_, request, _) -> collectUsage(request.attemptId()).thenApply(Response::of));
         transport.registerHandler(
                 ControlMessages.MARK_DELIVERING,
-                (coordinator, request, _) -> callAttempt(request.attemptId(), tasks -> {
-                    tasks.markDelivering(coordinator.getProtocolVersion() >= ClusterVersions.SECOND);
+                (_, request, _) -> callAttempt(request.attemptId(), tasks -> {
+                    tasks.markDelivering();
                     return CompletableFuture.completedFuture(null);
                 }));
         transport.registerHandler(

@@ -1,12 +1,14 @@
 package dev.zaffre.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.zaffre.columnar.BatchDecoder;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Configuration;
-import dev.zaffre.common.ErrorCode;
-import dev.zaffre.common.ZaffreException;
+import dev.zaffre.memory.Buffer;
+import dev.zaffre.memory.MemoryContext;
+import dev.zaffre.memory.MemoryPool;
+import dev.zaffre.plan.LiteralRows;
 import dev.zaffre.plan.PlainView;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.PlanningBudget;
@@ -15,6 +17,7 @@ import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.plan.ViewBinding;
 import dev.zaffre.plan.access.Catalog;
+import dev.zaffre.sql.ast.SyntaxTrees;
 import dev.zaffre.transport.codec.RecordCodec;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plans queries of a catalog with 100,000 columns and 30 MB of views. */
 class LargeCatalogTest {
+    private static final int LITERAL_BYTES = 10;
     private static final List<TableColumn> COLUMNS = IntStream.range(0, 100)
             .mapToObj(index -> new TableColumn("column_" + index, Type.BIGINT, 0, 8, null, null))
             .toList();
@@ -33,7 +37,7 @@ class LargeCatalogTest {
             .toList();
 
     /** Every second relation is a view. */
-    private record LargeCatalog(boolean isUpgraded) implements Catalog {
+    private record LargeCatalog() implements Catalog {
         private static final PlainView VIEW =
                 new PlainView("ann", "SELECT '" + "x".repeat(60_000) + "'", List.of(), new ViewBinding(Map.of()));
 
@@ -56,11 +60,6 @@ class LargeCatalogTest {
         public boolean isUniqueKey(TableSchema table, List<String> columnNames) {
             return false;
         }
-
-        @Override
-        public boolean supportsVersion(int clusterVersion) {
-            return isUpgraded;
-        }
     }
 
     @ParameterizedTest
@@ -80,23 +79,33 @@ class LargeCatalogTest {
                 "SELECT has_column_privilege('t8', attname, 'SELECT') FROM pg_attribute WHERE attrelid = 't8'::regclass"
             })
     void planHasOnlyTheRowsOfTheSelectedRelations(String sql) {
-        assertThat(RecordCodec.measureValue(planQuery(sql, false), Long.MAX_VALUE))
-                .isLessThan(600_000);
+        assertThat(measureUncompressedPlan(planQuery(sql))).isLessThan(600_000);
     }
 
     @Test
-    void allRowsAreCompressedOrRefused() {
-        String sql = "SELECT * FROM information_schema.columns";
+    void allRowsAreCompressed() {
+        QueryPlan plan = planQuery("SELECT * FROM information_schema.columns");
 
-        assertThat(QueryPlanner.estimateHeapBytes(planQuery(sql, true))).isLessThan(8 << 20);
-        assertThatThrownBy(() -> planQuery(sql, false))
-                .isInstanceOfSatisfying(
-                        ZaffreException.class,
-                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.MEMORY_LIMIT_EXCEEDED));
+        assertThat(QueryPlanner.estimateHeapBytes(plan)).isLessThan(8 << 20);
+        assertThat(measureUncompressedPlan(plan)).isGreaterThan(8 << 20);
     }
 
-    private static QueryPlan planQuery(String sql, boolean isUpgraded) {
+    /** A compressed value counts like the shortest literal. */
+    private static long measureUncompressedPlan(QueryPlan plan) {
+        long byteCount = RecordCodec.measureValue(plan, Long.MAX_VALUE);
+        try (MemoryContext memory = MemoryPool.UNLIMITED.createContext()) {
+            for (PlanNode.Values values : SyntaxTrees.findNodes(plan, PlanNode.Values.class)) {
+                for (byte[] bytes : values.frames()) {
+                    Buffer frame = LiteralRows.decompressFrame(bytes, memory.allocate(Long.BYTES), memory);
+                    byteCount += (long) LITERAL_BYTES * values.types().size() * BatchDecoder.getRowCount(frame);
+                }
+            }
+        }
+        return byteCount;
+    }
+
+    private static QueryPlan planQuery(String sql) {
         return new PlanningBudget(16 << 20, "the limit of the test", _ -> {})
-                .runPlanning(() -> new QueryPlanner(new LargeCatalog(isUpgraded), Configuration.DEFAULTS).plan(sql));
+                .runPlanning(() -> new QueryPlanner(new LargeCatalog(), Configuration.DEFAULTS).plan(sql));
     }
 }

@@ -7,14 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Maps;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.MaterializedView;
-import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.ViewDefinition;
@@ -37,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ViewDefinitionTest {
     private static final String MONTHLY_QUERY = """
@@ -114,51 +111,8 @@ class ViewDefinitionTest {
         assertThat(rebound.binding()).isNull();
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "string_to_array(channel, ',')::int[]",
-                "to_char(amount::double precision, '990.9')",
-                "regexp_replace(channel, '[[:punct:]]', '')",
-                "CASE WHEN channel ~ '[[:punct:]]' THEN 1 END"
-            })
-    void clusterVersion10RefusesAnExpressionThatItsReleaseCannotEvaluate(String key) {
-        String view = "v AS SELECT " + key + " AS k, count(*) FROM sales GROUP BY 1";
-        assertThat(catalog.defineView(view).keys()).hasSize(1);
-        catalog.clusterVersion = ClusterVersions.FIRST;
-
-        assertThatThrownBy(() -> catalog.defineView(view)).hasMessageContaining("zaffre cluster finalize");
-    }
-
-    @Test
-    void clusterVersion10RefusesSuchAnExpressionAfterAColumnIsWidened() {
-        catalog.clusterVersion = ClusterVersions.FIRST;
-        ViewDefinition stored =
-                catalog.defineView("v AS SELECT to_char(quantity, '990') AS k, count(*) FROM sales GROUP BY 1");
-        TableSchema sales = catalog.findTables("sales").getFirst();
-        List<TableSchema> widened = List.of(setColumn(sales, "quantity", Type.DOUBLE));
-        Catalog sources = new Version10Catalog(widened);
-
-        assertThatThrownBy(() -> new ViewPlanner(new QueryPlanner(sources, Configuration.DEFAULTS))
-                        .rebindView(stored.withBinding(null), List.of(sales)))
-                .hasMessageContaining("zaffre cluster finalize");
-    }
-
     @Test
     void anEarlierFormOfAFunctionIsBoundAgainWhenAColumnIsWidened() {
-        assertRebindsEarlierForm(ViewPlanner.SourceCatalog::new);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value =
-                    "The binder gives only the current form of the function, which the previous release cannot evaluate",
-            withExceptions = ZaffreException.class)
-    void anEarlierFormOfAFunctionIsBoundAgainInClusterVersion10() {
-        assertRebindsEarlierForm(Version10Catalog::new);
-    }
-
-    private void assertRebindsEarlierForm(Function<List<TableSchema>, Catalog> createCatalog) {
         ViewDefinition current = catalog.defineView(
                         "v AS SELECT channel ~ '[[:punct:]]' AS k, sum(quantity) FROM sales GROUP BY 1")
                 .withBinding(null);
@@ -166,12 +120,11 @@ class ViewDefinitionTest {
         assertThat(stored).isNotEqualTo(current);
         List<TableSchema> widened =
                 List.of(setColumn(catalog.findTables("sales").getFirst(), "quantity", Type.DOUBLE));
-        QueryPlanner planner = new QueryPlanner(createCatalog.apply(widened), Configuration.DEFAULTS);
+        QueryPlanner planner = new QueryPlanner(new ViewPlanner.SourceCatalog(widened), Configuration.DEFAULTS);
 
         ViewDefinition rebound = new ViewPlanner(planner).rebindView(stored, widened);
 
-        assertThat(rebound.keys())
-                .isEqualTo((planner.getCatalog().supportsVersion(ClusterVersions.SECOND) ? current : stored).keys());
+        assertThat(rebound.keys()).isEqualTo(current.keys());
         assertThat(rebound.listOutputColumns().getLast().type()).isEqualTo(Type.DOUBLE);
     }
 
@@ -214,23 +167,6 @@ class ViewDefinitionTest {
                 .map(Column::name);
     }
 
-    private record Version10Catalog(List<TableSchema> listTables) implements Catalog {
-        @Override
-        public boolean supportsVersion(int clusterVersion) {
-            return clusterVersion <= ClusterVersions.FIRST;
-        }
-
-        @Override
-        public long countCandidateRows(PlanNode.Scan scan) {
-            return 1;
-        }
-
-        @Override
-        public boolean isUniqueKey(TableSchema table, List<String> columnNames) {
-            return false;
-        }
-    }
-
     private static TableSchema setColumn(TableSchema table, String name, Type type) {
         Map<String, TableSchema.TableColumn> columns =
                 new LinkedHashMap<>(Maps.uniqueIndex(table.columns(), TableSchema.TableColumn::name));
@@ -244,11 +180,6 @@ class ViewDefinitionTest {
         String stored = Files.readString(Path.of("src/test/resources/views/definition.json"));
         assertThat(Json.parseText(stored, ViewDefinition.class))
                 .isEqualTo(catalog.defineView("v AS " + MONTHLY_QUERY).withBinding(null));
-        // The release of cluster version 10 refuses any further component.
-        catalog.clusterVersion = ClusterVersions.FIRST;
-        assertThat(Json.TEXT.readTree(Json.formatText(
-                        catalog.defineView("v AS " + MONTHLY_QUERY).withBinding(null))))
-                .isEqualTo(Json.TEXT.readTree(stored));
     }
 
     @Test

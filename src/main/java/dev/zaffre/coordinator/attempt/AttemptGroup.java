@@ -2,7 +2,6 @@ package dev.zaffre.coordinator.attempt;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.EventClock;
 import dev.zaffre.common.Futures;
@@ -273,14 +272,13 @@ public final class AttemptGroup implements AttemptRace.Cluster {
         if (scans == null) {
             return false;
         }
-        boolean bypassesRelays = placement.view().supportsVersion(ClusterVersions.SECOND);
         BackupSpec backup = new BackupSpec(
                 attempts.getFirst().getId(),
                 replacedWorkers,
                 scans,
                 shift,
-                bypassesRelays,
-                bypassesRelays ? primaryInputs.listCompleteInputs() : Set.of());
+                /* bypassesRelays= */ true,
+                primaryInputs.listCompleteInputs());
         services.hedging().backupCount().increment();
         var _ = startAttempt(placement.placeBackup(backup), spec.withBackup(backup), Runnable::run);
         return true;

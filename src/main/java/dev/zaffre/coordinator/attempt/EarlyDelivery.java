@@ -1,6 +1,5 @@
 package dev.zaffre.coordinator.attempt;
 
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.Futures;
 import dev.zaffre.coordinator.cluster.WorkerSession;
 import dev.zaffre.coordinator.result.ResultTarget;
@@ -41,8 +40,7 @@ final class EarlyDelivery implements ResultTarget.DeliveryMarker {
         return attempt.whenAcknowledged()
                 .thenCompose(_ -> Futures.collectResults(attempt.listWorkers().stream()
                         .map(WorkerSession::getConnection)
-                        .filter(connection ->
-                                !fragmentIds.isEmpty() && connection.getProtocolVersion() >= ClusterVersions.SECOND)
+                        .filter(_ -> !fragmentIds.isEmpty())
                         .map(connection ->
                                 connection.call(ControlMessages.BUFFER_OUTPUTS, request, ControlMessages.CALL_TIMEOUT))
                         .toList()));

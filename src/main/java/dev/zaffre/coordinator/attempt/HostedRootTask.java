@@ -54,7 +54,7 @@ public record HostedRootTask(LocalAttempt tasks) implements RootTask {
 
     @Override
     public void markDelivering() {
-        tasks.markDelivering(/* checksSpace= */ true);
+        tasks.markDelivering();
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.zaffre.coordinator.scheduling;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.EventClock;
 import dev.zaffre.dispatch.layout.LayoutSpec;
@@ -97,13 +96,11 @@ public final class AttemptPlanner {
                 SplitSelection selection = splits == null
                         ? request.tables().listSplits(scan)
                         : request.tables().selectSplits(scan, splits);
-                List<List<String>> workerIdsByBucket = view.supportsVersion(ClusterVersions.SECOND)
-                        ? request.tables()
-                                .getManifestIndex(scan)
-                                .getManifest()
-                                .properties()
-                                .listBucketWorkers()
-                        : List.of();
+                List<List<String>> workerIdsByBucket = request.tables()
+                        .getManifestIndex(scan)
+                        .getManifest()
+                        .properties()
+                        .listBucketWorkers();
                 scans.put(
                         fragment.id(),
                         new ScanPlacement(

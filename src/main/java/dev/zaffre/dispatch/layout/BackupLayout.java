@@ -123,10 +123,7 @@ final class BackupLayout {
     /** Returns {@code group}, or its producers if it is an affected relay whose input {@code root} can read. */
     private Stream<TaskGroupBuilder> bypassRelays(TaskGroupBuilder group, TaskGroupBuilder root) {
         // Only the frames for a forwarding task have the row hashes that a forwarding root task needs.
-        return backup.bypassesRelays()
-                        && group.isInner()
-                        && isAffected(group)
-                        && (group.forwardsFrames() || !root.forwardsFrames())
+        return group.isInner() && isAffected(group) && (group.forwardsFrames() || !root.forwardsFrames())
                 ? group.getProducers().stream().flatMap(producer -> bypassRelays(producer, root))
                 : Stream.of(group);
     }
@@ -163,8 +160,7 @@ final class BackupLayout {
     private OptionalInt findReplica(TaskGroupBuilder group) {
         Hop input = group.getInputHop();
         // A replica has no connections to the row or the column of the replaced worker.
-        if (!backup.bypassesRelays()
-                || input == null
+        if (input == null
                 || input.consumers().size() > 1
                 || group.isInner()
                 || group.getProducers().stream().anyMatch(TaskGroupBuilder::isInner)) {

@@ -9,8 +9,7 @@ import java.util.Set;
  * @param replacedWorkers the workers that the backup does not depend on
  * @param replicaScans the scans that read the splits of {@code replacedWorkers}
  * @param shift by how many indexes every relay, reducer and single task moves; with 0, only those of replaced workers move
- * @param bypassesRelays whether the producers of an affected relay of the root task send to that task, and a replaced scan's only
- *     consumer follows it to its replica; false below cluster version 11
+ * @param bypassesRelays always true; a node of cluster version 11 computes another layout without it
  * @param receivedInputs the inputs of the primary root task whose streams the coordinator has retained completely
  */
 public record BackupSpec(

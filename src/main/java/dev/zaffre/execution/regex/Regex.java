@@ -55,11 +55,6 @@ public final class Regex {
         return pattern.contains("punct:]") ? "(" + UNICODE_PUNCTUATION_FLAG + ")" + pattern : pattern;
     }
 
-    /** Returns whether {@code pattern} has the mark of {@link #markUnicodePunctuation}. */
-    public static boolean hasUnicodePunctuationMark(String pattern) {
-        return pattern.contains("(" + UNICODE_PUNCTUATION_FLAG + ")");
-    }
-
     public int getGroupCount() {
         return groupCount;
     }

@@ -46,9 +46,9 @@ public final class SharedOperands {
 
     private SharedOperands() {}
 
-    /** Returns the result of {@code planning}. Only inside it, and if {@code isEnabled}, does an expression become APPLY. */
-    public static <T> T runPlanning(boolean isEnabled, Supplier<T> planning) {
-        return ScopedValue.where(IS_ENABLED, isEnabled).call(planning::get);
+    /** Returns the result of {@code planning}. Only inside it does an expression become APPLY. */
+    public static <T> T runPlanning(Supplier<T> planning) {
+        return ScopedValue.where(IS_ENABLED, true).call(planning::get);
     }
 
     static boolean isEnabled() {

@@ -4,7 +4,6 @@ import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 
 import dev.zaffre.columnar.Column;
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -124,7 +123,7 @@ public final class Fragmenter {
             case Values values -> planValues(values, required);
             case Relation.Generated rows ->
                 RowStream.start(
-                        GeneratedValues.buildValues(rows, required, context.supportsVersion(ClusterVersions.SECOND)),
+                        GeneratedValues.buildValues(rows, required),
                         Placement.ROOT,
                         estimator.estimateRowCount(rows),
                         required);

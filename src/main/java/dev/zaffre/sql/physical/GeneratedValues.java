@@ -25,14 +25,14 @@ final class GeneratedValues {
 
     private GeneratedValues() {}
 
-    static PlanNode.Values buildValues(Generated generated, List<ColumnReference> outputs, boolean canCompress) {
+    static PlanNode.Values buildValues(Generated generated, List<ColumnReference> outputs) {
         List<Integer> columnIndexes =
                 outputs.stream().map(generated.columns()::indexOf).toList();
         Iterator<List<Literal>> rows = Iterators.concat(Iterators.transform(
                 generated.groupIndexes().stream().iterator(),
                 groupIndex -> iterateRows(generated, groupIndex, columnIndexes)));
         List<List<Literal>> firstRows = new ArrayList<>();
-        for (long byteCount = 0; rows.hasNext() && (byteCount < MAX_LITERAL_BYTES || !canCompress); ) {
+        for (long byteCount = 0; rows.hasNext() && byteCount < MAX_LITERAL_BYTES; ) {
             List<Literal> row = rows.next();
             long rowBytes = 1
                     + row.stream()

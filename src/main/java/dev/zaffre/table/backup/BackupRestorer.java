@@ -230,9 +230,7 @@ final class BackupRestorer {
         TableSet movedTables = loadTables(move.applyTo(content));
         CatalogUpdate update = new CatalogUpdate(base);
         CatalogContent.putEntries(movedTables.getState(), update);
-        if (ViewMigration.canStoreBinding(update)) {
-            ViewMigration.bindColumns(movedTables, update);
-        }
+        ViewMigration.bindColumns(movedTables, update);
         content.getEntries(EntryKind.TABLE).keySet().forEach(name -> update.requireUnchanged(EntryKind.VIEW, name));
         content.getEntries(EntryKind.VIEW).keySet().forEach(name -> update.requireUnchanged(EntryKind.TABLE, name));
         for (TableVersion table : movedTables.listTables()) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.table.backup.BackupMessages.BackupRequest;
@@ -95,12 +94,7 @@ final class BackupWriter implements FileTransfers.Plan<Empty> {
                 FileTransfers.countBytes(files));
         int clusterVersion = ClusterUpgrade.readVersion(tables.getState());
         BackupRoot root = new BackupRoot(
-                summary,
-                clusterVersion,
-                valuesByKey,
-                List.copyOf(blobIds),
-                List.copyOf(filesById.keySet()),
-                clusterVersion >= ClusterVersions.SECOND ? origin : null);
+                summary, clusterVersion, valuesByKey, List.copyOf(blobIds), List.copyOf(filesById.keySet()), origin);
         lock.requireHeld();
         try {
             repository.writeRoot(root);

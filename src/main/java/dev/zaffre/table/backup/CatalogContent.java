@@ -1,10 +1,8 @@
 package dev.zaffre.table.backup;
 
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.plan.RelationName;
 import dev.zaffre.table.catalog.CatalogState;
 import dev.zaffre.table.catalog.CatalogUpdate;
-import dev.zaffre.table.catalog.ClusterUpgrade;
 import dev.zaffre.table.catalog.EntryKind;
 import dev.zaffre.table.catalog.ImportEntry;
 import dev.zaffre.table.metadata.AssignedFile;
@@ -30,12 +28,10 @@ final class CatalogContent {
         EntryKind.ALL.stream()
                 .filter(kind -> !NODE_KINDS.contains(kind))
                 .forEach(kind -> encodeEntries(state, kind, valuesByKey));
-        if (ClusterUpgrade.readVersion(state) >= ClusterVersions.SECOND) {
-            state.getEntries(EntryKind.TABLE).keySet().stream()
-                    .filter(name -> !state.isChangedByCommand(name))
-                    .forEach(name -> valuesByKey.put(
-                            EntryKind.IMPORT.createKey(name), EntryKind.IMPORT.encodeValue(ImportEntry.RESTORED)));
-        }
+        state.getEntries(EntryKind.TABLE).keySet().stream()
+                .filter(name -> !state.isChangedByCommand(name))
+                .forEach(name -> valuesByKey.put(
+                        EntryKind.IMPORT.createKey(name), EntryKind.IMPORT.encodeValue(ImportEntry.RESTORED)));
         return valuesByKey;
     }
 

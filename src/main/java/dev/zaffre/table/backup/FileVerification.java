@@ -1,7 +1,6 @@
 package dev.zaffre.table.backup;
 
 import com.google.common.collect.Multiset;
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.table.backup.BackupMessages.FileIds;
@@ -31,14 +30,12 @@ final class FileVerification implements FileTransfers.Plan<FileIds> {
 
     @Override
     public Map<String, List<AssignedFile>> assignFiles(Multiset<String> failedWorkerIds) {
-        List<String> workerIds = locations.listWorkers().stream()
-                .filter(worker -> worker.connection().getProtocolVersion() >= ClusterVersions.SECOND)
-                .map(Worker::id)
-                .toList();
+        List<String> workerIds =
+                locations.listWorkers().stream().map(Worker::id).toList();
         if (workerIds.isEmpty() && !remainingFilesById.isEmpty()) {
             throw new ZaffreException(
                     ErrorCode.DATA_UNAVAILABLE,
-                    "No backup was written: no worker of this release is connected to verify the location's files");
+                    "No backup was written: no worker is connected to verify the location's files");
         }
         return FileTransfers.spreadFiles(remainingFilesById.values(), _ -> workerIds, failedWorkerIds, locations);
     }

@@ -9,7 +9,6 @@ import dev.zaffre.transport.Connection;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -122,15 +121,6 @@ public final class CatalogChange implements AutoCloseable {
      */
     public boolean commitUpdate(CatalogUpdate update) throws IOException {
         return commitUpdate(update, Stopwatch.createStarted(), () -> {});
-    }
-
-    /** Throws what {@link #commitUpdate} would if the entries of {@code update}, which changes no table's columns, exceed a limit. */
-    public void requireEntryCapacity(CatalogUpdate update) {
-        Set<String> keys = update.getValuesByKey().keySet();
-        CatalogLimits.DEFAULT.requireCapacity(
-                readLatestTables(),
-                CatalogUsage.measureUsage(update.applyTo(update.getBase()), keys, List.of())
-                        .subtract(CatalogUsage.measureUsage(update.getBase(), keys, List.of())));
     }
 
     /** {@code attemptTime} includes the derivation of {@code update}. {@code releaseLocks} runs before any slow work or wait. */

@@ -3,7 +3,6 @@ package dev.zaffre.table.catalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Units;
 import dev.zaffre.common.ZaffreException;
@@ -25,14 +24,6 @@ public record CatalogLimits(long maxBytes, long maxTemporaryBytes, long maxTempo
 
     private static final int LARGE_GROWTH_BYTES = 256 << 10;
 
-    /** The release of cluster version 10 reads no longer snapshot. */
-    private static final int VERSION_10_READABLE_LENGTH = 20_000_000;
-
-    private static final int VERSION_10_MAX_LENGTH = 19_000_000;
-
-    /** Leaves the rest to tables. */
-    private static final int VERSION_10_MAX_LENGTH_FOR_BULK = 17_000_000;
-
     /** Throws unless every node can store the entry {@code key} with the value {@code json}, and reads the same back. */
     static void requireStorableEntry(String key, String json, IntSupplier getPreviousLength) {
         if (key.length() + json.length() > MAX_ENTRY_LENGTH && json.length() > getPreviousLength.getAsInt()) {
@@ -52,7 +43,6 @@ public record CatalogLimits(long maxBytes, long maxTemporaryBytes, long maxTempo
     /** Returns whether concurrent commits like that of {@code update} could together exceed a limit by much. */
     static boolean isLarge(CatalogUpdate update, CatalogUsage growth) {
         return growth.byteCount() > LARGE_GROWTH_BYTES
-                || growth.inlineBulkLength() > 0
                 || update.getValuesByKey().values().stream()
                                 .mapToLong(String::length)
                                 .sum()
@@ -80,26 +70,11 @@ public record CatalogLimits(long maxBytes, long maxTemporaryBytes, long maxTempo
                 growth.objectCount() > 0 && hasRelations(tables.getState())
                         ? maxBytes
                         : maxBytes + maxBytes / RESERVE_DIVISOR);
-        if (ClusterUpgrade.readVersion(tables.getState()) < ClusterVersions.SECOND) {
-            requireVersion10Capacity(growth, total.rootLength());
-        }
     }
 
     private static boolean hasRelations(CatalogState state) {
         return !state.getEntries(EntryKind.TABLE).isEmpty()
                 || !state.getEntries(EntryKind.VIEW).isEmpty();
-    }
-
-    /** A catalog that the earlier release has already made unreadable for itself may get further tables. */
-    private static void requireVersion10Capacity(CatalogUsage growth, long rootLength) {
-        boolean isReadable = rootLength - growth.rootLength() <= VERSION_10_READABLE_LENGTH;
-        if (growth.inlineBulkLength() > 0
-                ? rootLength > VERSION_10_MAX_LENGTH_FOR_BULK
-                : growth.objectCount() > 0 && isReadable && rootLength > VERSION_10_MAX_LENGTH) {
-            throw createError(
-                    "The catalog would have " + rootLength + " characters, which is too many for cluster version 10."
-                            + " Upgrade all nodes and run 'zaffre cluster finalize', or drop views");
-        }
     }
 
     private static void requireWithin(String subject, long addedBytes, long totalBytes, long limitBytes) {

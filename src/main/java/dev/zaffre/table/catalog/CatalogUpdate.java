@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.consensus.CatalogCommand;
@@ -331,7 +330,7 @@ public final class CatalogUpdate {
         String key = kind.createKey(name);
         kind.requireAvailable(key, value);
         StoredEntry entry = value == null ? null : StoredEntry.parseJson(kind, json);
-        if (entry != null && entry.isInlineBulk() && ClusterUpgrade.readVersion(this) >= ClusterVersions.SECOND) {
+        if (entry != null && entry.isInlineBulk()) {
             entry = entry.withBlobReference();
         }
         entriesByKey.put(key, Optional.ofNullable(entry));

@@ -13,17 +13,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param byteCount the estimated heap of the objects on a coordinator, without the lists of their files
  * @param objectCount the tables, views, schemas and roles
- * @param rootLength the characters of the entries in a snapshot of the log
- * @param inlineBulkLength the part of {@code rootLength} that belongs in blobs
+ * @param inlineBulkLength the characters of the entries in the log that belong in blobs
  * @param temporaryByteCounts by user, the part of {@code byteCount} that is in temporary schemas
  */
 public record CatalogUsage(
-        long byteCount,
-        long objectCount,
-        long rootLength,
-        long inlineBulkLength,
-        Map<String, Long> temporaryByteCounts) {
-    public static final CatalogUsage NONE = new CatalogUsage(0, 0, 0, 0, Map.of());
+        long byteCount, long objectCount, long inlineBulkLength, Map<String, Long> temporaryByteCounts) {
+    public static final CatalogUsage NONE = new CatalogUsage(0, 0, 0, Map.of());
 
     /** Each voter has several copies of the log's text. So the limit of {@code byteCount} also bounds their heap, and their messages. */
     private static final int BYTES_PER_ROOT_CHARACTER = 16;
@@ -50,11 +45,7 @@ public record CatalogUsage(
                                     .sum());
         }
         return new CatalogUsage(
-                counter.byteCount,
-                counter.objectCount,
-                counter.rootLength,
-                counter.inlineBulkLength,
-                counter.temporaryByteCounts);
+                counter.byteCount, counter.objectCount, counter.inlineBulkLength, counter.temporaryByteCounts);
     }
 
     public CatalogUsage add(CatalogUsage other) {
@@ -76,7 +67,6 @@ public record CatalogUsage(
         return new CatalogUsage(
                 byteCount + factor * other.byteCount,
                 objectCount + factor * other.objectCount,
-                rootLength + factor * other.rootLength,
                 inlineBulkLength + factor * other.inlineBulkLength,
                 byteCounts);
     }
@@ -86,7 +76,6 @@ public record CatalogUsage(
         private final Map<String, Long> temporaryByteCounts = new HashMap<>();
         private long byteCount;
         private long objectCount;
-        private long rootLength;
         private long inlineBulkLength;
 
         Counter(CatalogState state) {
@@ -102,7 +91,6 @@ public record CatalogUsage(
             }
             // A snapshot also has the keys of the recent writes.
             long length = 2 * measureQuotedLength(key) + measureQuotedLength(entry.text());
-            rootLength += length;
             inlineBulkLength += entry.isInlineBulk() ? length : 0;
             if (!FREE_KINDS.contains(kind)) {
                 objectCount += kind.equals(EntryKind.GRANTS) || kind.equals(EntryKind.COLUMN_LIST) ? 0 : 1;

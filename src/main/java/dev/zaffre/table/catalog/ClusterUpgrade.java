@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The version of the cluster in its catalog, and {@code cluster finalize}, which raises it. See {@link ClusterVersions}. */
 public final class ClusterUpgrade {
@@ -42,15 +41,7 @@ public final class ClusterUpgrade {
 
     /** Returns the version whose formats the cluster may store. */
     public static int readVersion(CatalogState state) {
-        return readVersion(state.findEntry(EntryKind.CLUSTER, ENTRY_NAME));
-    }
-
-    /** Returns the version whose formats {@code update} may store, which it may have raised itself. */
-    public static int readVersion(CatalogUpdate update) {
-        return readVersion(update.findEntry(EntryKind.CLUSTER, ENTRY_NAME));
-    }
-
-    private static int readVersion(@Nullable VersionEntry entry) {
+        VersionEntry entry = state.findEntry(EntryKind.CLUSTER, ENTRY_NAME);
         return entry == null ? ClusterVersions.FIRST : entry.version();
     }
 
@@ -68,7 +59,7 @@ public final class ClusterUpgrade {
         if (isNewCluster(state)) {
             return;
         }
-        int version = readVersion(state);
+        int version = Math.max(readVersion(state), ClusterVersions.SUPPORTED.oldest());
         if (!ClusterVersions.SUPPORTED.contains(version)) {
             throw new ZaffreException(
                     ErrorCode.INVALID_CONFIGURATION,
@@ -76,6 +67,26 @@ public final class ClusterUpgrade {
                             transport.getSelf().nodeId(), version));
         }
         transport.setClusterVersion(version);
+    }
+
+    /** Returns whether {@code state} is older than every release that may run beside this one. */
+    public static boolean isOutdated(CatalogState state) {
+        return readVersion(state) < ClusterVersions.SECOND && !isNewCluster(state);
+    }
+
+    /** Converts an {@linkplain #isOutdated outdated} catalog to the previous release's version. It concerns no running node. */
+    public static void convertOutdatedCatalog(CatalogChange change) throws IOException {
+        for (TableSet tables = change.readLatestTables();
+                isOutdated(tables.getState());
+                tables = change.readLatestTables()) {
+            CatalogUpdate update = new CatalogUpdate(tables.getState());
+            update.putEntry(EntryKind.CLUSTER, ENTRY_NAME, new VersionEntry(ClusterVersions.SECOND));
+            ViewMigration.bindColumns(tables, update);
+            AddedColumns.declareTypes(tables, update);
+            if (change.commitUpdate(update)) {
+                return;
+            }
+        }
     }
 
     /**
@@ -95,8 +106,7 @@ public final class ClusterUpgrade {
         // All attempts share the change, whose reservations end the conflicts.
         try (CatalogChange change = beginChange.get()) {
             while (true) {
-                TableSet tables = change.readLatestTables();
-                CatalogState state = tables.getState();
+                CatalogState state = change.readLatestTables().getState();
                 Result result = new Result(
                         readVersion(state),
                         checkNodes(request.version(), transport, Iterables.concat(state.workerIds(), participantIds)));
@@ -105,13 +115,6 @@ public final class ClusterUpgrade {
                 }
                 CatalogUpdate update = new CatalogUpdate(state);
                 update.putEntry(EntryKind.CLUSTER, ENTRY_NAME, new VersionEntry(request.version()));
-                if (result.previousVersion() < ClusterVersions.SECOND) {
-                    ViewMigration.bindColumns(tables, update);
-                    AddedColumns.declareTypes(tables, update);
-                }
-                if (request.isDryRun()) {
-                    change.requireEntryCapacity(update);
-                }
                 if (request.isDryRun() || change.commitUpdate(update)) {
                     return result;
                 }

@@ -11,7 +11,6 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlainView;
 import dev.zaffre.plan.RelationName;
-import dev.zaffre.plan.ViewBinding;
 import dev.zaffre.plan.access.Securable;
 import java.io.IOException;
 import java.util.Collection;
@@ -130,10 +129,7 @@ public record Definitions(CatalogUpdate update) {
         }
         advanceRevision(VIEW_GRAPH);
         PlainView next = new PlainView(
-                previous == null ? view.owner() : previous.owner(),
-                view.queryText(),
-                view.columns(),
-                ViewMigration.canStoreBinding(update) ? view.binding() : new ViewBinding(view.keysByName()));
+                previous == null ? view.owner() : previous.owner(), view.queryText(), view.columns(), view.binding());
         update.putEntry(EntryKind.VIEW, key, ColumnLists.storeColumns(update, key, next));
         if (previous != null) {
             ColumnLists.removeUnusedLists(update);

@@ -1,7 +1,6 @@
 package dev.zaffre.table.catalog;
 
 import dev.zaffre.columnar.Column;
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.plan.PlainView;
 import dev.zaffre.plan.RelationName;
 import dev.zaffre.plan.TableSchema;
@@ -14,15 +13,6 @@ import java.util.Optional;
 /** Cluster version 10 stores no columns in a {@link ViewBinding}. A plain view gets them when it enters a later version. */
 public final class ViewMigration {
     private ViewMigration() {}
-
-    /** Returns whether {@code update} may store a whole binding. If not, it conflicts with the migration that would miss its view. */
-    public static boolean canStoreBinding(CatalogUpdate update) {
-        boolean canStore = ClusterUpgrade.readVersion(update.getBase()) >= ClusterVersions.SECOND;
-        if (!canStore) {
-            update.requireUnchanged(EntryKind.CLUSTER, ClusterUpgrade.ENTRY_NAME);
-        }
-        return canStore;
-    }
 
     /** Makes {@code update} bind each plain view of {@code tables} that has no columns in its binding to the current ones. */
     public static void bindColumns(TableSet tables, CatalogUpdate update) {

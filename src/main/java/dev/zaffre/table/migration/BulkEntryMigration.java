@@ -1,9 +1,7 @@
 package dev.zaffre.table.migration;
 
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.table.catalog.CatalogChange;
 import dev.zaffre.table.catalog.CatalogUpdate;
-import dev.zaffre.table.catalog.ClusterUpgrade;
 import dev.zaffre.table.catalog.EntryKind;
 import dev.zaffre.table.catalog.StoredEntry;
 import dev.zaffre.table.catalog.TableSet;
@@ -16,8 +14,7 @@ public final class BulkEntryMigration {
     private BulkEntryMigration() {}
 
     public static boolean isDue(TableSet tables) {
-        return tables.getUsage().inlineBulkLength() > 0
-                && ClusterUpgrade.readVersion(tables.getState()) >= ClusterVersions.SECOND;
+        return tables.getUsage().inlineBulkLength() > 0;
     }
 
     /** Blocks. A commit that conflicts with another change leaves its entries to the next call. */

@@ -34,6 +34,7 @@ import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.Peer;
 import dev.zaffre.transport.RequestType;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -230,7 +231,19 @@ public final class CoordinatorCatalog implements AutoCloseable {
 
     CatalogChange beginChange(long changeId) {
         awaitLease();
+        convertOutdatedCatalog();
         return publisher.beginChange(changeId);
+    }
+
+    private void convertOutdatedCatalog() {
+        if (ClusterUpgrade.isOutdated(pins.getCurrent().getState())) {
+            try (CatalogChange change =
+                    publisher.beginChange(ThreadLocalRandom.current().nextLong())) {
+                ClusterUpgrade.convertOutdatedCatalog(change);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
     }
 
     /** Returns whether the background must leave the files of the table as they are; see {@link RewriteHolds}. */
@@ -354,6 +367,7 @@ public final class CoordinatorCatalog implements AutoCloseable {
                 if (hasLease()) {
                     publisher.abortAbandonedChanges();
                     publisher.recordNewWorkers();
+                    convertOutdatedCatalog();
                 }
                 if (System.nanoTime() - nextBlobRoundNanos >= 0) {
                     long startNanos = System.nanoTime();

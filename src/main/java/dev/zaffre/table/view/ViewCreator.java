@@ -8,7 +8,6 @@ import dev.zaffre.table.catalog.Definitions;
 import dev.zaffre.table.catalog.EntryKind;
 import dev.zaffre.table.catalog.TableEntry;
 import dev.zaffre.table.catalog.TableSet;
-import dev.zaffre.table.catalog.ViewMigration;
 import dev.zaffre.table.coverage.StoredView;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.TableProperties;
@@ -68,11 +67,7 @@ public final class ViewCreator implements Operation {
             sources.requireSame(base.getState(), update);
             // The commit reads the latest rows, and its errors can quote them.
             createAuthorizer.apply(base).requireColumns(creation.definition());
-            StoredView view = StoredView.createEmpty(
-                    ViewMigration.canStoreBinding(update)
-                            ? creation.definition()
-                            : creation.definition().withBinding(null),
-                    creation.propertyValues());
+            StoredView view = StoredView.createEmpty(creation.definition(), creation.propertyValues());
             if (states == null) {
                 states = ViewLayout.createTable(name, view, TableProperties.NONE.withOwner(owner), base, writer);
             }

@@ -1,11 +1,9 @@
 package dev.zaffre.table.write;
 
 import com.google.common.collect.Iterables;
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.sql.write.AccessChange;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.catalog.CatalogState;
-import dev.zaffre.table.catalog.ClusterUpgrade;
 import dev.zaffre.table.catalog.Definitions;
 import dev.zaffre.table.catalog.EntryKind;
 import dev.zaffre.table.catalog.SchemaEntry;
@@ -21,9 +19,7 @@ public final class DefinitionOperations {
 
     /** {@code planned} is the state in which {@code plan} has resolved its names and checked its privileges. */
     public static Operation createOperation(WritePlan plan, CatalogState planned, String userName) {
-        Long newId = ClusterUpgrade.readVersion(planned) >= ClusterVersions.SECOND
-                ? ThreadLocalRandom.current().nextLong()
-                : null;
+        long newId = ThreadLocalRandom.current().nextLong();
         return switch (plan) {
             case WritePlan.SchemaCreation creation ->
                 (_, update) -> new Definitions(update)

@@ -67,10 +67,6 @@ class AttemptRaceTest {
                     chooseFault(random));
         }
 
-        if (seed % 4 == 0) {
-            cluster.useEarlierBackups();
-        }
-
         AttemptOutcome outcome = cluster.runRace(new HedgePolicy(5, () -> 0));
 
         assertThat(cluster.countBackups()).isLessThanOrEqualTo(AttemptRace.MAX_BACKUP_COUNT);

@@ -76,7 +76,6 @@ final class SimulatedCluster implements AttemptRace.Cluster {
     private final PriorityQueue<Delivery> deliveries =
             new PriorityQueue<>(Comparator.comparingLong(Delivery::nanos).thenComparingLong(Delivery::sequence));
     private final Set<Integer> waitingWorkers = new TreeSet<>();
-    private boolean bypassesRelays = true;
     private IntToLongFunction scanTimes = _ -> 0;
     private boolean hasBuckets;
     private AttemptRace race;
@@ -116,11 +115,6 @@ final class SimulatedCluster implements AttemptRace.Cluster {
 
     static RetryBudget createRetryBudget() {
         return new RetryBudget(new WorkerHealth(new SimulatedClock()), Duration.ZERO);
-    }
-
-    /** Gives the backups the layouts of cluster version 10. */
-    void useEarlierBackups() {
-        bypassesRelays = false;
     }
 
     /** Each execution of a scan takes the {@code nanos} of its worker, and any other task a twentieth of that. */
@@ -225,14 +219,11 @@ final class SimulatedCluster implements AttemptRace.Cluster {
                 scans.add(new BackupSpec.ReplicaScan(0, primary, reader, 1));
             }
         }
-        Set<Integer> receivedInputs = bypassesRelays
-                ? Maps.filterValues(
-                                attempts.getFirst().getRootInputs(),
-                                input -> input.get().endNanos() <= nowNanos)
-                        .keySet()
-                : Set.of();
-        BackupSpec backup =
-                new BackupSpec("", replacedWorkers, List.copyOf(scans), shift, bypassesRelays, receivedInputs);
+        Set<Integer> receivedInputs = Maps.filterValues(
+                        attempts.getFirst().getRootInputs(),
+                        input -> input.get().endNanos() <= nowNanos)
+                .keySet();
+        BackupSpec backup = new BackupSpec("", replacedWorkers, List.copyOf(scans), shift, true, receivedInputs);
         startAttempt(new TaskLayout(layout, backup), replacedWorkers);
         return true;
     }

@@ -33,15 +33,15 @@ class CatalogLimitsTest {
     void anEmptyClusterTakesACatalogThatHasUsedItsReserve() {
         CatalogLimits limits = new CatalogLimits(1_600, 0, 0);
 
-        assertThatCode(() -> limits.requireCapacity(TableSet.EMPTY, new CatalogUsage(1_700, 2, 0, 0, Map.of())))
+        assertThatCode(() -> limits.requireCapacity(TableSet.EMPTY, new CatalogUsage(1_700, 2, 0, Map.of())))
                 .doesNotThrowAnyException();
-        assertThatThrownBy(() -> limits.requireCapacity(TableSet.EMPTY, new CatalogUsage(1_701, 2, 0, 0, Map.of())))
+        assertThatThrownBy(() -> limits.requireCapacity(TableSet.EMPTY, new CatalogUsage(1_701, 2, 0, Map.of())))
                 .hasMessageContaining("would take more than the limit");
     }
 
     @Test
     void temporaryObjectsOfAllUsersShareALimit() {
-        CatalogUsage growth = new CatalogUsage(200, 2, 0, 0, Map.of("ann", 100L, "bob", 100L));
+        CatalogUsage growth = new CatalogUsage(200, 2, 0, Map.of("ann", 100L, "bob", 100L));
 
         assertThatThrownBy(() -> new CatalogLimits(1_000, 150, 100).requireCapacity(TableSet.EMPTY, growth))
                 .hasMessageContaining("of all users");

@@ -43,14 +43,10 @@ class Version10CatalogTest {
     Path root;
 
     @Test
-    void addedColumnsAreDeclaredBeforeAndAfterFinalizing() throws IOException {
+    void addedColumnsAreDeclaredByTheConversion() throws IOException {
         copyDisks();
         try (LoadCluster cluster = startCluster()) {
             assertKeepsAddedTypes(cluster, "inserted");
-            assertThatThrownBy(() -> cluster.fetchRows(CREATE_VIEW)).hasMessageContaining("zaffre cluster finalize");
-
-            cluster.runCommand(
-                    ClusterUpgrade.FINALIZE_CLUSTER, new ClusterUpgrade.Request(ClusterVersions.SECOND, false));
 
             cluster.fetchRows(CREATE_VIEW);
             assertKeepsAddedTypes(cluster, "added");
@@ -72,7 +68,7 @@ class Version10CatalogTest {
             assertWidensReal(cluster, "before");
 
             cluster.runCommand(
-                    ClusterUpgrade.FINALIZE_CLUSTER, new ClusterUpgrade.Request(ClusterVersions.SECOND, false));
+                    ClusterUpgrade.FINALIZE_CLUSTER, new ClusterUpgrade.Request(ClusterVersions.THIRD, false));
 
             assertWidensReal(cluster, "after");
         }

@@ -77,26 +77,10 @@ class CatalogSizeTest {
     }
 
     @Test
-    void aVersion10CatalogRefusesWhatItsReleaseCannotReadUntilItIsFinalized() throws IOException {
-        commitUpdate(update ->
-                update.putEntry(EntryKind.CLUSTER, "version", new ClusterUpgrade.VersionEntry(ClusterVersions.FIRST)));
-        commitUpdate(update -> putViews(update, "v", 0, 2));
-        assertThat(measureLoggedLength()).isGreaterThan(2 * VIEW_LENGTH);
-
-        assertThatThrownBy(() -> commitUpdate(update -> putViews(update, "v", 2, 23)))
-                .hasMessageContaining("zaffre cluster finalize");
-
-        finalizeCluster();
-        commitUpdate(update -> putViews(update, "v", 2, 23));
-        assertHasViews("v", 23);
-    }
-
-    @Test
-    void finalizingStoresTheViewsThatItBindsInBlobs() throws IOException {
-        commitUpdate(update ->
-                update.putEntry(EntryKind.CLUSTER, "version", new ClusterUpgrade.VersionEntry(ClusterVersions.FIRST)));
+    void conversionStoresTheViewsThatItBindsInBlobs() throws IOException {
         PlainView.ViewColumn column = new PlainView.ViewColumn("c".repeat(VIEW_LENGTH), "c", Type.BIGINT);
         commitUpdate(update -> {
+            update.putEntry(EntryKind.CLUSTER, "version", new ClusterUpgrade.VersionEntry(ClusterVersions.FIRST));
             update.putEntry(
                     EntryKind.VIEW,
                     "wide",
@@ -109,7 +93,7 @@ class CatalogSizeTest {
             }
         });
 
-        finalizeCluster();
+        awaitConversion();
 
         assertThat(getTables()
                         .getState()
@@ -137,7 +121,7 @@ class CatalogSizeTest {
         restartCluster();
 
         assertHasViews("v", 21);
-        finalizeCluster();
+        awaitConversion();
         assertHasViews("v", 21);
     }
 
@@ -152,7 +136,7 @@ class CatalogSizeTest {
                 EntryKind.VIEW.encodeValue(view)));
         cluster.startNodes(2);
 
-        finalizeCluster();
+        awaitConversion();
 
         assertThat(view.equals(getTables().getState().findEntry(EntryKind.VIEW, "large")))
                 .isTrue();
@@ -238,9 +222,10 @@ class CatalogSizeTest {
                         .containsExactlyInAnyOrder("worker-1", "worker-2"));
     }
 
-    private void finalizeCluster() {
-        cluster.call(
-                WRITER, ClusterUpgrade.FINALIZE_CLUSTER, new ClusterUpgrade.Request(ClusterVersions.SECOND, false));
+    private void awaitConversion() {
+        waitUntil(
+                "the catalog is converted",
+                () -> !ClusterUpgrade.isOutdated(getTables().getState()));
         waitUntil("the views are in blobs", () -> getTables().getUsage().inlineBulkLength() == 0);
     }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ClusterVersions;
-import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlainView;
 import dev.zaffre.plan.ViewBinding;
@@ -19,7 +18,6 @@ import dev.zaffre.table.catalog.ClusterUpgrade;
 import dev.zaffre.table.catalog.Definitions;
 import dev.zaffre.table.catalog.EntryKind;
 import dev.zaffre.table.catalog.TableSnapshot;
-import dev.zaffre.table.catalog.UpdateExtension;
 import dev.zaffre.table.transaction.TerminatedClients;
 import dev.zaffre.testing.Polling;
 import dev.zaffre.transport.TestNodes;
@@ -29,19 +27,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ContendedFinalizeTest {
-    private static final int MAX_ATTEMPT_COUNT = 4;
-    private static final ClusterUpgrade.Request REQUEST = new ClusterUpgrade.Request(ClusterVersions.SECOND, false);
+    private static final int VIEW_COUNT = 4;
+    private static final ClusterUpgrade.Request REQUEST = new ClusterUpgrade.Request(ClusterVersions.THIRD, false);
 
     private StorageCluster cluster;
 
@@ -49,10 +45,9 @@ class ContendedFinalizeTest {
     void startCluster(@TempDir Path root) throws IOException {
         cluster = new StorageCluster(root);
         cluster.startNodes(1);
-        commitUpdate(update ->
-                update.putEntry(EntryKind.CLUSTER, "version", new ClusterUpgrade.VersionEntry(ClusterVersions.FIRST)));
+        commitUpdate(update -> putVersion(update, ClusterVersions.SECOND));
         commitUpdate(update -> createView(update, "base", Map.of()));
-        for (int index = 1; index <= MAX_ATTEMPT_COUNT; index++) {
+        for (int index = 1; index <= VIEW_COUNT; index++) {
             String name = "old" + index;
             commitUpdate(update -> createView(update, name, Map.of("base", "base")));
         }
@@ -63,42 +58,27 @@ class ContendedFinalizeTest {
         cluster.close();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void changesOfViewsWaitForAFinalizationThatHasLost(boolean dropsViews) throws IOException {
-        AtomicInteger attemptCount = new AtomicInteger();
-        UpdateExtension competitor = (_, _) -> {
-            int number = attemptCount.incrementAndGet();
-            assertThat(number).isLessThanOrEqualTo(MAX_ATTEMPT_COUNT);
-            try {
-                commitUpdate(
-                        dropsViews
-                                ? update -> new Definitions(update).dropRelations(List.of("old" + number), false)
-                                : update -> createView(update, "new" + number, Map.of("base", "base")));
-            } catch (ZaffreException e) {
-                assertThat(e.getCode()).isEqualTo(ErrorCode.QUERY_TIMEOUT);
+    @Test
+    void concurrentChangesFindAnOutdatedCatalogConverted() throws IOException {
+        commitUpdate(update -> putVersion(update, ClusterVersions.FIRST));
+
+        IntStream.range(0, VIEW_COUNT).parallel().forEach(_ -> {
+            try (CatalogChange change = cluster.getWriter().getCatalog().beginChange()) {
+                CatalogState state = change.readLatestTables().getState();
+                assertThat(ClusterUpgrade.readVersion(state)).isEqualTo(ClusterVersions.SECOND);
+                assertThat(state.getEntries(EntryKind.VIEW))
+                        .hasSize(VIEW_COUNT + 1)
+                        .allSatisfy((_, view) ->
+                                assertThat(view.columnListsByName()).hasSameSizeAs(view.keysByName()));
             }
-        };
-
-        try (Transport transport = TestNodes.startTransport("unconnected")) {
-            ClusterUpgrade.finalizeCluster(REQUEST, transport, Set.of(), () -> {
-                CatalogChange change = cluster.getWriter().getCatalog().beginChange();
-                change.addUpdateExtension(competitor);
-                return change;
-            });
-        }
-
-        assertThat(attemptCount).hasValueGreaterThan(1);
-        assertThat(ClusterUpgrade.readVersion(readState())).isEqualTo(ClusterVersions.SECOND);
-        assertThat(readState().getEntries(EntryKind.VIEW))
-                .allSatisfy((_, view) -> assertThat(view.columnListsByName()).hasSameSizeAs(view.keysByName()));
+        });
     }
 
     @Test
     void aTerminatedCommandDoesNotFinalizeLater() {
         try (Transport client = TestNodes.startTransport("client")) {
             AtomicInteger probeCount = TerminatedClients.terminateAfterFirstProbe(
-                    client, () -> commitUpdate(update -> createView(update, "new", Map.of())));
+                    client, () -> commitUpdate(update -> putVersion(update, ClusterVersions.SECOND)));
 
             assertThatThrownBy(() -> client.connect(cluster.getWriterAddress())
                             .call(ClusterUpgrade.FINALIZE_CLUSTER, REQUEST, Duration.ofMinutes(1))
@@ -111,7 +91,7 @@ class ContendedFinalizeTest {
         Polling.waitUntil(
                 "the change has ended",
                 () -> log.readGroup().computeLastVersion().openChanges().isEmpty());
-        assertThat(ClusterUpgrade.readVersion(readState())).isEqualTo(ClusterVersions.FIRST);
+        assertThat(ClusterUpgrade.readVersion(readState())).isEqualTo(ClusterVersions.SECOND);
     }
 
     private CatalogState readState() {
@@ -120,16 +100,18 @@ class ContendedFinalizeTest {
         }
     }
 
+    private static void putVersion(CatalogUpdate update, int version) {
+        update.putEntry(EntryKind.CLUSTER, "version", new ClusterUpgrade.VersionEntry(version));
+    }
+
     private static void createView(CatalogUpdate update, String name, Map<String, String> keysByName) {
         List<PlainView.ViewColumn> columns = List.of(new PlainView.ViewColumn("id", "id", Type.BIGINT));
         PlainView view = new PlainView("ann", "SELECT 1", columns, new ViewBinding(keysByName));
         new Definitions(update).createView(name, view, keysByName.values(), /* orReplace= */ false);
     }
 
-    /** Throws QUERY_TIMEOUT if another change has reserved the views. */
     private void commitUpdate(Consumer<CatalogUpdate> fillUpdate) throws IOException {
         try (CatalogChange change = cluster.getWriter().getCatalog().beginChange()) {
-            change.getReservations().setLockTimeout(Duration.ofMillis(1));
             CatalogUpdate update;
             do {
                 update = new CatalogUpdate(change.readLatestTables().getState());

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ClusterVersions;
-import dev.zaffre.common.Json;
 import dev.zaffre.plan.PlainView;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.ViewBinding;
@@ -24,7 +23,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The catalog has cluster version 10. */
 final class ViewMigrationTest {
     private static final List<Column> COLUMNS = List.of(new Column("day", Type.BIGINT));
 
@@ -33,19 +31,10 @@ final class ViewMigrationTest {
     ViewMigrationTest() throws IOException {}
 
     @Test
-    void version10StoresOnlyTheKeysOfABinding() throws IOException {
-        catalog.commitUpdate(createView("plain", "t"));
-
-        assertThat(Json.formatText(getView("plain"))).isEqualTo("""
-                {"owner":"ann","query_text":"TABLE source","columns":[{"name":"day","source_name":"day","type":%s}],\
-                "keys_by_name":{"\\"source\\"":"t"}}""".formatted(Json.formatText(Type.BIGINT)));
-    }
-
-    @Test
     void eachKindOfSourceIsBoundToItsCurrentColumns() throws IOException {
         Map<String, String> sourcesByView = Map.of("of_table", "t", "of_materialized", "v", "of_plain", "of_table");
         for (String name : List.of("of_table", "of_materialized", "of_plain")) {
-            catalog.commitUpdate(createView(name, requireNonNull(sourcesByView.get(name))));
+            catalog.commitUpdate(createUnboundView(name, requireNonNull(sourcesByView.get(name))));
         }
         CatalogUpdate migration = new CatalogUpdate(getState());
 
@@ -81,10 +70,10 @@ final class ViewMigrationTest {
         catalog.commitUpdate(creation);
         long initialBytes = catalog.getTables().getUsage().byteCount();
         for (int index = 0; index < 200; index++) {
-            catalog.commitUpdate(createView("earlier_" + index, "wide", columns));
+            catalog.commitUpdate(createUnboundView("earlier_" + index, "wide"));
         }
 
-        finalizeCatalog();
+        convertCatalog();
         for (int index = 0; index < 200; index++) {
             catalog.commitUpdate(createView("later_" + index, "wide", columns));
         }
@@ -101,7 +90,7 @@ final class ViewMigrationTest {
 
     @Test
     void aListEndsWithItsLastViewAndThatConflictsWithANewOne() throws IOException {
-        finalizeCatalog();
+        convertCatalog();
         catalog.commitUpdate(createView("first", "t"));
         catalog.commitUpdate(createView("second", "t"));
         catalog.commitUpdate(dropView("first"));
@@ -118,7 +107,7 @@ final class ViewMigrationTest {
 
     @Test
     void aViewWhoseListHasNoCopyIsUnavailable() throws IOException {
-        finalizeCatalog();
+        convertCatalog();
         catalog.commitUpdate(createView("plain", "t"));
         String listName =
                 getView("plain").columnListsByName().values().iterator().next();
@@ -128,7 +117,7 @@ final class ViewMigrationTest {
         assertThat(ColumnLists.resolveColumns(damaged, getView("plain"))).isEqualTo(PlainView.UNAVAILABLE);
     }
 
-    private void finalizeCatalog() throws IOException {
+    private void convertCatalog() throws IOException {
         CatalogUpdate update = new CatalogUpdate(getState());
         update.putEntry(EntryKind.CLUSTER, "version", new ClusterUpgrade.VersionEntry(ClusterVersions.SECOND));
         ViewMigration.bindColumns(catalog.getTables(), update);
@@ -145,10 +134,20 @@ final class ViewMigrationTest {
         return createView(name, sourceKey, COLUMNS);
     }
 
+    /** Creates a view as cluster version 10 stored it. */
+    private CatalogUpdate createUnboundView(String name, String sourceKey) {
+        return createView(name, sourceKey, new ViewBinding(Map.of("\"source\"", sourceKey)));
+    }
+
     private CatalogUpdate createView(String name, String sourceKey, List<Column> sourceColumns) {
+        return createView(
+                name,
+                sourceKey,
+                new ViewBinding(Map.of("\"source\"", sourceKey), Map.of("\"source\"", sourceColumns), "UTC"));
+    }
+
+    private CatalogUpdate createView(String name, String sourceKey, ViewBinding binding) {
         CatalogUpdate update = new CatalogUpdate(getState());
-        ViewBinding binding =
-                new ViewBinding(Map.of("\"source\"", sourceKey), Map.of("\"source\"", sourceColumns), "UTC");
         PlainView view = new PlainView(
                 "ann", "TABLE source", List.of(new PlainView.ViewColumn("day", "day", Type.BIGINT)), binding);
         new Definitions(update).createView(name, view, List.of(sourceKey), /* orReplace= */ false);
