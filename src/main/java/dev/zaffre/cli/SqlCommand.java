@@ -66,7 +66,7 @@ final class SqlCommand implements Callable<Integer> {
 
     @Option(
             names = "--format",
-            paramLabel = "table|csv|json|parquet",
+            paramLabel = "table|csv|spreadsheet|json|parquet",
             description = "Default: table; with --output, csv, or the format of the extension .json or .parquet.")
     @Nullable
     OutputFormat format;

@@ -109,16 +109,16 @@ class ClientToolsIT {
     }
 
     @Test
-    void aCsvFileKeepsFormulasTextWhileTheStandardOutputIsExact() throws Exception {
+    void aCsvFileIsExactAndTheSpreadsheetFormatEscapesFormulas() throws Exception {
         Path file = directory.resolve("result.csv");
         String sql =
                 "SELECT '=1+1' AS \"@a\", -1 AS b, ' +\"x\",=y' AS c, E'a\\n-b' AS d, NULL AS e FROM store LIMIT 2;\n";
 
-        String output = runSql("--format=csv", "--page-size=1", "-e", "\\export " + file + "\n" + sql + sql)
+        String output = runSql("--format=spreadsheet", "--page-size=1", "-e", "\\export " + file + "\n" + sql + sql)
                 .assertSuccess();
 
-        assertThat(output).isEqualTo("@a,b,c,d,e\n" + "=1+1,-1,\" +\"\"x\"\",=y\",\"a\n-b\",\n".repeat(2));
-        assertThat(file).content().isEqualTo("'@a,b,c,d,e\n" + "'=1+1,-1,\"' +\"\"x\"\",=y\",\"a\n-b\",\n".repeat(2));
+        assertThat(file).content().isEqualTo("@a,b,c,d,e\n" + "=1+1,-1,\" +\"\"x\"\",=y\",\"a\n-b\",\n".repeat(2));
+        assertThat(output).isEqualTo("'@a,b,c,d,e\n" + "'=1+1,-1,\"' +\"\"x\"\",=y\",\"a\n-b\",\n".repeat(2));
     }
 
     @Test

@@ -10,6 +10,8 @@ import java.util.regex.Pattern;
 public enum OutputFormat {
     TABLE,
     CSV,
+    /** CSV in which no text is a formula. */
+    SPREADSHEET,
     JSON,
     PARQUET;
 
@@ -27,11 +29,11 @@ public enum OutputFormat {
         return name.endsWith(".json") ? JSON : name.endsWith(".parquet") ? PARQUET : CSV;
     }
 
-    /** A file is likely to be opened in a spreadsheet, whereas programs read the standard output. */
-    ResultPrinter<?> createPrinter(boolean isFile) {
+    ResultPrinter<?> createPrinter() {
         return switch (this) {
             case TABLE -> new TablePrinter();
-            case CSV -> new CsvPrinter(/* escapesFormulas= */ isFile);
+            case CSV -> new CsvPrinter(/* escapesFormulas= */ false);
+            case SPREADSHEET -> new CsvPrinter(/* escapesFormulas= */ true);
             case JSON -> new JsonPrinter();
             case PARQUET -> new ParquetPrinter();
         };

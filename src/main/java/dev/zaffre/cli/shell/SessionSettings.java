@@ -8,8 +8,6 @@ import dev.zaffre.common.ZaffreException;
 import dev.zaffre.sql.ast.SessionStatement;
 import dev.zaffre.sql.ast.SessionStatement.Reset;
 import dev.zaffre.sql.ast.SessionStatement.SetParameter;
-import dev.zaffre.sql.ast.WriteStatement;
-import dev.zaffre.sql.binder.TableResolver;
 import dev.zaffre.sql.parser.Parser;
 import dev.zaffre.sql.parser.StatementBoundary;
 import java.io.IOException;
@@ -57,20 +55,6 @@ final class SessionSettings {
 
     static boolean isSetting(String sql) {
         return Set.of("set", "reset").contains(StatementBoundary.readFirstWord(sql));
-    }
-
-    /**
-     * Returns whether {@code sql} is known to be one whole statement that needs no session. Otherwise its failure may change the meaning of
-     * the following text, which can be its body or its data, or rely on a setting or a temporary table.
-     */
-    static boolean isSelfContained(String sql) {
-        return switch (tryParseStatement(sql)) {
-            case null -> false;
-            case SessionStatement _ -> false;
-            case WriteStatement.CopyFrom copy -> copy.url() != null;
-            case WriteStatement write -> !TableResolver.createsTemporaryRelation(write);
-            default -> true;
-        };
     }
 
     private static @Nullable Object tryParseStatement(String sql) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.CharMatcher;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
-import dev.zaffre.sql.parser.Parser;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,23 +36,20 @@ public final class Shell {
     /** True from a BEGIN to its COMMIT or ROLLBACK, which an interactive shell reads as scripts of their own. */
     private boolean isInRefusedTransaction;
 
-    /** True once the current script has had a command or a statement that Zaffre cannot interpret. A later write may not mean what it says. */
-    private boolean hasUnsupportedInput;
-
-    private volatile boolean isCancelled;
+    /** True once the current script has failed or was cancelled. */
+    private volatile boolean isStopped;
 
     public Shell(StatementRunner runner, Destination destination) {
         this.runner = runner;
         this.destination = destination;
     }
 
-    /** Runs each statement of {@code input}, also after a failed one, until {@code exit}, a cancellation or a refused BEGIN. */
+    /** Runs each statement of {@code input}, until {@code exit}, the first error or a cancellation. */
     public void runScript(BufferedReader input) throws IOException {
-        isCancelled = false;
-        hasUnsupportedInput = false;
+        isStopped = false;
         StatementSplitter splitter = new StatementSplitter();
         String text;
-        while (!hasExited && (text = readTerminatedLine(input)) != null) {
+        while (!hasExited && !isStopped && (text = readTerminatedLine(input)) != null) {
             String content = CharMatcher.anyOf("\r\n").trimTrailingFrom(text);
             String line = splitter.isWithinQuotes() ? content : StatementSplitter.stripByteOrderMark(content);
             boolean isCommand = !splitter.hasPartialStatement() && isCommand(line);
@@ -72,7 +68,7 @@ public final class Shell {
 
     /** Cancels the running statement, and skips the rest of its script. Any thread may call it. */
     public void cancelScript() {
-        isCancelled = true;
+        isStopped = true;
         runner.cancelStatement();
     }
 
@@ -83,7 +79,7 @@ public final class Shell {
 
     /** Creates or replaces the output file, unless the script has failed or was cancelled. */
     public void commitOutput() throws IOException {
-        if (!hasFailed && !isCancelled) {
+        if (!hasFailed && !isStopped) {
             destination.commitOutput();
         }
     }
@@ -96,8 +92,10 @@ public final class Shell {
         return hasExited;
     }
 
+    /** Prints {@code message}, and skips the rest of the current script. */
     void reportError(String message) {
         hasFailed = true;
+        isStopped = true;
         runner.printMessage("error: " + message);
     }
 
@@ -157,7 +155,6 @@ public final class Shell {
             hasExited = true;
         } else {
             reportError("Unknown command '" + line.strip() + "'; \\? lists the commands");
-            hasUnsupportedInput = true;
         }
     }
 
@@ -166,15 +163,11 @@ public final class Shell {
         boolean isSetting = SessionSettings.isSetting(statement.text());
         Path exportFile = isSetting ? null : nextExportFile;
         nextExportFile = isSetting ? nextExportFile : null;
-        if (isCancelled || skipTransaction(statement)) {
+        if (isStopped || skipTransaction(statement)) {
             return;
         }
         try {
-            if (hasUnsupportedInput && Parser.startsWriteStatement(statement.text())) {
-                isCancelled = true;
-                reportError(
-                        "The rest of the script is skipped, because it would write after an unsupported statement or a syntax error");
-            } else if (exportFile == null) {
+            if (exportFile == null) {
                 runner.runStatement(statement.text(), destination);
                 if (commitsEachResult) {
                     destination.commitOutput();
@@ -185,29 +178,15 @@ public final class Shell {
         } catch (ZaffreException e) {
             String hint = e.getCode() == ErrorCode.UNAUTHENTICATED ? " (use --token-file or ZAFFRE_TOKEN)" : "";
             reportError(e.getCode() + ": " + statement.locateError(e.getMessage()) + hint);
-            hasUnsupportedInput |= e.getCode() == ErrorCode.UNSUPPORTED;
-            recordFailure(statement);
-            if (isSetting && e.getCode().isRetryable()) {
-                skipAfterSetting();
-            }
         } catch (OutputException e) {
             if (exportFile == null) {
                 // No later statement could print its result either.
                 throw e.getFailure();
             }
             reportError(FailureText.describeFailure(e.getFailure()));
-            recordFailure(statement);
         } catch (IOException e) {
             reportError(FailureText.describeFailure(e));
-            recordFailure(statement);
-            if (isSetting) {
-                skipAfterSetting();
-            }
         }
-    }
-
-    private void recordFailure(Statement statement) {
-        hasUnsupportedInput = hasUnsupportedInput || !SessionSettings.isSelfContained(statement.text());
     }
 
     /** Returns whether {@code statement} belongs to a transaction, none of which is sent. Its BEGIN ends the script. */
@@ -222,16 +201,10 @@ public final class Shell {
         }
         if (SessionSettings.isBegin(statement.text())) {
             isInRefusedTransaction = true;
-            isCancelled = true;
             reportError(ErrorCode.UNSUPPORTED + ": The shell has no transactions; use psql for them."
                     + " The rest of the script is skipped, because each write would commit by itself");
         }
         return isInRefusedTransaction;
-    }
-
-    private void skipAfterSetting() {
-        isCancelled = true;
-        reportError("The rest of the script is skipped, because it would run without that setting");
     }
 
     private void exportResult(Statement statement, Path file) throws IOException {

@@ -55,7 +55,7 @@ public final class StatementRunner {
                     ErrorCode.INVALID_REQUEST,
                     "Parquet needs a file of its own for each result; use --output with one query, or \\export before each");
         }
-        return printResult(sql, destination.format().createPrinter(destination.isFile()), destination);
+        return printResult(sql, destination.format().createPrinter(), destination);
     }
 
     /** Makes a running {@link #runStatement} throw CANCELLED. */

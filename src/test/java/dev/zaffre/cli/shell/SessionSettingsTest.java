@@ -26,18 +26,22 @@ class SessionSettingsTest {
         StringWriter errorOutput = new StringWriter();
         try (TestCluster cluster = TestCluster.start(dataDirectory, stateDirectory, 1, List.of(), Map.of());
                 ZaffreClient client = cluster.createClient()) {
-            new Shell(
-                            new StatementRunner(client, OptionalLong.empty(), new PrintWriter(errorOutput), false),
-                            new Destination(output, OutputFormat.CSV, false))
-                    .runScript(new BufferedReader(new StringReader("""
+            Shell shell = new Shell(
+                    new StatementRunner(client, OptionalLong.empty(), new PrintWriter(errorOutput), false),
+                    new Destination(output, OutputFormat.CSV, false));
+            String lines = """
                             /* The zone */ SET TIME ZONE 'Asia/Tokyo'; SET use_materialized_views = off;
-                            SET timezone TO 'Mars/Olympus'; SET work_mem = 1;
+                            SET timezone TO 'Mars/Olympus';
+                            SET work_mem = 1;
                             SELECT current_setting('timezone') AS a, current_setting('use_materialized_views') AS b, 'set' AS c;
                             RESET TimeZone;
                             SELECT current_setting('timezone') AS a, current_setting('use_materialized_views') AS b;
                             RESET ALL;
                             SELECT current_setting('use_materialized_views') AS b;
-                            """)));
+                            """;
+            for (String line : lines.lines().toList()) {
+                shell.runScript(new BufferedReader(new StringReader(line)));
+            }
         }
         assertThat(output.toString(StandardCharsets.UTF_8))
                 .isEqualTo("a,b,c\nAsia/Tokyo,off,set\na,b\nUTC,off\nb\non\n");

@@ -48,8 +48,6 @@ class ShellTest {
         case "empty", "SHOW TABLES", "DESCRIBE \"a b\"" -> new Result(COLUMNS, List.of());
         case "controls" -> new Result(COLUMNS, List.of(List.of(1, "\033[2J\r\n\t\u009b" + (char) 0x202e + "$")));
         case "located here" -> throw new ZaffreException(ErrorCode.INVALID_SQL, "At line 1, column 9: Unknown name");
-        case "SELECT set_config()", "CREATE TEMP TABLE sales (id int)", "CREATE VIEW pg_temp.sales AS SELECT 1" ->
-            throw new ZaffreException(ErrorCode.UNSUPPORTED, "There is no session");
         case "private" -> throw new ZaffreException(ErrorCode.UNAUTHENTICATED, "No token");
         default -> throw new ZaffreException(ErrorCode.INVALID_SQL, "Cannot parse " + sql);
     });
@@ -82,7 +80,7 @@ class ShellTest {
 
     @Test
     void anErrorHasItsPositionInTheScript() throws IOException {
-        runScript(OutputFormat.TABLE, "\n\nempty;  located here;\n\\import x");
+        runScript(OutputFormat.TABLE, "\n\nempty;  located here;", "\\import x");
 
         assertThat(errorOutput).hasToString("""
                 error: INVALID_SQL: At line 3, column 17: Unknown name
@@ -112,9 +110,8 @@ class ShellTest {
     }
 
     @Test
-    void continuesAfterAnErrorUntilExit() throws IOException {
-        assertThat(runScript(OutputFormat.TABLE, "bad; empty\n;\nexit\nrows;")).isFalse();
-        assertThat(errorOutput).hasToString("error: INVALID_SQL: Cannot parse bad\n");
+    void exitEndsTheScript() throws IOException {
+        assertThat(runScript(OutputFormat.TABLE, "empty\n;\nexit\nrows;")).isTrue();
         assertThat(output).hasToString("id | name\n---+-----\n(0 rows)\n");
     }
 
@@ -159,13 +156,13 @@ class ShellTest {
     }
 
     @Test
-    void aScriptContinuesAfterAnUnwritableExport(@TempDir Path directory) throws IOException {
+    void anUnwritableExportEndsTheScript(@TempDir Path directory) throws IOException {
         assertThat(runScript(
                         OutputFormat.TABLE, "\\export %s\nempty;\nrows".formatted(directory.resolve("missing/a.csv"))))
                 .isFalse();
 
         assertThat(errorOutput.toString()).contains("No such file");
-        assertThat(output.toString(UTF_8)).endsWith("(3 rows)\n");
+        assertThat(output.size()).isZero();
     }
 
     @Test
@@ -203,37 +200,13 @@ class ShellTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "SET LOCAL search_path = staging;",
-                "USE staging;",
-                "SELECT set_config();",
-                "CREATE TEMP TABLE sales (id int);",
-                "CREATE TEMP TABLE sales (id inet);",
-                "CREATE VIEW pg_temp.sales AS SELECT 1;",
-                "\\set AUTOCOMMIT off\n",
-                "CREATE PROCEDURE purge() LANGUAGE sql BEGIN ATOMIC SELECT 1;",
-                "COPY missing FROM STDIN;",
-                "DROP TABLE staging\nBEGIN;",
-                "SELECT 2; \\c staging\nSELECT 3;"
-            })
-    void aRefusedSettingEndsTheScriptBeforeItsNextWrite(String setting) throws IOException {
-        runScript(OutputFormat.TABLE, setting + " empty; DELETE FROM sales; rows");
+    @ValueSource(strings = {"INSERT INTO archive SELECT * FROM sales;", "USE staging;\n", "\\set AUTOCOMMIT off\n"})
+    void theFirstErrorEndsTheScriptButNotAnInteractiveSession(String failure) throws IOException {
+        assertThat(runScript(OutputFormat.TABLE, failure + " rows; DROP TABLE sales;\n\\d\nrows", "empty"))
+                .isFalse();
 
         assertThat(output).hasToString("id | name\n---+-----\n(0 rows)\n");
-        assertThat(errorOutput.toString()).contains("it would write after an unsupported statement");
-    }
-
-    @Test
-    void aScriptWritesAfterFailedStatementsThatAreSelfContained() throws IOException {
-        String deepQuery = "SELECT " + "(".repeat(900) + "a" + ")".repeat(900) + ";";
-
-        runScript(
-                OutputFormat.TABLE,
-                "DROP TABLE missing; CREATE TABLE readings (temp int); " + deepQuery + " DELETE FROM sales; empty");
-
-        assertThat(output).hasToString("id | name\n---+-----\n(0 rows)\n");
-        assertThat(errorOutput.toString()).contains("DELETE FROM sales").doesNotContain("skipped");
+        assertThat(errorOutput.toString()).hasLineCount(1);
     }
 
     @Test
@@ -249,9 +222,9 @@ class ShellTest {
 
     @Test
     void aContinuedStringKeepsItsEscapes() throws IOException {
-        runScript(OutputFormat.TABLE, "E'a'\n\n'don\\'t; rows; '\n'\\'; rows; '; E'b' -- '\n'\\'; empty");
-
-        assertThat(output).hasToString("id | name\n---+-----\n(0 rows)\n");
+        assertThat(StatementSplitter.splitScript("E'a'\n\n'don\\'t; rows; '\n'\\'; rows; '; E'b' -- '\n'\\'; empty"))
+                .hasSize(3)
+                .endsWith("empty");
     }
 
     @Test
