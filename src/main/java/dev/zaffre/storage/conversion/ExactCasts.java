@@ -26,6 +26,7 @@ import java.math.RoundingMode;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -98,6 +99,7 @@ public record ExactCasts(ZoneId zone, MemoryContext memory) {
                     values,
                     rowCount,
                     row -> TIME_OF_DAY.matcher(getText(values, row)).matches());
+            return castValues(mapTexts(values, rowCount, ExactTimes::truncateFraction), type, rowCount);
         }
         if (!isNumber(type)) {
             return castValues(values, type, rowCount);
@@ -117,9 +119,12 @@ public record ExactCasts(ZoneId zone, MemoryContext memory) {
         return new ZaffreException(ErrorCode.INVALID_VALUE, "The conversion would change a value");
     }
 
-    private Vector convertArrays(Vector texts, Type type, int rowCount) {
-        Vector result = castValues(texts, type, rowCount);
+    private Vector convertArrays(Vector values, Type type, int rowCount) {
         Type elementType = type.getElementType();
+        Vector texts = values.type().equals(Type.VARCHAR) && (isTime(elementType) || elementType.equals(Type.TIME))
+                ? mapTexts(values, rowCount, ExactTimes::truncateFraction)
+                : values;
+        Vector result = castValues(texts, type, rowCount);
         if ((isNumber(elementType) && !elementType.isInteger()) || elementType.equals(Type.TIME)) {
             VectorBuilder elements = new VectorBuilder(Type.VARCHAR, memory);
             int elementCount = 0;
@@ -211,6 +216,14 @@ public record ExactCasts(ZoneId zone, MemoryContext memory) {
                 usesZone ? List.of(input, Literal.of(Type.VARCHAR, TimeZones.formatName(zone))) : List.of(input);
         return Evaluator.create(new Call(ScalarFunction.CAST, arguments, type), memory)
                 .evaluate(new Batch(rowCount, List.of(values)));
+    }
+
+    private Vector mapTexts(Vector texts, int rowCount, UnaryOperator<String> function) {
+        VectorBuilder result = new VectorBuilder(Type.VARCHAR, memory);
+        for (int row = 0; row < rowCount; row++) {
+            JavaValues.append(result, texts.isNull(row) ? null : function.apply(getText(texts, row)));
+        }
+        return result.build();
     }
 
     private static void requireRows(Vector values, int rowCount, IntPredicate isExact) {

@@ -15,11 +15,13 @@ import dev.zaffre.memory.MemoryContext;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 
 /** The {@link ExactCasts} to dates and timestamps. An instant stays the same, and a DATE takes only a midnight. Not thread-safe. */
 final class ExactTimes {
     private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
     private static final int MICROSECOND_DIGIT_COUNT = 6;
+    private static final Pattern LONG_FRACTION = Pattern.compile("(\\.\\d{" + MICROSECOND_DIGIT_COUNT + "})\\d+");
     private static final int DATE_LENGTH = "2026-01-13".length();
     private static final CharMatcher NON_DIGITS = CharMatcher.inRange('0', '9').negate();
     private static final CharMatcher ZONE_CHARACTERS = NON_DIGITS.and(CharMatcher.noneOf(" :."));
@@ -91,12 +93,10 @@ final class ExactTimes {
     }
 
     /** Like those of a Parquet file, nanoseconds are rounded down, so that a time never moves to the next day. */
-    private static String truncateFraction(String text) {
+    static String truncateFraction(String text) {
         int start = text.indexOf('.') + 1;
-        if (start == 0 || text.length() - start <= MICROSECOND_DIGIT_COUNT) {
-            return text;
-        }
-        int end = NON_DIGITS.indexIn(text + " ", start);
-        return text.substring(0, Math.min(end, start + MICROSECOND_DIGIT_COUNT)) + text.substring(end);
+        return start == 0 || text.length() - start <= MICROSECOND_DIGIT_COUNT
+                ? text
+                : LONG_FRACTION.matcher(text).replaceAll("$1");
     }
 }

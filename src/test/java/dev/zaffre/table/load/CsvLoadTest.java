@@ -370,6 +370,23 @@ class CsvLoadTest {
                 .containsExactly("[\"9999-12-31 23:59:59.999999\"]");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            time          | 23:59:59.9999999
+            time[]        | {01:00:00.1234569,23:59:59.9999999}
+            timestamp[]   | {"2026-01-13 23:59:59.9999999"}
+            timestamptz[] | {"2026-01-13 23:59:59.9999999+00"}
+            """)
+    void nanosecondsOfADeclaredTypeAreRoundedDown(String type, String value) throws IOException {
+        cluster.fetchRows("CREATE TABLE %s (at %s)".formatted(table, type));
+
+        cluster.appendFiles(table, writeFile("a.csv", "at\n\"" + value.replace("\"", "\"\"") + "\"\n"));
+
+        assertThat(LoadCluster.parseRow(
+                        cluster.fetchRows("SELECT at::TEXT FROM " + table).getFirst()))
+                .containsExactly(value.replaceAll("(\\d{6})9", "$1"));
+    }
+
     @Test
     void aDamagedLaterMemberOfAGzipFileIsRefused() throws IOException {
         ByteArrayOutputStream member = new ByteArrayOutputStream();
