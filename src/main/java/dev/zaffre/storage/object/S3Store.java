@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsResponse;
@@ -117,8 +118,17 @@ public final class S3Store implements ObjectStore, AutoCloseable {
                 var _ = requireField(page.isTruncated(), "IsTruncated");
                 uploads.addAll(page.uploads());
             }
-            uploads.forEach(upload -> client.abortMultipartUpload(
-                    request -> request.bucket(bucket).key(upload.key()).uploadId(upload.uploadId())));
+            for (MultipartUpload upload : uploads) {
+                try {
+                    client.abortMultipartUpload(
+                            request -> request.bucket(bucket).key(upload.key()).uploadId(upload.uploadId()));
+                } catch (S3Exception e) {
+                    // Its worker may have aborted it since the listing.
+                    if (e.statusCode() != 404) {
+                        throw e;
+                    }
+                }
+            }
             return uploads.size();
         });
     }
@@ -157,6 +167,8 @@ public final class S3Store implements ObjectStore, AutoCloseable {
         return ListObjectsV2Request.builder()
                 .bucket(Locations.getBucket(directory))
                 .prefix(Locations.getKey(Locations.resolvePath(directory, "")))
+                // XML 1.0 cannot represent every character of a key. The client decodes the response.
+                .encodingType(EncodingType.URL)
                 .maxKeys(PAGE_KEY_COUNT);
     }
 

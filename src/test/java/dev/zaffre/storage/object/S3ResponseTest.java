@@ -21,13 +21,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A server answers each request with status 200 and the next of {@link #responses}, or else with an empty body. */
+/** A server answers each request with the next of {@link #responses}, or else with status 200 and an empty body. */
 class S3ResponseTest {
     private static final String DIRECTORY = "s3://bucket/sales";
     private static final Response EMPTY = new Response("", "");
 
-    private record Response(String body, String entityTag) {}
+    private record Response(String body, String entityTag, int status) {
+        Response(String body, String entityTag) {
+            this(body, entityTag, 200);
+        }
+    }
 
+    private final Queue<String> queries = new ConcurrentLinkedQueue<>();
     private final Queue<Response> responses = new ConcurrentLinkedQueue<>();
     private HttpServer server;
     private ObjectStores store;
@@ -39,12 +44,13 @@ class S3ResponseTest {
         server.createContext("/", exchange -> {
             try (exchange) {
                 exchange.getRequestBody().readAllBytes();
+                queries.add(String.valueOf(exchange.getRequestURI().getQuery()));
                 Response response = responses.isEmpty() ? EMPTY : responses.remove();
                 byte[] body = response.body().getBytes(UTF_8);
                 if (!response.entityTag().isEmpty()) {
                     exchange.getResponseHeaders().add("ETag", response.entityTag());
                 }
-                exchange.sendResponseHeaders(200, body.length == 0 ? -1 : body.length);
+                exchange.sendResponseHeaders(response.status(), body.length == 0 ? -1 : body.length);
                 exchange.getResponseBody().write(body);
             }
         });
@@ -86,6 +92,30 @@ class S3ResponseTest {
                 createPage("b", false)));
 
         assertThat(store.hasObjects(DIRECTORY)).isTrue();
+    }
+
+    @Test
+    void aListingHasKeysThatXmlCannotRepresent() {
+        responses.add(new Response(
+                "<ListBucketResult><IsTruncated>false</IsTruncated><EncodingType>url</EncodingType><Contents><Key>sales/a%01+%2B%2541</Key><Size>1</Size></Contents></ListBucketResult>",
+                ""));
+
+        assertThat(store.listObjects(DIRECTORY)).map(StoredObject::location).containsExactly(DIRECTORY + "/a\1 +%41");
+        assertThat(queries.remove()).contains("encoding-type=url");
+    }
+
+    @Test
+    void anUploadThatIsGoneDoesNotPreventTheAbortOfOthers() {
+        String upload = "<Upload><Key>sales/%s</Key><UploadId>%<s</UploadId></Upload>";
+        responses.addAll(List.of(
+                new Response(
+                        "<ListMultipartUploadsResult><IsTruncated>false</IsTruncated>%s%s</ListMultipartUploadsResult>"
+                                .formatted(upload.formatted("a"), upload.formatted("b")),
+                        ""),
+                new Response("<Error><Code>NoSuchUpload</Code></Error>", "", 404)));
+
+        assertThat(store.getS3().abortUploads(DIRECTORY)).isEqualTo(2);
+        assertThat(queries).endsWith("uploadId=a", "uploadId=b");
     }
 
     @Test
