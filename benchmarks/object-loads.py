@@ -5,7 +5,8 @@
     object-loads.py sync --state-dir DIR --url URL --endpoint ENDPOINT --days 30 730
     object-loads.py upload --state-dir DIR --url URL
 
-It needs pyarrow, pyiceberg with SQLAlchemy for sync, and psycopg and the table sales for upload.
+It needs pyarrow, pyiceberg with SQLAlchemy and iceberg.guess_version=true for sync,
+and psycopg and the table sales for upload.
 Times include the start of the command's JVM; CPU seconds are those of each node, the coordinator first.
 Credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
 """

@@ -34,7 +34,7 @@ class RedisCluster(Cluster):
 
     def list_node_options(self, node: Node) -> list[str]:
         options = [option for option in super().list_node_options(node) if "lookup.endpoints" not in option]
-        return [*options, f"--set=lookup.redis_file={self.work_directory / 'redis.json'}"]
+        return [*options, "--set=iceberg.guess_version=true", f"--set=lookup.redis_file={self.work_directory / 'redis.json'}"]
 
     def create_credentials(self) -> None:
         super().create_credentials()

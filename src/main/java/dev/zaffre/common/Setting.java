@@ -31,6 +31,18 @@ public record Setting<T>(
         return new Setting<>(key, description, text -> parseInteger(text, minimum, maximum), defaultValue);
     }
 
+    public static Setting<Boolean> ofBoolean(String key, String description, boolean defaultValue) {
+        return new Setting<>(
+                key,
+                description,
+                text -> switch (text) {
+                    case "true" -> true;
+                    case "false" -> false;
+                    default -> throw new IllegalArgumentException("expected true or false");
+                },
+                _ -> defaultValue);
+    }
+
     public static Setting<String> ofString(String key, String description, String defaultValue) {
         return new Setting<>(key, description, text -> text, _ -> defaultValue);
     }

@@ -95,10 +95,13 @@ final class IcebergCatalog {
                         .build(),
                 (_, _) -> files)) {
             catalog.initialize("zaffre", properties);
-            return ((HasTableOperations) catalog.loadTable(
+            TableMetadata metadata = ((HasTableOperations) catalog.loadTable(
                             SessionCatalog.SessionContext.createEmpty(), TableIdentifier.parse(tableName)))
                     .operations()
                     .current();
+            // With snapshot-loading-mode=refs, the first call requests the snapshots, which needs the open client.
+            var _ = metadata.snapshots();
+            return metadata;
         }
     }
 

@@ -85,7 +85,10 @@ public record Lakehouses(ObjectStores store) {
         try {
             return store.hasObjects(directory + DELTA_LOG)
                     || store.hasObjects(directory + HUDI_DIRECTORY)
-                    || store.getS3().hasChildObject(directory + "metadata", IcebergMetadata::isVersionFile);
+                    || store.getS3()
+                            .hasChildObject(
+                                    directory + "metadata",
+                                    name -> IcebergMetadata.isMetadataFile(store, directory + "metadata/" + name));
         } catch (ZaffreException e) {
             if (e.getCode() == ErrorCode.INVALID_REQUEST) {
                 return false;

@@ -54,8 +54,21 @@ public final class ObjectSettings {
             "iceberg.catalog_properties_file",
             "A file with further properties of the Iceberg REST client, such as warehouse=, token= or credential=.");
 
+    public static final Setting<Boolean> GUESS_VERSION = Setting.ofBoolean(
+            "iceberg.guess_version",
+            "Whether the highest-numbered metadata file in the directory of a catalog's table counts as current,"
+                    + " although its writer may not have committed it.",
+            false);
+
     public static final List<Setting<?>> ALL = List.of(
-            ENDPOINT, REGION, CREDENTIALS, CREDENTIALS_FILE, RETRY_TIMEOUT, CATALOG_URL, CATALOG_PROPERTIES_FILE);
+            ENDPOINT,
+            REGION,
+            CREDENTIALS,
+            CREDENTIALS_FILE,
+            RETRY_TIMEOUT,
+            CATALOG_URL,
+            CATALOG_PROPERTIES_FILE,
+            GUESS_VERSION);
 
     private ObjectSettings() {}
 

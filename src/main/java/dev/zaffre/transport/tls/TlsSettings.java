@@ -15,16 +15,11 @@ public final class TlsSettings {
             Setting.ofFile("tls.key_file", "The key of tls.certificate_file, as unencrypted PKCS#8 PEM.");
     public static final Setting<Optional<Path>> CA_FILE =
             Setting.ofFile("tls.ca_file", "The PEM certificates that those of all nodes must be signed by.");
-    public static final Setting<Boolean> ALLOW_PLAINTEXT = new Setting<>(
+    public static final Setting<Boolean> ALLOW_PLAINTEXT = Setting.ofBoolean(
             "tls.allow_plaintext",
             "Whether a node may bind an address other than loopback without TLS. Whoever can read the network can then"
                     + " read tokens and rows.",
-            text -> switch (text) {
-                case "true" -> true;
-                case "false" -> false;
-                default -> throw new IllegalArgumentException("expected true or false");
-            },
-            _ -> false);
+            false);
 
     static final List<Setting<?>> FILES = List.of(CERTIFICATE_FILE, KEY_FILE, CA_FILE);
 

@@ -15,6 +15,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +43,38 @@ class IcebergCatalogTest {
     @Test
     void aLongRetryAfterEndsAtTheTimeout() throws IOException {
         assertThat(readFailure("", 503, Duration.ofSeconds(1))).contains("no result within 1000 ms");
+    }
+
+    @Test
+    void lazilyLoadedSnapshotsAreReadableAfterTheRequest() throws IOException {
+        TableMetadata table = TableMetadata.newTableMetadata(
+                new Schema(), PartitionSpec.unpartitioned(), "s3://lake/sales", Map.of());
+        HttpServer server = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), NodeEndpoints.findFreePort()), 0);
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                byte[] body = (exchange.getRequestURI().getPath().endsWith("/config")
+                                ? "{\"defaults\": {}, \"overrides\": {\"snapshot-loading-mode\": \"refs\"}}"
+                                : "{\"metadata-location\": \"s3://lake/sales/metadata/v1.metadata.json\", \"metadata\": %s}"
+                                        .formatted(TableMetadataParser.toJson(table)))
+                        .getBytes(UTF_8);
+                exchange.sendResponseHeaders(200, body.length);
+                exchange.getResponseBody().write(body);
+            }
+        });
+        server.start();
+        try {
+            Configuration configuration = new Configuration(Map.of(
+                    "iceberg.catalog_url",
+                    "http://127.0.0.1:" + server.getAddress().getPort()));
+
+            TableMetadata metadata = new IcebergCatalog(configuration, IcebergCatalog.TIMEOUT)
+                    .readMetadata("shop.sales", new InMemoryFileIO());
+
+            assertThat(metadata.snapshots()).isEmpty();
+        } finally {
+            server.stop(0);
+        }
     }
 
     /** Returns the stack trace of a read from a catalog that answers with {@code status}, and quotes the request. */

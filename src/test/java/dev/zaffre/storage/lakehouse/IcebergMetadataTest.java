@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each case names metadata files in the order of their writes. A final {@code !} gives one the UUID of another table. */
 class IcebergMetadataTest {
@@ -34,7 +33,8 @@ class IcebergMetadataTest {
     @CsvSource({
         "v1 v2 v10, 2, v10",
         "v1 v2 12345678-aaaa-bbbb-cccc-123456789abc,, v2",
-        "00000-a 00001-b 00001-failed 00002-c,, 00002-c",
+        "v9999999999999999998 v9999999999999999999, 9999999999999999998, v9999999999999999999",
+        "00000-a 00001-b 00001-failed 00002-c, 2, 00002-c",
         "00000-a 00001-b, 00001-b, 00001-b",
         "00000-a 00001-b, 1, 00001-b"
     })
@@ -51,6 +51,9 @@ class IcebergMetadataTest {
         "00007-a 00008-b 00000-c! 00001-d!,, belong to different tables",
         "00000-a 00000-b! 00001-c!,, belong to different tables",
         "v1 v2 v3 00000-registered 00001-b,, was written after v3",
+        "v1 v2 00000-registered, 2, was written after v2",
+        "00002-a 00003-b 00000-registered 00001-c,, was written after 00003-b",
+        "00000-a 00001-b 00002-interrupted,, only its catalog knows",
         "00001-a 00002-b 00003-c 00002-registered,, was written after 00003-c"
     })
     void aDirectoryWithAnotherCandidateIsRefused(String names, String hint, String reason) throws IOException {
@@ -60,11 +63,25 @@ class IcebergMetadataTest {
     }
 
     @Test
-    @ExpectedToFail("Only the catalog knows that the writer of the last file ended before its commit")
-    void theFileOfAnInterruptedCommitIsNotCurrent() throws IOException {
-        writeFiles("00000-a 00001-b 00002-interrupted", null);
+    void theSettingAcceptsAVersionThatMayBeUncommitted() throws IOException {
+        writeFiles("00000-a 00001-b", null);
+        ObjectStores guessing = new ObjectStores(new Configuration(Map.of("iceberg.guess_version", "true")));
 
-        assertThat(findCurrentFile()).doesNotContain("interrupted");
+        assertThat(IcebergMetadata.findCurrentFile(guessing, root.toString())
+                        .orElseThrow()
+                        .location())
+                .endsWith("/00001-b.metadata.json");
+    }
+
+    @Test
+    void aMetadataFileIsRecognizedByItsNumberOrItsContent() throws IOException {
+        writeFiles("v1760000000000000000 current", null);
+        Files.writeString(root.resolve("metadata/orders.metadata.json"), "{\"row_count\": 3}");
+
+        assertThat(List.of("v1760000000000000000", "current", "orders"))
+                .filteredOn(
+                        name -> IcebergMetadata.isMetadataFile(store, root + "/metadata/" + name + ".metadata.json"))
+                .containsExactly("v1760000000000000000", "current");
     }
 
     @Test

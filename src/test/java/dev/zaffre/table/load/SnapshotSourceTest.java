@@ -52,6 +52,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The identity of Iceberg and Delta tables, of their files and of their columns. No data file has field ids. */
 class SnapshotSourceTest {
+    private static final Map<String, String> SETTINGS = Map.of("iceberg.guess_version", "true");
     private static final String NAME_MAPPING = "schema.name-mapping.default";
     private static final InMemoryCatalog CATALOG = new InMemoryCatalog();
     private static LoadCluster cluster;
@@ -62,7 +63,7 @@ class SnapshotSourceTest {
 
     @BeforeAll
     static void startCluster(@TempDir Path root) throws IOException {
-        cluster = new LoadCluster(root, Map.of());
+        cluster = new LoadCluster(root, SETTINGS);
         CATALOG.initialize("writer", Map.of());
         CATALOG.createNamespace(Namespace.of("shop"));
     }
@@ -160,7 +161,7 @@ class SnapshotSourceTest {
                 blobs);
         Manifest manifest =
                 Manifest.ofFailure(table, "").withLoadHistory(LoadedFiles.replaceFiles(LoadHistory.EMPTY, files));
-        SourceSnapshot snapshot = new Lakehouses(new ObjectStores(new Configuration(Map.of())))
+        SourceSnapshot snapshot = new Lakehouses(new ObjectStores(new Configuration(SETTINGS)))
                 .findSnapshot(source.toString())
                 .orElseThrow();
 
@@ -212,7 +213,7 @@ class SnapshotSourceTest {
     @Test
     void theEarlierKeyOfAFileHasItsLocationAndSize() throws IOException {
         commitDelta(0, describeDeltaTable("first", "id"), addDeltaFile("a", "SELECT 1 AS id", 0));
-        Lakehouses lakehouses = new Lakehouses(new ObjectStores(new Configuration(Map.of())));
+        Lakehouses lakehouses = new Lakehouses(new ObjectStores(new Configuration(SETTINGS)));
         Path file = source.resolve("a");
 
         assertThat(SnapshotKeys.listEarlierKeys(
