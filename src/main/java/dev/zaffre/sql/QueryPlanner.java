@@ -155,11 +155,7 @@ public final class QueryPlanner {
                 });
     }
 
-    /** Returns the plan of {@code statement} for after one of its build sides has proved too large to broadcast. */
-    public QueryPlan planWithPartitionedJoins(SqlStatement statement) {
-        return avoidBroadcasts().plan(statement);
-    }
-
+    /** Returns a planner for after a build side has proved too large to broadcast. */
     public QueryPlanner avoidBroadcasts() {
         return new QueryPlanner(
                 catalog, fragmenterOptions.avoidBroadcasts(), sharedImageRowLimit, 0, inlinesWithQueries, -1);
@@ -168,6 +164,10 @@ public final class QueryPlanner {
     /** Returns a planner that stores the result of no WITH query, for after computing such a result has failed. */
     public QueryPlanner inlineWithQueries() {
         return new QueryPlanner(catalog, fragmenterOptions, sharedImageRowLimit, 0, true, -1);
+    }
+
+    public boolean inlinesWithQueries() {
+        return inlinesWithQueries;
     }
 
     /** Returns a planner that relies only on verified unique keys, for after an assumed one has proved to have duplicates. */

@@ -199,7 +199,7 @@ class PlanShapeTest {
                         new Configuration(Map.of("planner.partitioned_join_rows", rowCount)),
                         maxImageSize);
                 for (QueryPlan plan :
-                        List.of(planner.plan(sql), planner.planWithPartitionedJoins(new SqlStatement(sql)))) {
+                        List.of(planner.plan(sql), planner.avoidBroadcasts().plan(new SqlStatement(sql)))) {
                     String shape = String.join("; ", describeShape(plan));
                     assertThat(shape.substring(shape.lastIndexOf("Sort")))
                             .as(shape)
@@ -285,7 +285,7 @@ class PlanShapeTest {
                 "EXISTS (SELECT 1 FROM sales s WHERE s.product_id = p.product_id)",
                 "NOT EXISTS (SELECT 1 FROM sales s WHERE s.product_id = p.product_id)")) {
             QueryPlan plan =
-                    planner.planWithPartitionedJoins(new SqlStatement("SELECT * FROM product p WHERE " + condition));
+                    planner.avoidBroadcasts().plan(new SqlStatement("SELECT * FROM product p WHERE " + condition));
             assertThat(String.join("; ", describeShape(plan)))
                     .as(condition)
                     .contains("PartitionedJoin")

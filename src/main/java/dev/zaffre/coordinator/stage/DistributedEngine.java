@@ -135,8 +135,10 @@ public final class DistributedEngine implements QueryEngine, QueryCatalog {
             return new PinnedPlan(
                     catalog.planWith(user, tables, () -> planner.plan(statement)),
                     tables,
-                    fallback -> replanner.submitPlanning(
-                            () -> catalog.planWith(user, tables, () -> fallback.planStatement(planner, statement))));
+                    fallbacks -> replanner.submitPlanning(() -> catalog.planWith(
+                            user,
+                            tables,
+                            () -> fallbacks.restrictPlanner(planner).plan(fallbacks.restrictStatement(statement)))));
         } catch (RuntimeException | Error e) {
             tables.close();
             throw e;

@@ -23,8 +23,6 @@ import dev.zaffre.spool.ResultWriter;
 import dev.zaffre.sql.MetadataStatements;
 import dev.zaffre.table.catalog.TableSnapshot;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +44,7 @@ final class DistributedQuery implements PreparedQuery {
     record PinnedPlan(
             QueryPlan plan,
             TableSnapshot tables,
-            Function<PlanFallback, CompletableFuture<QueryPlan>> fallbackPlanner) {}
+            Function<PlanFallbacks, CompletableFuture<QueryPlan>> fallbackPlanner) {}
 
     /** Where the plans of one statement put their rows. */
     private record Run(ResultWriter writer, Function<QueryPlan, ResultTarget> createTarget) {}
@@ -65,7 +63,7 @@ final class DistributedQuery implements PreparedQuery {
 
     private final QueryPlan firstPlan;
     private volatile QueryPlan plan;
-    private final Function<PlanFallback, CompletableFuture<QueryPlan>> fallbackPlanner;
+    private final Function<PlanFallbacks, CompletableFuture<QueryPlan>> fallbackPlanner;
     private final TableSnapshot tables;
     private final PlanAdmission admission;
     private final PlanExecution execution;
@@ -195,40 +193,25 @@ final class DistributedQuery implements PreparedQuery {
         var _ = scope.getReleases().thenRun(() -> releasedAfterMillis = getElapsedMillis());
     }
 
-    /** Runs the plan, and then each distinct {@link PlanFallback} while they fail and no row is delivered. */
+    /** Runs the plan, and then those of its {@link PlanFallbacks} while they fail and no row is delivered. */
     private CompletableFuture<Void> runWithFallback(Permit startPermit, Run run) {
         return moveRootOnFailure(
                         execution.runAfter(startPermit, run.createTarget().apply(plan)), run)
-                .exceptionallyCompose(failure -> {
-                    List<QueryPlan> failedPlans = new ArrayList<>(List.of(firstPlan));
-                    CompletableFuture<Void> result = CompletableFuture.failedFuture(failure);
-                    for (List<PlanFallback> sequence : PlanFallback.SEQUENCES) {
-                        result = result.exceptionallyCompose(last -> runFallbacks(sequence, last, failedPlans, run));
-                    }
-                    return result;
-                });
+                .exceptionallyCompose(failure -> runFallback(PlanFallbacks.NONE, failure, firstPlan, run));
     }
 
-    private CompletableFuture<Void> runFallbacks(
-            List<PlanFallback> sequence, Throwable cause, List<QueryPlan> failedPlans, Run run) {
+    private CompletableFuture<Void> runFallback(PlanFallbacks used, Throwable cause, QueryPlan failedPlan, Run run) {
         ZaffreException failure = ZaffreException.from(cause);
-        if (sequence.isEmpty()
-                || !sequence.getFirst().handlesError(failure, plan)
-                || !run.writer().tryReset()) {
-            throw failure;
-        }
-        CompletableFuture<QueryPlan> planning = fallbackPlanner.apply(sequence.getFirst());
+        PlanFallbacks next = used.findNext(failure, failedPlan)
+                .filter(_ -> run.writer().tryReset())
+                .orElseThrow(() -> failure);
+        CompletableFuture<QueryPlan> planning = fallbackPlanner.apply(next);
         return scope.await(planning)
                 .whenComplete((_, _) -> planning.cancel(false))
-                .thenCompose(nextPlan -> {
-                    if (failedPlans.contains(nextPlan)) {
-                        throw failure;
-                    }
-                    failedPlans.add(nextPlan);
-                    return moveRootOnFailure(rerunPlan(nextPlan, run), run);
-                })
-                .exceptionallyCompose(
-                        last -> runFallbacks(sequence.subList(1, sequence.size()), last, failedPlans, run));
+                .thenCompose(nextPlan -> nextPlan.equals(failedPlan)
+                        ? runFallback(next, failure, failedPlan, run)
+                        : moveRootOnFailure(rerunPlan(nextPlan, run), run)
+                                .exceptionallyCompose(last -> runFallback(next, last, nextPlan, run)));
     }
 
     /** If the root task of {@code result}, an execution of {@link #plan}, cannot spill, a worker runs that task's steps. */

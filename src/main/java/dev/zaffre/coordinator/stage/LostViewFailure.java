@@ -9,7 +9,7 @@ import dev.zaffre.table.catalog.TableSnapshot;
 import dev.zaffre.table.catalog.ViewCoverage;
 
 /** Ends a plan that reads lost states of a materialized view, because another plan need not wait for them. */
-public final class LostViewFailure extends ZaffreException {
+final class LostViewFailure extends ZaffreException {
     private static final long serialVersionUID = 1;
 
     LostViewFailure(ZaffreException cause) {
@@ -17,7 +17,7 @@ public final class LostViewFailure extends ZaffreException {
     }
 
     /** Returns whether a view of {@code plan} now has other usable states than when it was planned. */
-    public static boolean hasOutdatedStates(QueryPlan plan, TableSnapshot tables, ReplicaLocations locations) {
+    static boolean hasOutdatedStates(QueryPlan plan, TableSnapshot tables, ReplicaLocations locations) {
         return plan.fragments().stream()
                         .anyMatch(fragment -> fragment.getSource() instanceof PlanNode.Scan scan
                                 && isOutdated(scan, tables, locations))

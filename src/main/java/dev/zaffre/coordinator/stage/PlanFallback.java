@@ -8,35 +8,29 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.ScanScopes;
 import dev.zaffre.sql.QueryPlanner;
-import dev.zaffre.sql.SqlStatement;
-import java.util.List;
 
-/** The other plans of a statement whose plan does not fit on the workers, evaluates more than the statement reads, or has lost a view. */
+/** A restriction of the planner that avoids one kind of failure. {@link PlanFallbacks} tries them in this order. */
 enum PlanFallback {
     /** A key that the statistics suggested to be unique has duplicates. */
     VERIFIED_KEYS,
+
     /** An image may have been far larger than its estimate. */
     PARTITIONED,
+
     /** The snapshot of a WITH query may have failed on a row or column that its references exclude. */
     INLINED,
-    INLINED_PARTITIONED,
+
     /** The states of a materialized view may have been lost since the planning, which now leaves them out. */
     REPLANNED,
+
     /** Each plan may discover further damaged states. */
     WITHOUT_VIEWS;
 
-    /** The order in which the plans are tried. A sequence ends at the first plan that does not handle the latest error. */
-    static final List<List<PlanFallback>> SEQUENCES = List.of(
-            List.of(VERIFIED_KEYS),
-            List.of(PARTITIONED),
-            List.of(INLINED, INLINED_PARTITIONED),
-            List.of(REPLANNED, WITHOUT_VIEWS));
-
-    /** Returns whether this plan may succeed after {@code failedPlan} has ended with {@code failure}. */
+    /** Returns whether a plan with this restriction may succeed after {@code failedPlan} has ended with {@code failure}. */
     boolean handlesError(ZaffreException failure, QueryPlan failedPlan) {
         return switch (this) {
-            case PARTITIONED, INLINED_PARTITIONED -> failure.getCode() == ErrorCode.MEMORY_LIMIT_EXCEEDED;
             case VERIFIED_KEYS -> failure instanceof DuplicateKeyFailure;
+            case PARTITIONED -> failure.getCode() == ErrorCode.MEMORY_LIMIT_EXCEEDED;
             case INLINED -> hasSnapshot(failedPlan) && dependsOnValue(failure);
             case REPLANNED ->
                 readsView(failedPlan.getExecutedPlan())
@@ -45,6 +39,14 @@ enum PlanFallback {
             case WITHOUT_VIEWS ->
                 failure instanceof LostViewFailure
                         || (readsView(failedPlan.getExecutedPlan()) && failure.getCode() == ErrorCode.DATA_CORRUPT);
+        };
+    }
+
+    QueryPlanner restrictPlanner(QueryPlanner planner) {
+        return switch (this) {
+            case PARTITIONED -> planner.avoidBroadcasts();
+            case INLINED -> planner.inlineWithQueries();
+            case VERIFIED_KEYS, REPLANNED, WITHOUT_VIEWS -> planner.assumeNoKeys();
         };
     }
 
@@ -64,16 +66,6 @@ enum PlanFallback {
         return switch (failure.getCode()) {
             case ARITHMETIC_ERROR, INVALID_VALUE, UNSUPPORTED -> true;
             default -> RefusedLookupException.isRefusal(failure);
-        };
-    }
-
-    QueryPlan planStatement(QueryPlanner planner, SqlStatement statement) {
-        return switch (this) {
-            case PARTITIONED -> planner.planWithPartitionedJoins(statement);
-            case INLINED -> planner.inlineWithQueries().plan(statement);
-            case INLINED_PARTITIONED -> planner.inlineWithQueries().planWithPartitionedJoins(statement);
-            case VERIFIED_KEYS, REPLANNED -> planner.assumeNoKeys().plan(statement);
-            case WITHOUT_VIEWS -> planner.assumeNoKeys().plan(statement.withoutViews());
         };
     }
 }

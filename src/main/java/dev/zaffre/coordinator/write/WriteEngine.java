@@ -9,6 +9,7 @@ import dev.zaffre.coordinator.query.PreparedQuery;
 import dev.zaffre.coordinator.query.QueryCatalog;
 import dev.zaffre.coordinator.query.QueryEngine;
 import dev.zaffre.coordinator.stage.DistributedEngine;
+import dev.zaffre.coordinator.stage.PlanFallbacks;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.sql.QueryPlanner;
 import dev.zaffre.sql.SqlStatement;
@@ -28,7 +29,6 @@ import dev.zaffre.table.write.StatementContext;
 import dev.zaffre.transport.Connection;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 
 /** Runs the write statements of SQL, and passes every other statement on to {@code engine}. */
 public record WriteEngine(
@@ -75,7 +75,7 @@ public record WriteEngine(
                 this,
                 user,
                 statement,
-                planStatement(user, statement, UnaryOperator.identity()),
+                planStatement(user, statement, PlanFallbacks.NONE),
                 new ClusterWriteExecutor(engine, storage, membership, owner),
                 changeConfigurer,
                 submittedNanos);
@@ -86,30 +86,29 @@ public record WriteEngine(
     }
 
     /** The caller closes the tables. */
-    StatementContext.Attempt planStatement(
-            User user, SqlStatement statement, UnaryOperator<QueryPlanner> adaptPlanner) {
+    StatementContext.Attempt planStatement(User user, SqlStatement statement, PlanFallbacks fallbacks) {
         TableSnapshot tables = storage.pinTables(statement);
         try {
             SqlStatement bound = applyUploadTarget(statement, tables);
-            return new StatementContext.Attempt(planStatement(user, bound, tables, adaptPlanner), tables);
+            return new StatementContext.Attempt(planStatement(user, bound, tables, fallbacks), tables);
         } catch (RuntimeException | Error e) {
             tables.close();
             throw e;
         }
     }
 
-    WritePlan planStatement(
-            User user, SqlStatement statement, TableSnapshot tables, UnaryOperator<QueryPlanner> adaptPlanner) {
+    WritePlan planStatement(User user, SqlStatement statement, TableSnapshot tables, PlanFallbacks fallbacks) {
         return engine.planWith(
                 user,
                 tables,
-                (planner, catalog) ->
-                        new WritePlanner(adaptPlanner.apply(planner), catalog, statement).planStatement());
+                (planner, catalog) -> new WritePlanner(
+                                fallbacks.restrictPlanner(planner), catalog, fallbacks.restrictStatement(statement))
+                        .planStatement());
     }
 
     @Override
     public UploadTarget bindUpload(User user, SqlStatement statement) {
-        StatementContext.Attempt attempt = planStatement(user, statement, UnaryOperator.identity());
+        StatementContext.Attempt attempt = planStatement(user, statement, PlanFallbacks.NONE);
         try (TableSnapshot tables = attempt.tables()) {
             Upload upload = (Upload) attempt.plan();
             return new UploadTarget(

@@ -17,7 +17,7 @@ import dev.zaffre.coordinator.admission.QueryOwners;
 import dev.zaffre.coordinator.query.PreparedQuery;
 import dev.zaffre.coordinator.query.QueryProgress;
 import dev.zaffre.coordinator.stage.InternalExecution;
-import dev.zaffre.coordinator.stage.LostViewFailure;
+import dev.zaffre.coordinator.stage.PlanFallbacks;
 import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.Fragment;
@@ -27,7 +27,6 @@ import dev.zaffre.plan.PlanStatistics;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.WriteSpec;
 import dev.zaffre.spool.ResultWriter;
-import dev.zaffre.sql.QueryPlanner;
 import dev.zaffre.sql.SqlStatement;
 import dev.zaffre.sql.system.SessionParameter;
 import dev.zaffre.sql.system.TimeoutSettings;
@@ -37,7 +36,6 @@ import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.catalog.CatalogChange;
 import dev.zaffre.table.catalog.TableReservations;
 import dev.zaffre.table.catalog.TableSnapshot;
-import dev.zaffre.table.command.StatementWriter;
 import dev.zaffre.table.transaction.WriteTransaction;
 import dev.zaffre.table.write.StatementContext;
 import dev.zaffre.table.write.StorageQuota;
@@ -98,8 +96,7 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
 
     private final CompletableFuture<Boolean> end = new CompletableFuture<>();
 
-    /** Set once a plan has exceeded a memory limit, because a build side may be far larger than its estimate. */
-    private volatile boolean avoidsBroadcasts;
+    private volatile PlanFallbacks fallbacks = PlanFallbacks.NONE;
 
     private volatile @Nullable Double releasedAfterMillis;
 
@@ -277,17 +274,18 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
 
     @Override
     public Attempt planAgain() {
-        return engine.planStatement(user, statement, this::adaptPlanner);
+        return engine.planStatement(user, statement, fallbacks);
     }
 
     @Override
     public WritePlan planStatement(TableSnapshot snapshot) {
-        return engine.planStatement(user, statement, snapshot, this::adaptPlanner);
+        return engine.planStatement(user, statement, snapshot, fallbacks);
     }
 
     @Override
     public QueryPlan planInternalQuery(TableSnapshot snapshot, InternalQuery query) {
-        return executor.engine().planWith(user, snapshot, (planner, _) -> query.createPlan(adaptPlanner(planner)));
+        return executor.engine()
+                .planWith(user, snapshot, (planner, _) -> query.createPlan(fallbacks.restrictPlanner(planner)));
     }
 
     @Override
@@ -339,30 +337,34 @@ final class WriteQuery implements PreparedQuery, WriteExecutor, StatementContext
         }
     }
 
-    /** Repeats a write whose query has lost the states of a materialized view, or whose joins have exceeded a memory limit. */
     private long writeRows() {
-        StatementWriter statements = executor.storage().getStatementWriter();
+        return runWithFallback(new Attempt(plan, tables));
+    }
+
+    /** Runs {@code attempt}, and then the plans of its {@link PlanFallbacks} while they fail before a commit. */
+    private long runWithFallback(Attempt attempt) {
         try {
-            return statements.runStatement(new Attempt(plan, tables), this, transaction, ticket);
+            return executor.storage().getStatementWriter().runStatement(attempt, this, transaction, ticket);
         } catch (ZaffreException e) {
-            avoidsBroadcasts = e.getCode() == ErrorCode.MEMORY_LIMIT_EXCEEDED
-                    && (!resultPlan.images().isEmpty() || plan instanceof WritePlan.RowChange);
-            boolean hasLostView = (e.getCode() == ErrorCode.DATA_UNAVAILABLE || e.getCode() == ErrorCode.DATA_CORRUPT)
-                    && LostViewFailure.hasOutdatedStates(
-                            resultPlan, tables, executor.storage().getReplicaLocations());
-            if (job.mayHaveCommitted() || !(avoidsBroadcasts || hasLostView)) {
+            WritePlan.NewRows rows = attempt.plan().rows();
+            if (rows == null || job.mayHaveCommitted()) {
                 throw e;
             }
-            Attempt attempt =
-                    engine.planStatement(user, hasLostView ? statement.withoutViews() : statement, this::adaptPlanner);
-            try (var _ = attempt.tables()) {
-                return statements.runStatement(attempt, this, transaction, ticket);
-            }
+            return runFallback(e, rows);
         }
     }
 
-    private QueryPlanner adaptPlanner(QueryPlanner planner) {
-        return avoidsBroadcasts ? planner.avoidBroadcasts() : planner;
+    private long runFallback(ZaffreException failure, WritePlan.NewRows failedRows) {
+        fallbacks = fallbacks.findNext(failure, failedRows.query()).orElseThrow(() -> failure);
+        Attempt next = planAgain();
+        try (var _ = next.tables()) {
+            // A change by row ids has further queries, which are planned while it runs.
+            if (next.plan() instanceof WritePlan.RowIdChange
+                    || !failedRows.equals(next.plan().rows())) {
+                return runWithFallback(next);
+            }
+        }
+        return runFallback(failure, failedRows);
     }
 
     /** Long queries do not delay the small writes to their table. */

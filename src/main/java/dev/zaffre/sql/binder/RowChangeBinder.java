@@ -110,7 +110,8 @@ public final class RowChangeBinder {
     }
 
     /** Returns the result of {@code planning}, which may be called twice, as in {@link Binder#bindQuery}. */
-    public static <T> T bindChange(RowChange change, BindInputs inputs, Function<Result, T> planning) {
+    public static <T> T bindChange(
+            RowChange change, BindInputs inputs, boolean inlinesWithQueries, Function<Result, T> planning) {
         List<RowChangeBinder> passes = new ArrayList<>();
         return Binder.bindStatement(
                 context -> {
@@ -121,7 +122,7 @@ public final class RowChangeBinder {
                     };
                 },
                 inputs,
-                /* inlinesWithQueries= */ false,
+                inlinesWithQueries,
                 query -> planning.apply(createResult(change, query, passes)));
     }
 

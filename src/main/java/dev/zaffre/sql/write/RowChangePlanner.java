@@ -35,7 +35,7 @@ record RowChangePlanner(QueryPlanner planner, TableResolver resolver, SqlStateme
         return planner.runPlanning(
                 statement,
                 /* isDescribed= */ false,
-                inputs -> RowChangeBinder.bindChange(change, inputs, bound -> {
+                inputs -> RowChangeBinder.bindChange(change, inputs, planner.inlinesWithQueries(), bound -> {
                     if (bound.decision() instanceof RowChangeBinder.ByFilter byFilter
                             && syntax instanceof WriteStatement.Delete) {
                         return new WritePlan.Deletion(table.name(), byFilter.filter());
@@ -73,7 +73,8 @@ record RowChangePlanner(QueryPlanner planner, TableResolver resolver, SqlStateme
         return planner.runPlanning(
                 statement,
                 /* isDescribed= */ true,
-                inputs -> RowChangeBinder.bindChange(resolveTargets(syntax), inputs, RowChangeBinder.Result::query));
+                inputs -> RowChangeBinder.bindChange(
+                        resolveTargets(syntax), inputs, planner.inlinesWithQueries(), RowChangeBinder.Result::query));
     }
 
     private WritePlan.NewRows convertRows(QueryPlan query, List<Column> columns) {

@@ -154,7 +154,7 @@ public record WritePlanner(QueryPlanner planner, Catalog catalog, SqlStatement s
             QueryPlanner.Planning planning = Binder.bindQuery(
                     create.query(),
                     inputs,
-                    /* inlinesWithQueries= */ false,
+                    planner.inlinesWithQueries(),
                     bound -> new QueryPlanner.Planning(planner.planLogicalQuery(bound.query(), inputs), bound));
             QueryPlan query = planning.plan();
             ColumnDeclarations declarations = new ColumnDeclarations(catalog, inputs.columns());
