@@ -41,6 +41,16 @@ For an absent worker n is 0, so this holds for a one-row `DELETE` too: rack b is
 That argument covers the changed rows, not the unchanged rows of their files. Deletion vectors would keep those in rack b, and so reduce both cases to that of an `INSERT`. They would need a new manifest format, and a change to
 every scan, bound, count, view and backup, and were not built. Keeping the replaced files in rack b without them serves no query, because they have the deleted rows. A layout change has no such remedy: its output is a new copy of every row.
 
+## Row changes now wait too
+
+The exception for row changes is gone. It was the only way in which a statement lowered the redundancy of rows that it did not change:
+a one-row `DELETE` put a million other rows into one rack, and the returning rack then deleted its older copies before the repair.
+A row change now waits for the first 16 s of an outage, outside the commit lock, which covers a restart by racks. After that it is
+refused until the rack returns or is drained. Appends continue, and a cluster of three racks never waits.
+
+Keeping the replaced files in the absent rack was considered again. They could only serve with a record of the deleted rows, and
+that record would itself be in the surviving rack alone.
+
 ## Wrong guesses
 
 - Treating every absent worker as one of another rack, as the earlier fix did, made `ALTER TABLE SET` fail after one worker's loss in a cluster

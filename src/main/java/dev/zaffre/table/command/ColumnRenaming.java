@@ -75,8 +75,7 @@ final class ColumnRenaming {
                     .evacuateReplacements(
                             version.getManifest().entries(),
                             rewriteFiles(latest, version),
-                            latest.getState().drainedWorkerIds(),
-                            /* changesRows= */ false);
+                            latest.getState().drainedWorkerIds());
             update.createTable(
                     table.name(), tableId, renameColumn(version.getManifest()).withEntries(files));
             AccessEntries.moveColumnGrants(update, Securable.ofRelation(table.name()), plan.oldName(), plan.newName());

@@ -316,6 +316,7 @@ record RowWriter(
 
     private FileChange createChange(
             TableIdentity table, List<FileRewrites.Rewrite> rewrites, @Nullable Manifest newRows) {
+        new FileRewrites(context.getJob(), services).awaitSecondRack(tables.getTables(), rewrites, newRows != null);
         return new FileChange(
                 table,
                 rewrites,

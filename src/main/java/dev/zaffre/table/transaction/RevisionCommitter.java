@@ -156,8 +156,8 @@ public final class RevisionCommitter {
             update.fenceTable(tableName);
             return;
         }
-        revision.reassignNewFiles((inputs, outputs) -> workerCalls.evacuateReplacements(
-                inputs, outputs, base.drainedWorkerIds(), /* changesRows= */ revision.getRemovedRowCount() > 0));
+        revision.reassignNewFiles(
+                (inputs, outputs) -> workerCalls.evacuateReplacements(inputs, outputs, base.drainedWorkerIds()));
         update.recordRewrites(tableName, revision.listRewrites());
         Manifest manifest = revision.createManifest();
         if (manifest.schema().columns().size()

@@ -29,7 +29,7 @@ record RewritePlacement(WorkerCalls workerCalls, RackPolicy racks) {
     }
 
     /** See {@link WorkerCalls#evacuateReplacements}. */
-    List<Manifest.Entry> placeOutputs(List<Manifest.Entry> inputs, List<Manifest.Entry> outputs, boolean changesRows) {
+    List<Manifest.Entry> placeOutputs(List<Manifest.Entry> inputs, List<Manifest.Entry> outputs) {
         return workerCalls.repeatAfterWorkerLoss(racks.drainedIds(), workers -> {
             List<Manifest.Entry> stored = workerCalls.evacuateFiles(outputs, racks.drainedIds());
             if (!racks.losesRack(inputs, stored)) {
@@ -39,9 +39,6 @@ record RewritePlacement(WorkerCalls workerCalls, RackPolicy racks) {
                     .filter(file -> racks.isConfinedToOneRack(file.workerIds()))
                     .toList();
             if (!racks.hasOtherRack(confined.getFirst().workerIds().getFirst())) {
-                if (changesRows) {
-                    return stored;
-                }
                 throw createRefusal(
                         ErrorCode.DATA_UNAVAILABLE,
                         confined.getFirst(),

@@ -168,17 +168,14 @@ public final class WorkerCalls {
 
     /**
      * Like {@link #evacuateFiles}, for {@code outputs} that replace {@code inputs}. If an input is in two racks, it gives each output
-     * a second rack or throws. Only a write that {@code changesRows} continues while no other rack is connected, as an append does.
+     * a second rack or throws.
      */
     public List<Manifest.Entry> evacuateReplacements(
-            List<Manifest.Entry> inputs,
-            List<Manifest.Entry> outputs,
-            Set<String> drainedWorkerIds,
-            boolean changesRows) {
+            List<Manifest.Entry> inputs, List<Manifest.Entry> outputs, Set<String> drainedWorkerIds) {
         return inputs.isEmpty() || outputs.isEmpty()
                 ? evacuateFiles(outputs, drainedWorkerIds)
                 : new RewritePlacement(this, new RackPolicy(replicaLocations, drainedWorkerIds))
-                        .placeOutputs(inputs, outputs, changesRows);
+                        .placeOutputs(inputs, outputs);
     }
 
     /**

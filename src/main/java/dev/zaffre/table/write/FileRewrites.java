@@ -7,6 +7,7 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.table.catalog.TableSet;
 import dev.zaffre.table.catalog.TableVersion;
 import dev.zaffre.table.metadata.Manifest;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,16 @@ public final class FileRewrites {
     public FileRewrites(WriteJob job, WriteServices services) {
         this.job = job;
         this.services = services;
+    }
+
+    /** Waits for the restart of a rack that the commit of {@code rewrites} needs. With {@code appendsRows}, every input needs it. */
+    public void awaitSecondRack(TableSet tables, Collection<Rewrite> rewrites, boolean appendsRows) {
+        List<Manifest.Entry> inputs = rewrites.stream()
+                .filter(rewrite -> !rewrite.isUnchanged()
+                        && (appendsRows || !rewrite.outputs().isEmpty()))
+                .flatMap(rewrite -> rewrite.inputs().stream())
+                .toList();
+        services.workerCalls().awaitSecondRack(inputs, tables.getState().drainedWorkerIds(), job::checkCancellation);
     }
 
     /** Rewrites each of {@code files} that has a row for which the filter of {@code removal} is true, without those rows. */

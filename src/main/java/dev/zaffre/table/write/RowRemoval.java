@@ -63,6 +63,7 @@ public final class RowRemoval {
      */
     public void rewriteInAdvance(TableSet tables, TableVersion table) {
         var _ = rewriteNewFiles(tables, table, findFiles(tables, table).undecided());
+        fileRewrites.awaitSecondRack(tables, rewritesByFileId.values(), /* appendsRows= */ false);
     }
 
     /** Returns a revision of {@code table} without the rows, once the files that it needs are durable. */

@@ -43,6 +43,10 @@ final class RackRewriteTest {
     private static final String ALTERATION =
             "ALTER TABLE t SET (distribute_by = '', cluster_by = 'id', file_rows = 100000)";
     private static final String RENAMING = "ALTER TABLE t RENAME COLUMN batch TO other";
+    private static final String DELETION = "DELETE FROM t WHERE id = 7";
+    private static final String UPDATE = "UPDATE t SET id = -id WHERE id = 7";
+    private static final String MERGE =
+            "MERGE INTO t USING (SELECT 7 AS id) s ON s.id = t.id WHEN MATCHED THEN UPDATE SET id = -7";
 
     @TempDir
     Path root;
@@ -125,40 +129,24 @@ final class RackRewriteTest {
     }
 
     @Test
-    void onlyRowChangesContinueWhileTheSecondRackIsAbsent() throws IOException {
+    void noRewriteLeavesRowsInOneRackWhileTheSecondRackIsAbsent() throws IOException {
         startCluster();
         startInSecondRack("worker-3");
         cluster.fetchRows(CREATION);
         secondRack.remove("worker-3").close();
 
-        for (String sql : List.of(ALTERATION, RENAMING)) {
+        for (String sql : List.of(ALTERATION, RENAMING, DELETION, UPDATE, MERGE)) {
             QueryRows.assertFailure(ErrorCode.DATA_UNAVAILABLE, () -> cluster.fetchRows(sql));
         }
-        cluster.fetchRows("DELETE FROM t WHERE id = 7");
 
         drainWorker("worker-3");
+        cluster.fetchRows(DELETION);
         cluster.fetchRows(ALTERATION);
         assertThat(cluster.fetchRows("SELECT count(*) FROM t")).containsExactly("[4999]");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "The absent rack cannot keep the input files in place of the rewritten ones",
-            withExceptions = AssertionError.class)
-    void aRowChangeLeavesTheOtherRowsInTheAbsentRack() throws IOException {
-        startCluster();
-        startInSecondRack("worker-3");
-        cluster.fetchRows(CREATION);
-        Set<Long> storedIds = listFileIds("t", "worker-3");
-        secondRack.remove("worker-3").close();
-
-        cluster.fetchRows("DELETE FROM t WHERE id = 7");
-
-        assertThat(storedIds).containsAll(listFileIds("t", "worker-0", "worker-1", "worker-2"));
-    }
-
     @ParameterizedTest
-    @ValueSource(strings = {ALTERATION, RENAMING})
+    @ValueSource(strings = {ALTERATION, RENAMING, UPDATE, MERGE})
     void aRewriteWaitsForARestartOfTheSecondRackWithoutDelayingInserts(String sql) throws IOException {
         startCluster();
         startInSecondRack("worker-3");
