@@ -1,6 +1,5 @@
 package dev.zaffre.coordinator;
 
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.NodeOptions;
 import dev.zaffre.coordinator.admission.QueryOwner;
@@ -35,10 +34,10 @@ final class LookupPrefetch implements AutoCloseable {
     /** Tells {@code worker}, which has just joined, whose lookup caches it may copy. */
     static void preloadCaches(WorkerSession worker, Membership membership) {
         List<NodeAddress> peers = membership.listWorkers().stream()
-                .filter(peer -> peer.isHealthy() && supportsPreload(peer) && !peer.equals(worker))
+                .filter(peer -> peer.isHealthy() && !peer.equals(worker))
                 .map(WorkerSession::getAddress)
                 .collect(Collectors.toCollection(ArrayList::new));
-        if (supportsPreload(worker) && !peers.isEmpty()) {
+        if (!peers.isEmpty()) {
             Collections.shuffle(peers);
             worker.getConnection()
                     .send(
@@ -68,10 +67,6 @@ final class LookupPrefetch implements AutoCloseable {
     @Override
     public void close() {
         relay.close();
-    }
-
-    private static boolean supportsPreload(WorkerSession worker) {
-        return worker.getConnection().getProtocolVersion() >= ClusterVersions.SECOND;
     }
 
     private static List<NodeAddress> listCoordinators(NodeOptions options, Transport transport) {

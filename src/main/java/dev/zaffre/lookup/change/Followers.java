@@ -1,6 +1,5 @@
 package dev.zaffre.lookup.change;
 
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.lookup.source.StreamPosition;
 import dev.zaffre.transport.Connection;
 import java.util.HashMap;
@@ -23,7 +22,7 @@ final class Followers {
     /** A request without a start comes from a worker that only keeps a position here. */
     void recordResponse(Connection connection, RelayLog.GetChanges request, RelayLog.Suffix suffix) {
         StreamPosition start = request.start();
-        if (start == null || connection.getProtocolVersion() < ClusterVersions.SECOND) {
+        if (start == null) {
             followersByConnection.remove(connection);
         } else {
             followersByConnection.put(connection, new Follower(suffix.end(), System.nanoTime()));

@@ -182,6 +182,6 @@ record RecursionBinder(BindContext context, WithDefinition definition) {
     }
 
     private Relation optimize(Relation rows) {
-        return context.optimizer.applyRewrites(rows, context.repeatability);
+        return context.optimizer.applyRewrites(rows);
     }
 }

@@ -87,7 +87,7 @@ final class WithSnapshots {
     }
 
     private static double estimateRowCount(BindContext context, Relation rows) {
-        return context.estimator.estimateRowCount(context.optimizer.applyRewrites(rows, context.repeatability));
+        return context.estimator.estimateRowCount(context.optimizer.applyRewrites(rows));
     }
 
     /** Lists the columns in operand order, which is the same for each reference. */
@@ -123,10 +123,8 @@ final class WithSnapshots {
 
     /** Returns nothing if a lookup of {@code rows} needs the keys of a reference. */
     static Optional<Snapshot> createSnapshot(BindContext context, Relation rows, List<ColumnReference> outputs) {
-        Relation optimized = context.optimizer.applyRewrites(
-                context.views.rewriteSnapshot(
-                        new ReproducibleSums(context.columns).replaceSums(Relations.removeOrder(rows))),
-                context.repeatability);
+        Relation optimized = context.optimizer.applyRewrites(context.views.rewriteSnapshot(
+                new ReproducibleSums(context.columns).replaceSums(Relations.removeOrder(rows))));
         if (needsOuterKeys(optimized)) {
             return Optional.empty();
         }

@@ -59,13 +59,6 @@ public final class Repeatability {
         return repeatedLookupKeys.contains(scan.findLookupKey());
     }
 
-    /** Records that {@code copy} replaces {@code scan} of a lookup table. */
-    public void addCopy(Scan scan, Scan copy) {
-        if (isRepeatedLookup(scan)) {
-            repeatedLookupKeys.add(copy.findLookupKey());
-        }
-    }
-
     private Relation rewrite(Relation node, BitSet requiredIds) {
         if (node instanceof Join join && !dependsOnRightSide(join, requiredIds)) {
             return join.withInputs(rewrite(join.left(), requiredIds), join.right());

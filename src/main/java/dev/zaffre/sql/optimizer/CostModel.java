@@ -22,6 +22,7 @@ public final class CostModel {
     private static final double UNCACHED_GROUP_ROW_COST = 25;
     private static final double MAX_CACHED_GROUP_COUNT = 50_000;
     private static final double MAX_L3_GROUP_COUNT = 1_000_000;
+    private static final double WINDOW_ROW_COST = 100;
     private static final double LOOKUP_HIT_COST = 25;
 
     /** The cost of a lookup that misses its worker's cache, times the share of a worker's distinct keys that do. */
@@ -84,6 +85,11 @@ public final class CostModel {
     public static double estimateStarQueryCost(double scannedRowCount, double selectedRowCount, int joinCount) {
         return scannedRowCount * FILTERED_ROW_COST
                 + selectedRowCount * (CACHED_GROUP_ROW_COST + joinCount * JOINED_ROW_COST);
+    }
+
+    /** Returns the cost of exchanging and sorting {@code rowCount} rows for a window. */
+    static double estimateWindowCost(double rowCount) {
+        return STAGE_COST + rowCount * (EXCHANGE_ROW_COST + WINDOW_ROW_COST);
     }
 
     /** Returns the cost of looking up {@code rows} on the workers that have them. */

@@ -34,10 +34,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Aggregates by the join's columns below a lookup join, where looking up each key once in the whole cluster costs less or {@link
- * GroupedLookups} requires it, and below a join that no scan absorbs, where few groups remain.
+ * Aggregates by the join's columns below a lookup join, where looking up each key once in the whole cluster costs less,
+ * and below a join that no scan absorbs, where few groups remain.
  */
-record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
+record EagerAggregation(ColumnRegistry columns, Estimator estimator, LookupVersions versions) {
     /** The groups then stay in the CPU's caches. */
     private static final double MAX_EARLY_GROUP_COUNT = 100_000;
 
@@ -93,9 +93,7 @@ record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
         boolean keepsGroups = lookupKey != null && groupedValues.containsAll(earlyKeys);
         if (lookupKey == null
                 ? !hasFewGroups(join.left(), earlyKeys)
-                : !GroupedLookups.determinesKey(
-                                substitute(aggregate.keys(), parts.assignments()), join, lookupKey, columns)
-                        && !isEagerPlanCheaper(aggregate, join, lookupKey, earlyKeys, keepsGroups)) {
+                : !isEagerPlanCheaper(aggregate, join, lookupKey, earlyKeys, keepsGroups)) {
             return null;
         }
         Function<Map<ColumnReference, Aggregation>, Relation> joinGroups = aggregations -> {
@@ -166,6 +164,14 @@ record EagerAggregation(ColumnRegistry columns, Estimator estimator) {
                         ? 0
                         : CostModel.estimateAggregationCost(
                                 new KeyedRows(fanOut * rows.keyCount(), groupCount, workerCount, false)));
+        if (versions.isPinned((Scan) join.right())) {
+            // Unless each key is left with one row, PinnedLookups sorts the rows of the join.
+            if (earlyKeys.equals(List.of(PinnedLookups.removeWideningCast(lookupKey.left())))) {
+                return true;
+            }
+            lateCost += CostModel.estimateWindowCost(rows.rowCount());
+            eagerCost += CostModel.estimateWindowCost(rows.keyCount());
+        }
         return eagerCost <= lateCost;
     }
 }

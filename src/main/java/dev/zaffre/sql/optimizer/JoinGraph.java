@@ -174,9 +174,10 @@ final class JoinGraph {
         Decomposition right = Decomposition.of(join.right());
         if (right.base() instanceof Scan scan && right.conjuncts().isEmpty()) {
             List<Expression> scanConditions = right.inlineConjuncts(conditions);
-            List<JoinKey> keys = JoinKey.list(scanConditions, Relations.findOutputs(scan)).stream()
-                    .map(key -> scan.table().lookupKey() == null ? key : key.removeRightCast())
-                    .toList();
+            // A lookup is indexed by its key alone, and tests the other equalities on the row that it finds.
+            JoinKey lookupKey = JoinKey.findLookupKey(scan, scanConditions);
+            List<JoinKey> keys =
+                    lookupKey == null ? JoinKey.list(scanConditions, Relations.findOutputs(scan)) : List.of(lookupKey);
             if (!keys.isEmpty()
                     && keys.stream().allMatch(key -> !key.nullSafe() && key.right() instanceof ColumnReference)) {
                 if (join.kind() == JoinKind.LEFT) {

@@ -14,7 +14,6 @@ import dev.zaffre.sql.logical.Relation.Join;
 import dev.zaffre.sql.logical.Relation.JoinKind;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relations;
-import dev.zaffre.sql.logical.Repeatability;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.optimizer.CostModel.KeyedRows;
 import java.util.LinkedHashMap;
@@ -26,13 +25,14 @@ import java.util.Map;
  * aggregation reads only their rows. All tasks probe the same keys, so a group is complete or absent however the store changes, and the
  * lookup after the aggregation still chooses its one row; journal/one-lookup-row-per-group.md.
  */
-record LookupReduction(ColumnRegistry columns, Estimator estimator, Repeatability repeatability) {
+record LookupReduction(ColumnRegistry columns, Estimator estimator) {
     /** The model omits growing and reading the tables, which is half of an aggregation with many groups. */
     private static final double LARGE_TABLE_COST_FACTOR = 2;
 
     Relation rewrite(Relation relation) {
-        Relation rewritten = Relations.mapInputs(relation, this::rewrite);
-        return rewritten instanceof Join join && join.kind() == JoinKind.INNER ? reduceGroups(join) : rewritten;
+        return LookupSnapshots.listNodes(relation).anyMatch(JoinOrderer::isLookup)
+                ? LookupSnapshots.mapJoins(relation, join -> join.kind() == JoinKind.INNER ? reduceGroups(join) : join)
+                : relation;
     }
 
     private Relation reduceGroups(Join join) {
@@ -47,7 +47,6 @@ record LookupReduction(ColumnRegistry columns, Estimator estimator, Repeatabilit
                 || !(groups.inline(key.left()) instanceof ColumnReference groupKey)
                 || !aggregate.keys().contains(groupKey)
                 || !(Decomposition.of(aggregate.input()).base() instanceof Scan facts && facts.findLookupKey() == null)
-                || repeatability.isRepeatedLookup(table)
                 || table.filters().isEmpty()
                 || table.filters().stream().anyMatch(Scalars::canFail)
                 || !isCheaper(aggregate, groupKey, table, key)) {

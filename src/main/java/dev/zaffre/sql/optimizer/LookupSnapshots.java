@@ -30,6 +30,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,23 +69,29 @@ final class LookupSnapshots {
     }
 
     /** {@code root} is the optimized plan of {@code query}, in which each lookup is a join on the table's key. */
-    static Relation rewrite(Relation root, LogicalQuery query, ColumnRegistry columns) {
+    static Relation rewrite(Relation root, LogicalQuery query, ColumnRegistry columns, LookupVersions versions) {
+        Predicate<Scan> isRepeated = scan -> query.repeatability().isRepeatedLookup(scan) || versions.isShared(scan);
         Map<String, List<Scan>> scansByTable = listNodes(root)
-                .filter(node -> node instanceof Join join && findRepeatedKey(join, query.repeatability()) != null)
+                .filter(node -> node instanceof Join join && findRepeatedKey(join, isRepeated) != null)
                 .map(join -> (Scan) ((Join) join).right())
                 .collect(Collectors.groupingBy(scan -> scan.table().name()));
-        scansByTable.values().removeIf(scans -> scans.size() == 1);
+        scansByTable.values().removeIf(scans -> scans.size() == 1 && !versions.isShared(scans.getFirst()));
         if (scansByTable.isEmpty()) {
             return root;
         }
         BitSet readIds = Relations.findIds(query.outputs());
         listNodes(root).forEachOrdered(node -> readIds.or(Relations.findIds(listEvaluatedValues(node, readIds))));
-        return replaceLookups(
-                root,
-                scansByTable.values().stream()
-                        .map(scans -> new LookupSnapshots(columns, query.repeatability(), scans, readIds))
-                        .toList(),
-                new IdentityHashMap<>());
+        Map<String, LookupSnapshots> snapshotsByTable = Map.copyOf(Maps.transformValues(
+                scansByTable, scans -> new LookupSnapshots(columns, query.repeatability(), scans, readIds)));
+        return mapJoins(root, join -> {
+            JoinKey key = findRepeatedKey(join, isRepeated);
+            if (key == null) {
+                return join;
+            }
+            Scan scan = (Scan) join.right();
+            LookupSnapshots snapshots = snapshotsByTable.get(scan.table().name());
+            return snapshots == null ? join : snapshots.replaceLookup(join, scan, key);
+        });
     }
 
     /** Returns the expressions that {@code node} evaluates if its consumers read {@code readIds}. */
@@ -125,36 +133,34 @@ final class LookupSnapshots {
         }
     }
 
-    private static @Nullable JoinKey findRepeatedKey(Join join, Repeatability repeatability) {
+    private static @Nullable JoinKey findRepeatedKey(Join join, Predicate<Scan> isRepeated) {
         return (join.kind() == JoinKind.INNER || join.kind() == JoinKind.LEFT)
                         && join.right() instanceof Scan scan
-                        && repeatability.isRepeatedLookup(scan)
+                        && isRepeated.test(scan)
                 ? JoinKey.findLookupKey(scan, join.conditions())
                 : null;
     }
 
-    private static Relation replaceLookups(
-            Relation node, List<LookupSnapshots> tables, IdentityHashMap<Snapshot, Snapshot> replacements) {
+    /** Passes each join of {@code root} through {@code mapper}, after its inputs, and those of a snapshot once. */
+    static Relation mapJoins(Relation root, Function<Join, Relation> mapper) {
+        return mapJoins(root, mapper, new IdentityHashMap<>());
+    }
+
+    private static Relation mapJoins(
+            Relation node, Function<Join, Relation> mapper, IdentityHashMap<Snapshot, Snapshot> replacements) {
         if (node instanceof Snapshot snapshot) {
             Snapshot replacement = replacements.get(snapshot);
             if (replacement == null) {
-                replacement = new Snapshot(replaceLookups(snapshot.rows(), tables, replacements), snapshot.columns());
+                replacement = new Snapshot(mapJoins(snapshot.rows(), mapper, replacements), snapshot.columns());
                 replacements.put(snapshot, replacement);
             }
             return replacement;
         }
-        Relation result = Relations.mapInputs(node, input -> replaceLookups(input, tables, replacements));
-        for (LookupSnapshots snapshots : tables) {
-            result = result instanceof Join join ? snapshots.replaceLookup(join) : result;
-        }
-        return result;
+        Relation result = Relations.mapInputs(node, input -> mapJoins(input, mapper, replacements));
+        return result instanceof Join join ? mapper.apply(join) : result;
     }
 
-    private Relation replaceLookup(Join join) {
-        JoinKey key = findRepeatedKey(join, repeatability);
-        if (key == null || !(join.right() instanceof Scan scan) || !scan.table().equals(table.table())) {
-            return join;
-        }
+    private Relation replaceLookup(Join join, Scan scan, JoinKey key) {
         Relation left = repeatability.makeRepeatable(join.left(), List.of(key.left()));
         latest = addKeys(left, key.convertLeft());
         Map<ColumnReference, Expression> aliases = new LinkedHashMap<>();

@@ -5,7 +5,6 @@ import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Barrier;
 import dev.zaffre.sql.logical.Relations;
-import dev.zaffre.sql.logical.Repeatability;
 import dev.zaffre.sql.logical.UniqueKeys;
 import dev.zaffre.sql.logical.ViewBarriers;
 import java.util.List;
@@ -34,14 +33,13 @@ public final class Optimizer {
     }
 
     public Relation optimize(LogicalQuery query) {
-        return runPasses(
-                applyRewrites(query.root(), query.repeatability()),
-                List.of(require("lookup_snapshots", root -> LookupSnapshots.rewrite(root, query, columns))));
+        Relation root = applyRewrites(query.root());
+        return runPasses(root, listLookupPasses(query, new LookupVersions(root, estimator)));
     }
 
-    /** Optimizes {@code root}, except for the rows of its snapshots. */
-    public Relation applyRewrites(Relation root, Repeatability repeatability) {
-        return runPasses(root, Relations.concatenate(listPlacementPasses(), listLaterPasses(repeatability)));
+    /** Optimizes {@code root}, except for the rows of its snapshots, and for the versions of its lookups. */
+    public Relation applyRewrites(Relation root) {
+        return runPasses(root, Relations.concatenate(listPlacementPasses(), listLaterPasses()));
     }
 
     /** Applies the first rewrites, which place the conjuncts and the joins of {@code root} and repeat no relation. */
@@ -61,11 +59,14 @@ public final class Optimizer {
                 require("join_order", new JoinOrderer(context)::order));
     }
 
-    private List<Pass> listLaterPasses(Repeatability repeatability) {
+    private List<Pass> listLaterPasses() {
         return List.of(
                 require("reducible_barrier_removal", root -> removeBarriers(root, ViewBarriers::allowsReductions)),
                 allow(OptimizerRule.AGGREGATION_BELOW_EXPAND, new AggregationBelowExpand(columns, estimator)::rewrite),
-                allow(OptimizerRule.EAGER_AGGREGATION, new EagerAggregation(columns, estimator)::rewrite),
+                allow(
+                        OptimizerRule.EAGER_AGGREGATION,
+                        root -> new EagerAggregation(columns, estimator, new LookupVersions(root, estimator))
+                                .rewrite(root)),
                 allow(
                         OptimizerRule.LATE_MATERIALIZATION,
                         new LateMaterialization(columns, estimator, uniqueKeys, joinPolicy)::rewrite),
@@ -83,13 +84,19 @@ public final class Optimizer {
                         root -> joinPolicy.avoidsBroadcasts()
                                 ? root
                                 : new ReversedExistenceJoins(estimator, joinPolicy).rewrite(root)),
-                allow(OptimizerRule.PARTITION_TOTALS, new PartitionTotals(columns, estimator)::rewrite),
-                require("grouped_lookups", root -> new GroupedLookups(columns, repeatability).rewrite(root)),
+                allow(OptimizerRule.PARTITION_TOTALS, new PartitionTotals(columns, estimator)::rewrite));
+    }
+
+    /** These passes see the whole plan, with its snapshots. No later one may add, copy or move a lookup. */
+    private List<Pass> listLookupPasses(LogicalQuery query, LookupVersions versions) {
+        return List.of(
+                require("lookup_snapshots", root -> LookupSnapshots.rewrite(root, query, columns, versions)),
                 allow(
                         OptimizerRule.LOOKUP_REDUCTION,
                         root -> joinPolicy.avoidsBroadcasts()
                                 ? root
-                                : new LookupReduction(columns, estimator, repeatability).rewrite(root)));
+                                : new LookupReduction(columns, estimator).rewrite(root)),
+                require("pinned_lookups", new PinnedLookups(columns, uniqueKeys, versions)::rewrite));
     }
 
     /** Returns a pass without which a plan would be wrong, or could not be executed. */
