@@ -84,15 +84,10 @@ The history takes about 190 bytes for each file on the disks of the coordinators
 two million files in it, the lookups and the update took 3 ms for an append of one file, and 0.9 s for one of 2,400
 (`LoadHistoryBenchmark`: medians of 41, without disk I/O, on three cores of a shared machine).
 
-Stored formats 3 and 4 recorded no source files. In a table that was converted from them, an exact repeat of an append of
-`64e145e1` is still recognized: by its id, or if its rows are complete and were not merged with others. A request id of `72eaf68`
-is refused. These files are ambiguous, and all others count as new:
-
-| file | condition |
-| --- | --- |
-| Any | Alone or with the source's other files, it has the names and contents of an earlier append; or it has the row count and the column bounds of an earlier data file |
-| Any | One of up to 64 evenly spaced rows equals an earlier appended row, or one of an imported file with its name |
-| Last modified before the conversion | Its column bounds overlap those of earlier appended rows, or of an imported file with its name |
+Stored formats 3 and 4 recorded no source files. For a table that was converted from them, an append first guessed whether it had a
+file: by content ids, row counts and bounds, by 64 sampled rows, and finally by the hashes of all rows. That took about 600 lines and
+had at least six bugs, each of which skipped or repeated a file. Now every unrecorded file needs a `--request-id` until the table is
+replaced. Trusting files that were modified after the conversion was rejected, because a copy of a loaded file is one of them.
 
 Each data file has a `Lineage`, a superset of the source numbers with rows in it. A rewrite takes the union of its inputs, and a
 delete adds the lineages of the files that lost rows to the history. So a source is intact, gone, or ambiguous. A column in which

@@ -144,21 +144,22 @@ class ClientToolsIT {
     }
 
     @Test
-    void aScriptExportsToFilesAndContinuesAfterAnError() throws Exception {
+    void aScriptExportsToFilesUntilItsFirstError() throws Exception {
         Path csvFile = directory.resolve("all sales.csv");
         Path jsonFile = directory.resolve("sales.json");
         Path script = Files.writeString(directory.resolve("script.sql"), """
                 \\export %s
                 SELECT sale_id, channel FROM sales;
+                SELECT sale_id, channel FROM sales;
                 SELECT 1
                   FROM nowhere;
-                SELECT sale_id, channel FROM sales
+                SELECT 'skipped'
                 """.formatted(jsonFile));
 
         ZaffreCommand command = runSql("--file", script, "--output", csvFile);
 
         assertThat(command.exitCode()).isOne();
-        assertThat(command.errorOutput()).contains("Wrote 100000 rows", "INVALID_SQL: At line 4, column 8");
+        assertThat(command.errorOutput()).contains("Wrote 100000 rows", "INVALID_SQL: At line 5, column 8");
         assertThat(Files.readAllLines(csvFile).stream().distinct().count()).isEqualTo(SALE_COUNT + 1);
         assertThat(Json.TEXT.readTree(jsonFile.toFile()).get("rows").size()).isEqualTo(SALE_COUNT);
     }

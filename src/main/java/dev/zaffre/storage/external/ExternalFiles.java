@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.common.BlockingTasks;
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.Configuration;
-import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.NodeSettings;
 import dev.zaffre.common.StoredObject;
@@ -58,22 +56,7 @@ public final class ExternalFiles implements AutoCloseable {
             @Ignorable boolean hashesBytes) {}
 
     /** One summary for each file of the request. */
-    public record Summaries(List<FileSummary> files) {
-        /** Returns these summaries, or throws if a coordinator with {@code protocolVersion} would close the connection for them. */
-        public Summaries requireReadable(int protocolVersion) {
-            for (FileSummary file : files) {
-                if (protocolVersion < ClusterVersions.SECOND
-                        && file.csv() != null
-                        && file.csv().layout().skipsRepeatedHeaders()) {
-                    throw new ZaffreException(
-                            ErrorCode.UNSUPPORTED,
-                            "File " + file.object().location()
-                                    + " repeats its header. Remove the repeats, or upgrade the coordinator first");
-                }
-            }
-            return this;
-        }
-    }
+    public record Summaries(List<FileSummary> files) {}
 
     /** The row that one task of an export emits. */
     public record ExportedFiles(List<ExportFile.Result> files) {}
@@ -93,9 +76,7 @@ public final class ExternalFiles implements AutoCloseable {
         deleteFiles = new DeleteFiles(scratchDirectory);
         cpuCount = configuration.get(NodeSettings.CPU_COUNT);
         exportPermits = new Semaphore(CONCURRENT_EXPORT_COUNT * (cpuCount + 1));
-        handlers.register(
-                DESCRIBE_FILES,
-                (connection, request) -> describeFiles(request).requireReadable(connection.getProtocolVersion()));
+        handlers.register(DESCRIBE_FILES, (_, request) -> describeFiles(request));
         NodeRanges.registerHandler(transport, handlers.executor(), store);
     }
 

@@ -3,7 +3,6 @@ package dev.zaffre.table.load;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -35,6 +34,9 @@ final class AppendPlanner {
     /** A request id of which the table has no rows may be used again this long after its append. */
     private static final Duration REQUEST_ID_RETENTION = Duration.ofDays(7);
 
+    private static final FileStatus UNRECORDED = new FileStatus.Unverified(
+            "may have been loaded by an earlier release of stored format 3 or 4, which did not record its source files");
+
     private static final Plan REPEATED_REQUEST = new Plan(FileSelection.of(List.of()), 0, 0, "");
 
     /**
@@ -56,16 +58,14 @@ final class AppendPlanner {
     private final LoadSource source;
     private final BlobReader blobs;
     private final long nowMillis;
-    private final EarlierLoads earlierLoads;
     private @Nullable Manifest plannedTable;
     private Plan plan = REPEATED_REQUEST;
 
-    AppendPlanner(Append request, LoadSource source, BlobReader blobs, RowSearch rowSearch, long nowMillis) {
+    AppendPlanner(Append request, LoadSource source, BlobReader blobs, long nowMillis) {
         this.request = request;
         this.source = source;
         this.blobs = blobs;
         this.nowMillis = nowMillis;
-        earlierLoads = new EarlierLoads(request, source, blobs, rowSearch);
     }
 
     /** Throws INVALID_REQUEST if a file is ambiguous, or if the request id was used for another append. */
@@ -97,9 +97,12 @@ final class AppendPlanner {
         boolean isRewritten =
                 isRewrittenSnapshot(table, allFiles.size() - countFiles(statuses, FileStatus.New.class::isInstance));
         statuses.putAll(history.classifySimilarFiles(Maps.filterValues(statuses, AppendPlanner::isAbsent)));
-        // Earlier releases loaded only plain Parquet files from the machines of the nodes.
-        if (Iterables.all(files, file -> file.file().external() == null)) {
-            statuses.putAll(earlierLoads.classifyFiles(table, selectFiles(statuses, AppendPlanner::isAbsent)));
+        if (table.loadHistory().upgrade() != null) {
+            // Those formats loaded only plain Parquet files from the machines of the nodes.
+            selectFiles(statuses, FileStatus.New.class::isInstance).stream()
+                    .filter(file ->
+                            file.file().external() == null && file.content().rowCount() > 0)
+                    .forEach(file -> statuses.put(file, UNRECORDED));
         }
         if (request.requestId() != null && !request.loadsOnlyNewFiles()) {
             // A new request id states that the append is not a repeat, so it always loads something.
@@ -161,11 +164,7 @@ final class AppendPlanner {
         List<BlobTrie.Item> snapshots = source.findSnapshot()
                 .map(snapshot -> LoadedSnapshot.createItems(snapshot, describeSnapshotSource()))
                 .orElse(List.of());
-        List<BlobTrie.Item> earlierItems = source.isClusterFinalized()
-                ? List.of()
-                : LoadedFiles.createEarlierItems(plan.files(), history.sourceCount(), source.computeEarlierKeys());
-        return LoadedFiles.replaceFiles(
-                next, next.files().addItems(ImmutableList.copyOf(Iterables.concat(snapshots, earlierItems)), blobs));
+        return LoadedFiles.replaceFiles(next, next.files().addItems(snapshots, blobs));
     }
 
     private LoadedFiles readHistory(Manifest table) {
@@ -206,7 +205,7 @@ final class AppendPlanner {
         if (!hasSameArguments(table, earlier)) {
             throw createReuseError(
                     earlier.command() == null
-                            ? "an earlier release did not record it with these files and this predicate"
+                            ? "an earlier release did not record its files"
                             : "it had other files or another predicate");
         }
         if (state == State.UNCERTAIN && !request.loadsOnlyNewFiles()) {
@@ -217,6 +216,9 @@ final class AppendPlanner {
     }
 
     private boolean hasSameArguments(Manifest table, LoadedRequest earlier) throws IOException {
+        if (earlier.command() == null) {
+            return false;
+        }
         LoadedRequest.Command command = describeCommand();
         List<DescribedFile> files;
         try {
@@ -227,9 +229,6 @@ final class AppendPlanner {
                 return command.equals(earlier.command());
             }
             throw e;
-        }
-        if (earlier.command() == null) {
-            return earlierLoads.hasContentId(table, files, earlier.argumentsHash());
         }
         List<NamedRows> distinctFiles = listDistinctFiles(Map.of(), files);
         // A drained worker's files are missing from a repeat.

@@ -4,13 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.storage.conversion.ExactCasts;
 import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.storage.parquet.ChunkStatistics;
-import dev.zaffre.table.catalog.AddedColumns;
 import dev.zaffre.table.metadata.Lineage;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.ManifestPart;
@@ -37,7 +35,6 @@ public final class ColumnTypeResolver {
     private static final long MAX_EXACT_REAL = 1L << 24;
 
     private final ImportTarget target;
-    private final boolean hasExactCasts;
     private final Map<String, Type> optionTypes;
 
     /** The current version of the table; absent if there is none, or if an Iceberg or Delta schema replaces its columns. */
@@ -45,15 +42,12 @@ public final class ColumnTypeResolver {
 
     private final List<Column> tableColumns;
 
-    /** @param hasExactCasts whether every worker refuses a value that its conversion would change */
-    public ColumnTypeResolver(ImportTarget target, boolean hasExactCasts, int clusterVersion) {
+    public ColumnTypeResolver(ImportTarget target) {
         this.target = target;
-        this.hasExactCasts = hasExactCasts;
         optionTypes = target.options().resolveColumnTypes();
-        Manifest stored = target.table() == null || (!target.isAppend() && target.fields() != null)
+        table = target.table() == null || (!target.isAppend() && target.fields() != null)
                 ? null
                 : target.table().getManifest();
-        table = stored != null && clusterVersion < ClusterVersions.SECOND ? AddedColumns.declareTypes(stored) : stored;
         tableColumns = table == null
                 ? List.of()
                 : Manifest.listStoredColumns(table.schema().columns());
@@ -207,20 +201,17 @@ public final class ColumnTypeResolver {
         for (FileColumn file : files) {
             Type type = file.type();
             boolean isConvertible = type != null && ExactCasts.isConvertible(type, declared);
-            if (isLossless(file, declared) || (isConvertible && hasExactCasts) || !file.hasValues()) {
+            if (isLossless(file, declared) || isConvertible || !file.hasValues()) {
                 continue;
             }
             throw new ZaffreException(
                     ErrorCode.INVALID_VALUE,
-                    "Conflicting schemas: column %s is declared as %s, but %s in %s%s"
+                    "Conflicting schemas: column %s is declared as %s, but %s in %s"
                             .formatted(
                                     name,
                                     declared.getCastName(),
                                     SchemaMerger.describeType(type),
-                                    file.findFileName(),
-                                    isConvertible
-                                            ? ". This conversion needs the current release on every worker"
-                                            : ""));
+                                    file.findFileName()));
         }
     }
 
@@ -264,7 +255,7 @@ public final class ColumnTypeResolver {
     }
 
     /** A REAL has only the digits of a DOUBLE such as 19.99, and not its value. */
-    private boolean fitsType(FileColumn file, Type type) {
+    private static boolean fitsType(FileColumn file, Type type) {
         return isVerifiable(file, type) && (type.equals(Type.REAL) ? hasOnlyReals(file) : file.convertsExactly(type));
     }
 
@@ -272,8 +263,8 @@ public final class ColumnTypeResolver {
         return Type.REAL.equals(file.type()) || SchemaMerger.hasOnlyIntegersUpTo(file, MAX_EXACT_REAL);
     }
 
-    private boolean isVerifiable(FileColumn file, Type type) {
-        return hasExactCasts && file.type() != null && ExactCasts.haveSameFamily(file.type(), type);
+    private static boolean isVerifiable(FileColumn file, Type type) {
+        return file.type() != null && ExactCasts.haveSameFamily(file.type(), type);
     }
 
     private static boolean isLossless(FileColumn file, Type type) {

@@ -83,12 +83,7 @@ public final class FileAppender {
                 request.source(),
                 layout.partitionColumns(),
                 Lists.transform(layout.columns(), Column::name));
-        AppendPlanner planner = new AppendPlanner(
-                request,
-                source,
-                blobs,
-                (files, scan) -> fileRewrites.hasMatchingRow(tables, table, files, scan),
-                clock.millis());
+        AppendPlanner planner = new AppendPlanner(request, source, blobs, clock.millis());
         Plan plan = planOnLatestVersion(planner, change, name);
         Manifest written = plan.isRepeat() ? null : writeFiles(request, source, plan.files(), tables, table);
         if (written != null) {

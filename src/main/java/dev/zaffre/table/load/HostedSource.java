@@ -8,7 +8,6 @@ import dev.zaffre.common.Futures;
 import dev.zaffre.common.NodeAddress;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.ExternalSlice;
-import dev.zaffre.storage.external.FileSummary.StoredColumns;
 import dev.zaffre.table.catalog.ReplicaLocations.Worker;
 import dev.zaffre.table.metadata.DurationUnits;
 import dev.zaffre.table.metadata.Lineage;
@@ -76,20 +75,14 @@ final class HostedSource implements OpenSource {
     /** The host reads a column only if a merge needs its statistics. */
     @Override
     public List<SchemaMerger.FileSchema> describeSchemas(String role) {
-        SourceHost.SourceSummary source = getSummary();
-        // A host of cluster version 10 merges the schemas itself.
-        boolean isMerged = source.schemas().isEmpty();
-        List<StoredColumns> schemas = isMerged
-                ? List.of(new StoredColumns(source.columnNames(), source.columns(), Map.of()))
-                : source.schemas();
-        return schemas.stream()
+        return getSummary().schemas().stream()
                 .map(schema -> {
                     Map<String, @Nullable Type> typesByName = new LinkedHashMap<>();
                     schema.names().forEach(name -> typesByName.put(name, null));
                     schema.columns().forEach(column -> typesByName.put(column.name(), column.type()));
                     Function<String, SourceHost.ColumnSummary> describeColumn = name -> callHost(
                             SourceHost.DESCRIBE_COLUMN,
-                            new SourceHost.ColumnRequest(sourceId, name, isMerged ? null : typesByName.get(name)),
+                            new SourceHost.ColumnRequest(sourceId, name, typesByName.get(name)),
                             columnSummaries);
                     return new SchemaMerger.FileSchema(
                             typesByName,
@@ -97,12 +90,11 @@ final class HostedSource implements OpenSource {
                                     + (workerId == null ? "" : " on " + workerId)
                                     + role,
                             column -> describeColumn.apply(column.name()).statistics(),
-                            (column, type) -> !isMerged
-                                    && callHost(
-                                                    SourceHost.VERIFY_CONVERSION,
-                                                    new SourceHost.ConversionRequest(sourceId, column, type),
-                                                    conversionResults)
-                                            .isExact());
+                            (column, type) -> callHost(
+                                            SourceHost.VERIFY_CONVERSION,
+                                            new SourceHost.ConversionRequest(sourceId, column, type),
+                                            conversionResults)
+                                    .isExact());
                 })
                 .toList();
     }

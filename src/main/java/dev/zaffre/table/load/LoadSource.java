@@ -10,7 +10,6 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.ExternalFile;
@@ -24,7 +23,6 @@ import dev.zaffre.storage.lakehouse.SourceSnapshot;
 import dev.zaffre.storage.object.Locations;
 import dev.zaffre.storage.parquet.ChunkStatistics;
 import dev.zaffre.table.catalog.CatalogState;
-import dev.zaffre.table.catalog.ClusterUpgrade;
 import dev.zaffre.table.catalog.ReplicaLocations.Worker;
 import dev.zaffre.table.load.DescribedFile.Content;
 import dev.zaffre.table.load.SourceScanner.Contents;
@@ -121,19 +119,6 @@ public final class LoadSource {
         return keys;
     }
 
-    /** Returns whether the node that has {@code file} runs a release that supports cluster {@code version}. */
-    public boolean supportsVersion(ListedFile file, int version) {
-        return !source.onWorkers()
-                || workerCalls.listEligibleWorkers(state.drainedWorkerIds()).stream()
-                        .filter(worker -> worker.id().equals(file.workerId()))
-                        .allMatch(worker -> worker.connection().getProtocolVersion() >= version);
-    }
-
-    /** Returns false while the release of cluster version 10 may still read what this load records. */
-    boolean isClusterFinalized() {
-        return ClusterUpgrade.readVersion(state) >= ClusterVersions.SECOND;
-    }
-
     /** Returns those {@code files} of a snapshot that have only NULLs in {@code columns}. */
     Set<ListedFile> selectFilesWithoutValues(List<ListedFile> files, List<Column> columns) {
         return columns.isEmpty()
@@ -190,7 +175,7 @@ public final class LoadSource {
      * @param handleRequest what a worker does for a request of {@code type}
      * @param getResults returns one result for each file of the request
      */
-    public <H, R, T> Map<ListedFile, T> mapFiles(
+    private <H, R, T> Map<ListedFile, T> mapFiles(
             List<ListedFile> files,
             RequestType<H, R> type,
             Function<List<ListedFile>, H> createRequest,

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -44,7 +43,7 @@ final class LoadedFiles {
     /** By {@link ListedFile#statusHash}. */
     private static final HistoryIndex<UnchangedFile> BY_STATUS = new HistoryIndex<>("status", UnchangedFile.class);
 
-    /** Marks the items of {@link #createEarlierItems}, by their key and number. They count only for the release that has no other keys. */
+    /** Marks the items that an earlier release stored under the {@link #earlierKeys} beside the current ones, by their key and number. */
     private static final HistoryIndex<Boolean> EARLIER_ITEMS = new HistoryIndex<>("earlier", Boolean.class);
 
     /**
@@ -118,28 +117,6 @@ final class LoadedFiles {
                 history.requests().addItems(requests, blobs),
                 List.copyOf(partitionColumns),
                 history.upgrade());
-    }
-
-    /** Returns the items by which the release of cluster version 10 knows {@code files} of a snapshot, numbered from {@code firstNumber}. */
-    static List<BlobTrie.Item> createEarlierItems(
-            FileSelection files, long firstNumber, Map<ListedFile, String> earlierKeys) {
-        List<BlobTrie.Item> items = new ArrayList<>();
-        long number = firstNumber;
-        for (List<DescribedFile> copies : files.copiesByFile()) {
-            DescribedFile file = copies.getFirst();
-            String key = earlierKeys.get(file.file());
-            if (key != null) {
-                items.add(BY_CONTENT.createItem(
-                        getContentKey(file, key),
-                        new LoadedFile(number, file.file().realPath(), null, file.getPartitionValues())));
-                items.add(BY_STATUS.createItem(key, new UnchangedFile(number, file.hashRows(key))));
-                for (String storedKey : ImmutableSet.of(key, getContentKey(file, key))) {
-                    items.add(EARLIER_ITEMS.createItem(storedKey + '/' + number, true));
-                }
-            }
-            number++;
-        }
-        return items;
     }
 
     static LoadHistory replaceFiles(LoadHistory history, BlobTrie files) {

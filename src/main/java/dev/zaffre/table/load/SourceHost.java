@@ -63,7 +63,7 @@ public final class SourceHost {
     /**
      * See {@link SourceTable#open(String, List, List)}.
      *
-     * @param listsSchemas whether the coordinator merges the schemas of the files, as it does from cluster version 11 on
+     * @param listsSchemas always true; a host of cluster version 11 reads it
      */
     public record OpenRequest(
             SourceId sourceId,
@@ -75,7 +75,7 @@ public final class SourceHost {
     /**
      * The columns of a source's files, and the rows of the splits of each.
      *
-     * @param columnNames with {@code columns}, the merged schema; empty if there are {@code schemas}
+     * @param columnNames unused and empty, like {@code columns}
      * @param schemas see {@link SourceTable#listDistinctSchemas}
      */
     public record SourceSummary(
@@ -85,7 +85,7 @@ public final class SourceHost {
             List<List<Integer>> splitRowCounts,
             List<StoredColumns> schemas) {}
 
-    /** Names the column of the files that have it with {@code type}; that is absent for an unsupported type, or for all files. */
+    /** Names the column of the files that have it with {@code type}; that is absent for an unsupported type. */
     record ColumnRequest(
             SourceId sourceId, String columnName, @Nullable Type type) {}
 
@@ -123,14 +123,13 @@ public final class SourceHost {
 
     private SourceSummary openSource(Connection coordinator, OpenRequest request) {
         SourceTable table = SourceTable.open(request.tableName(), request.files(), request.knownColumns());
-        Map<String, @Nullable Type> mergedTypes = request.listsSchemas() ? Map.of() : table.getTypesByName();
         SourceId sourceId = request.sourceId();
         OpenSource source = new OpenSource(table, () -> sources.remove(sourceId));
         sources.put(sourceId, source);
         coordinator.addCloseListener(source.closeListener());
         return new SourceSummary(
-                List.copyOf(mergedTypes.keySet()),
-                MergedSchema.listColumns(mergedTypes),
+                List.of(),
+                List.of(),
                 table.getDurationUnits(),
                 table.getFiles().stream()
                         .map(SourceFile::index)
@@ -138,12 +137,10 @@ public final class SourceHost {
                                 .mapToObj(index::getRowCount)
                                 .toList())
                         .toList(),
-                !request.listsSchemas()
-                        ? List.of()
-                        : table.listDistinctSchemas().stream()
-                                .map(types -> new StoredColumns(
-                                        List.copyOf(types.keySet()), MergedSchema.listColumns(types), Map.of()))
-                                .toList());
+                table.listDistinctSchemas().stream()
+                        .map(types -> new StoredColumns(
+                                List.copyOf(types.keySet()), MergedSchema.listColumns(types), Map.of()))
+                        .toList());
     }
 
     private void closeSource(Connection coordinator, SourceId sourceId) {
@@ -159,28 +156,13 @@ public final class SourceHost {
         Type type = request.type();
         List<SourceFile> files = table.selectFiles(name, type);
         if (type == null) {
-            return files.isEmpty()
-                    ? describeMergedColumn(table, name)
-                    : new ColumnSummary(files.getFirst().file().name(), ChunkStatistics.UNKNOWN);
+            return new ColumnSummary(files.getFirst().file().name(), ChunkStatistics.UNKNOWN);
         }
         List<ChunkStatistics> statistics = files.parallelStream()
                 .map(file -> file.computeStatistics(new Column(name, type)))
                 .toList();
         SourceFile file = files.get(Math.max(0, Iterables.indexOf(statistics, ChunkStatistics::mayHaveValues)));
         return new ColumnSummary(file.file().name(), StatisticsUnion.compute(type, statistics));
-    }
-
-    private static ColumnSummary describeMergedColumn(SourceTable table, String name) {
-        SourceFile file = Iterables.find(
-                table.getFiles(),
-                candidate -> candidate.columnNames().contains(name),
-                table.getFiles().getFirst());
-        List<Column> supported = table.getColumns().stream()
-                .filter(column -> column.name().equals(name))
-                .toList();
-        return new ColumnSummary(
-                requireNonNull(file).file().name(),
-                table.computeBounds(supported).getOrDefault(name, ChunkStatistics.UNKNOWN));
     }
 
     private ConversionResult verifyConversion(ConversionRequest request) {

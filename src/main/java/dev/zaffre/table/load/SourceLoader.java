@@ -7,7 +7,6 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.Expression.Literal;
@@ -16,7 +15,6 @@ import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.sql.PredicatePlanner;
 import dev.zaffre.storage.file.Partitions;
-import dev.zaffre.table.catalog.ClusterUpgrade;
 import dev.zaffre.table.catalog.ReplicaLocations.Worker;
 import dev.zaffre.table.catalog.TableVersion;
 import dev.zaffre.table.metadata.DurationUnits;
@@ -52,17 +50,10 @@ import org.jspecify.annotations.Nullable;
 /** Decides the types of a load's source files, and has the workers convert them. */
 public record SourceLoader(WriteJob job, WriteServices services) implements SourceWriter {
     @Override
-    public Manifest writeFiles(ImportTarget requested, List<SourceLocation> files, @Nullable String predicate) {
-        List<Worker> workers = services.awaitReceivers(requested.drainedWorkerIds(), requested.replicaCount(), job);
+    public Manifest writeFiles(ImportTarget request, List<SourceLocation> files, @Nullable String predicate) {
+        List<Worker> workers = services.awaitReceivers(request.drainedWorkerIds(), request.replicaCount(), job);
         int workerCount = workers.size();
-        boolean hasExactCasts =
-                workers.stream().allMatch(worker -> worker.connection().getProtocolVersion() >= ClusterVersions.SECOND);
-        // Without them, the files of a COPY keep their types until the casts of its INSERT.
-        ImportTarget request = hasExactCasts ? requested : requested.withCopyTarget(null);
-        ColumnTypeResolver resolver = new ColumnTypeResolver(
-                request,
-                hasExactCasts,
-                ClusterUpgrade.readVersion(services.pins().getCurrent().getState()));
+        ColumnTypeResolver resolver = new ColumnTypeResolver(request);
         List<Column> knownColumns = listKnownColumns(request, files);
         List<OpenSource> sources = new ArrayList<>();
         try {

@@ -61,7 +61,6 @@ public final class SourceScanner {
     public static void registerHandlers(BlockingHandlers handlers, Path nodeDirectory) {
         handlers.register(LIST_FILES, (_, request) -> listFiles(request, nodeDirectory, Instant.now()));
         handlers.register(DESCRIBE_FILES, (_, request) -> describeFiles(request));
-        EarlierLoads.registerHandler(handlers);
     }
 
     /** Returns at least one file, in table order. Several links to one file count once, unless they give it different values. */

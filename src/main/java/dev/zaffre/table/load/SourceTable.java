@@ -9,10 +9,7 @@ import dev.zaffre.memory.MemoryContext;
 import dev.zaffre.memory.MemoryPool;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
-import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.storage.file.Partitions;
-import dev.zaffre.storage.parquet.ChunkStatistics;
-import dev.zaffre.storage.statistics.StatisticsUnion;
 import dev.zaffre.table.metadata.DurationUnits;
 import dev.zaffre.table.metadata.DurationUnits.ColumnUnit;
 import dev.zaffre.table.metadata.Manifest;
@@ -30,7 +27,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -130,23 +126,6 @@ public final class SourceTable {
 
     public List<ColumnUnit> getDurationUnits() {
         return durationUnits;
-    }
-
-    /** Reads the files, and returns by name the statistics of those of a table's {@code columns} that can hold their values. */
-    public Map<String, ChunkStatistics> computeBounds(List<Column> columns) {
-        Map<String, @Nullable Type> typesByName = getTypesByName();
-        return columns.stream()
-                .filter(column -> ColumnNames.findName(typesByName.keySet(), column.name())
-                        .map(typesByName::get)
-                        .filter(type -> SchemaMerger.isReadableAs(type, column.type()))
-                        .isPresent())
-                .collect(Collectors.toMap(
-                        Column::name,
-                        column -> StatisticsUnion.compute(
-                                column.type(),
-                                files.stream()
-                                        .map(file -> file.computeStatistics(column))
-                                        .toList())));
     }
 
     /** Returns the columns of a supported type. */

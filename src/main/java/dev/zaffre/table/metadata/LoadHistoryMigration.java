@@ -1,13 +1,11 @@
 package dev.zaffre.table.metadata;
 
-import com.fasterxml.jackson.annotation.JsonFormat;
 import com.google.common.base.Splitter;
 import dev.zaffre.storage.file.Partitions;
 import dev.zaffre.table.metadata.BlobTrie.Item;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,58 +21,33 @@ import java.util.TreeSet;
  * files' names and contents. With a request id, DETAILS starts with the content id. It contains a hash of the source's path.
  */
 public final class LoadHistoryMigration {
-    /** By content id. */
-    public static final HistoryIndex<TaggedAppend> APPENDS = new HistoryIndex<>("format 4 append", TaggedAppend.class);
-
-    /** The source number of the files of {@code table add}, by the last component of their paths. */
-    public static final HistoryIndex<Long> FILE_NAMES = new HistoryIndex<>("format 4 file name", Long.class);
-
-    /** Its keys are the row counts of the data files. */
-    public static final HistoryIndex<Lineage> ROW_COUNTS = new HistoryIndex<>("format 4 row count", Lineage.class);
-
     private static final char TAG_SEPARATOR = ':';
 
-    /**
-     * One append of stored format 4.
-     *
-     * @param rowCount its rows in those data files that have no rows of another append
-     */
-    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    public record TaggedAppend(long number, long rowCount, String details) {}
+    private record TaggedAppend(long number, String details) {}
 
     private final Map<String, TaggedAppend> appendsByTag = new LinkedHashMap<>();
     private final Map<String, Long> numbersByFileName = new LinkedHashMap<>();
-    private final Map<Long, List<Lineage>> lineagesByRowCount = new LinkedHashMap<>();
     private final Set<String> partitionColumns = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     private long sourceCount;
 
     /** Returns the lineage of the table's next data file, which has the tags {@code requestIds}. */
-    public Lineage addFile(String name, long rowCount, List<String> requestIds) {
+    public Lineage addFile(String name, List<String> requestIds) {
         partitionColumns.addAll(Partitions.parseValues(name).keySet());
-        Lineage lineage = requestIds.isEmpty()
+        return requestIds.isEmpty()
                 ? Lineage.of(numbersByFileName.computeIfAbsent(getFileName(name), _ -> sourceCount++))
-                : Lineage.union(requestIds.stream()
-                        .map(tag -> addTag(tag, requestIds.size() == 1 ? rowCount : 0))
-                        .toList());
-        lineagesByRowCount.computeIfAbsent(rowCount, _ -> new ArrayList<>()).add(lineage);
-        return lineage;
+                : Lineage.union(requestIds.stream().map(this::addTag).toList());
     }
 
     /** Returns the history of the added files. Its {@link LoadHistory#getNewBlobs} are all of its blobs. */
     public LoadHistory createHistory(
             List<NamedRequest> namedRequests, List<String> replacedPartitionColumns, long upgradeMillis) {
         partitionColumns.addAll(replacedPartitionColumns);
-        List<Item> files = new ArrayList<>();
-        numbersByFileName.forEach((name, number) -> files.add(FILE_NAMES.createItem(name, number)));
-        lineagesByRowCount.forEach(
-                (rowCount, lineages) -> files.add(ROW_COUNTS.createItem(rowCount.toString(), Lineage.union(lineages))));
         Map<String, LoadedRequest> requests = new LinkedHashMap<>();
         appendsByTag.forEach((tag, append) -> {
             // A tag of 72eaf68 does not say whether it is a content id or the hash of a request id, so it counts as
             // both.
             String request = getField(tag, TAG_SEPARATOR, 0);
             String contentId = getField(append.details(), '#', 0);
-            files.add(APPENDS.createItem(contentId.isEmpty() ? request : contentId, append));
             if (!contentId.isEmpty() || append.details().isEmpty()) {
                 requests.put(
                         request, new LoadedRequest(Lineage.of(append.number()), true, upgradeMillis, contentId, null));
@@ -96,7 +69,7 @@ public final class LoadHistoryMigration {
         return new LoadHistory(
                 sourceCount,
                 Lineage.NONE,
-                createTrie(files),
+                BlobTrie.EMPTY,
                 createTrie(requests.entrySet().stream()
                         .map(request -> LoadedRequest.INDEX.createItem(request.getKey(), request.getValue()))
                         .toList()),
@@ -104,17 +77,15 @@ public final class LoadHistoryMigration {
                 sourceCount == 0 ? null : new LoadHistory.Upgrade(upgradeMillis, appendedSources));
     }
 
-    public static String getFileName(String path) {
+    private static String getFileName(String path) {
         return path.substring(path.lastIndexOf('/') + 1);
     }
 
-    private Lineage addTag(String tag, long rowCount) {
+    private Lineage addTag(String tag) {
         String details = getField(tag, TAG_SEPARATOR, 1);
-        TaggedAppend append = appendsByTag.compute(
+        TaggedAppend append = appendsByTag.computeIfAbsent(
                 getField(tag, TAG_SEPARATOR, 0) + TAG_SEPARATOR + details,
-                (_, known) -> known == null
-                        ? new TaggedAppend(sourceCount++, rowCount, details)
-                        : new TaggedAppend(known.number(), known.rowCount() + rowCount, details));
+                _ -> new TaggedAppend(sourceCount++, details));
         return Lineage.of(append.number());
     }
 

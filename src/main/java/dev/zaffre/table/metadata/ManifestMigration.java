@@ -90,8 +90,6 @@ public final class ManifestMigration {
     private void addFiles(List<Format4Entry> files) {
         List<Manifest.Entry> entries = new ArrayList<>();
         for (Format4Entry file : files) {
-            long rowCount =
-                    file.splitRowCounts().stream().mapToLong(Integer::longValue).sum();
             entries.add(new Manifest.Entry(
                     file.fileId(),
                     file.name(),
@@ -101,7 +99,7 @@ public final class ManifestMigration {
                     file.statistics(),
                     file.sample(),
                     file.isParquet(),
-                    history.addFile(file.name(), rowCount, file.requestIds()),
+                    history.addFile(file.name(), file.requestIds()),
                     file.requestIds().isEmpty() ? FileDistribution.NONE : FileDistribution.TAIL));
         }
         parts.addAll(ManifestPart.partitionEntries(

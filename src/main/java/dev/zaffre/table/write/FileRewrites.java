@@ -1,7 +1,6 @@
 package dev.zaffre.table.write;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multimaps;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.plan.PlanNode;
 import dev.zaffre.table.catalog.TableSet;
@@ -31,9 +30,6 @@ public final class FileRewrites {
             return inputs.equals(outputs);
         }
     }
-
-    /** One unit searches this many files, because sending a long filter costs more than reading a file. */
-    private static final int MAX_SEARCH_FILE_COUNT = 64;
 
     private final WriteJob job;
     private final WriteServices services;
@@ -89,20 +85,6 @@ public final class FileRewrites {
                     input.workerIds());
             return rewriteInOrder(write, slice, input);
         });
-    }
-
-    /** Returns whether the filter of {@code scan} is true for any row of {@code files}. */
-    public boolean hasMatchingRow(TableSet tables, TableVersion table, List<Manifest.Entry> files, PlanNode.Scan scan) {
-        DistributedWrite write = createWrite(tables, table, keepAllRows(table));
-        List<List<Manifest.Entry>> groups =
-                Multimaps.asMap(Multimaps.index(files, Manifest.Entry::workerIds)).values().stream()
-                        .flatMap(group -> Lists.partition(group, MAX_SEARCH_FILE_COUNT).stream())
-                        .toList();
-        return job.runUnits(
-                        groups,
-                        group -> group.getFirst().workerIds().getFirst(),
-                        group -> write.hasMatchingRow(InputSlice.ofEntries(group), scan))
-                .contains(true);
     }
 
     /** Merges each of {@code inputGroups} into one file. */

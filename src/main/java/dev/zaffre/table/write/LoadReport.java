@@ -1,6 +1,5 @@
 package dev.zaffre.table.write;
 
-import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.transport.Connection;
 import dev.zaffre.transport.Empty;
 import dev.zaffre.transport.RequestType;
@@ -19,7 +18,7 @@ public record LoadReport(List<String> sentences) {
 
     /** Blocks until {@code client} has printed this. A failure to do so is not one of the command. */
     public void sendTo(Connection client) {
-        if (!sentences.isEmpty() && client.getProtocolVersion() >= ClusterVersions.SECOND) {
+        if (!sentences.isEmpty()) {
             var _ = client.call(REPORT_LOAD, this, TIMEOUT)
                     .handle((_, _) -> true)
                     .join();

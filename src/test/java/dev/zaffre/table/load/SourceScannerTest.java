@@ -185,18 +185,21 @@ class SourceScannerTest {
     }
 
     @Test
-    void theEarlierKeyOfANewLoadCountsOnlyForTheEarlierRelease() throws IOException {
-        DescribedFile file = describeFile(listFiles("", Instant.now()).getFirst());
-        Map<ListedFile, String> earlierKeys = Map.of(file.file(), "key");
-        BlobTrie items = BlobTrie.EMPTY.addItems(
-                LoadedFiles.createEarlierItems(FileSelection.of(List.of(file)), 0, earlierKeys), NO_BLOBS);
-        Manifest table = createTable(new LoadHistory(1, Lineage.NONE, items, BlobTrie.EMPTY, List.of(), null));
-        DescribedFile earlier =
-                new DescribedFile(file.file(), new DescribedFile.Content(1, "key", 1, List.of("id"), null, null));
+    void aMarkedEarlierKeyIsIgnored() throws IOException {
+        DescribedFile file = describeSnapshotFile("first", "new");
+        LoadHistory loaded = LoadedFiles.recordLoad(
+                LoadHistory.EMPTY,
+                FileSelection.of(List.of(describeSnapshotFile("first", "old"))),
+                List.of(),
+                NO_BLOBS);
+        BlobTrie marked = loaded.files()
+                .addItems(List.of(new HistoryIndex<>("earlier", Boolean.class).createItem("old/0", true)), NO_BLOBS);
+        Map<ListedFile, String> earlierKeys = Map.of(file.file(), "old");
 
-        assertThat(new LoadedFiles(table, Map.of(), NO_BLOBS).classifyFiles(List.of(earlier)))
+        assertThat(new LoadedFiles(createTable(loaded), earlierKeys, NO_BLOBS).classifyFiles(List.of(file)))
                 .containsExactly(new FileStatus.Loaded());
-        assertThat(new LoadedFiles(table, earlierKeys, NO_BLOBS).classifyFiles(List.of(file)))
+        assertThat(new LoadedFiles(createTable(LoadedFiles.replaceFiles(loaded, marked)), earlierKeys, NO_BLOBS)
+                        .classifyFiles(List.of(file)))
                 .containsExactly(new FileStatus.New());
     }
 
@@ -210,12 +213,8 @@ class SourceScannerTest {
         LoadHistory loaded =
                 LoadedFiles.recordLoad(LoadHistory.EMPTY, FileSelection.of(List.of(earlierFirst)), List.of(), NO_BLOBS);
         loaded = LoadedFiles.recordLoad(loaded, FileSelection.of(List.of(second)), List.of(), NO_BLOBS);
-        List<BlobTrie.Item> items = LoadedFiles.createEarlierItems(FileSelection.of(List.of(second)), 1, earlierKeys);
-        Manifest table =
-                createTable(LoadedFiles.replaceFiles(loaded, loaded.files().addItems(items, NO_BLOBS)));
+        Manifest table = createTable(loaded);
 
-        assertThat(new LoadedFiles(table, Map.of(), NO_BLOBS).findUnchangedFiles(List.of(earlierSecond.file())))
-                .containsExactly(Map.entry(earlierSecond.file(), earlierSecond.hashRows()));
         assertThat(new LoadedFiles(table, earlierKeys, NO_BLOBS).listRowHashes(List.of(first, second)))
                 .containsExactlyInAnyOrder(
                         Map.of(first.file(), first.hashRows(), second.file(), second.hashRows()),
@@ -242,8 +241,7 @@ class SourceScannerTest {
         Append request = new Append("t", new Source(directory.toString(), false, 0), null, "id");
         LoadSource source = new LoadSource(
                 new LoadServices(null, null, null), CatalogState.EMPTY, "t", request.source(), List.of(), List.of());
-        return new AppendPlanner(
-                request, source, NO_BLOBS, (_, _) -> false, Duration.ofDays(day).toMillis());
+        return new AppendPlanner(request, source, NO_BLOBS, Duration.ofDays(day).toMillis());
     }
 
     private static Manifest createTable(LoadHistory history) {

@@ -1,14 +1,8 @@
 package dev.zaffre.table.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.zaffre.common.ClusterVersions;
-import dev.zaffre.common.StoredObject;
-import dev.zaffre.plan.external.CsvLayout;
-import dev.zaffre.storage.external.CsvSummary;
-import dev.zaffre.storage.external.ExternalFiles;
-import dev.zaffre.storage.external.FileSummary;
 import dev.zaffre.table.StorageCluster;
 import dev.zaffre.table.backup.BackupMessages;
 import dev.zaffre.table.catalog.AddedColumns;
@@ -123,23 +117,6 @@ class Version10CatalogTest {
             }
             assertThat(cluster.fetchRows("TABLE all_ids ORDER BY 1")).containsExactly("[1]", "[7]", "[8]");
         }
-    }
-
-    @Test
-    void aWorkerTellsAnEarlierCoordinatorWhyItCannotLoadARepeatedHeader() {
-        List<String> names = List.of("id");
-        CsvLayout layout = new CsvLayout("UTF-8", ',', '"', "", false, false, names, /* skipsRepeatedHeaders= */ true);
-        ExternalFiles.Summaries summaries = new ExternalFiles.Summaries(List.of(new FileSummary(
-                new StoredObject("s3://bucket/a.csv", 9, "1"),
-                "hash",
-                new FileSummary.StoredColumns(names, List.of(), Map.of()),
-                List.of(),
-                List.of(),
-                new CsvSummary(layout, List.of(), 9, true, List.of()))));
-
-        assertThat(summaries.requireReadable(ClusterVersions.SECOND)).isEqualTo(summaries);
-        assertThatThrownBy(() -> summaries.requireReadable(ClusterVersions.FIRST))
-                .hasMessageContaining("a.csv repeats its header");
     }
 
     private void assertKeepsAddedTypes(LoadCluster cluster, String table) throws IOException {
