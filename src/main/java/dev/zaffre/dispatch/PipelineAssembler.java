@@ -134,11 +134,8 @@ final class PipelineAssembler {
             InboundStreams streams = exchanges.openInput(
                     group.firstTaskId() + taskIndex, group.input().streamCount(), fragment.memory());
             if (group.forwardsFrames()) {
-                return meters.meterOperators(List.of(context -> new ForwardOperator(
-                        streams,
-                        group.input().order(),
-                        openSinks(taskIndex, context).getFirst(),
-                        context)));
+                return meters.meterOperators(List.of(context ->
+                        new ForwardOperator(streams, group.input().order(), openSinks(taskIndex, context), context)));
             }
             factories.addFirst(context -> createExchangeSource(streams, context));
             coverage = () -> task.computeCoverage(streams.hasEnded(), streams.getCoverage());
@@ -225,10 +222,12 @@ final class PipelineAssembler {
     private OperatorFactory createOutputFactory(int taskIndex, Supplier<SplitCoverage> coverage) {
         return context -> {
             List<FrameSink> sinks = openSinks(taskIndex, context);
-            Partitioner partitioner = createPartitioner(sinks.size(), context);
+            int partitionCount = Math.max(1, group.route().countPartitions());
+            Partitioner partitioner = createPartitioner(partitionCount, context);
             return new OutputOperator(
                     group.root().getOutputTypes(),
                     sinks,
+                    partitionCount,
                     partitioner,
                     group.route().hashesRows() ? new RowHasher(group.route().unhashedColumns()) : null,
                     coverage,
@@ -245,26 +244,30 @@ final class PipelineAssembler {
         return accumulatesRows || isRoot ? outputBuffers.wrapSinks(sinks, context) : sinks;
     }
 
-    private @Nullable Partitioner createPartitioner(int sinkCount, OperatorContext context) {
-        if (sinkCount == 1) {
+    private @Nullable Partitioner createPartitioner(int partitionCount, OperatorContext context) {
+        if (partitionCount == 1) {
             return null;
         }
         return switch (group.route().output()) {
             case Output.Hash hash -> group.route().createHashPartitioner(hash);
-            case Output.Modulo modulo -> createModuloPartitioner(modulo, sinkCount);
+            case Output.Modulo modulo -> createModuloPartitioner(modulo, partitionCount);
             case Output.Range range ->
                 new RangePartitioner(
                         group.root().getOutputTypes(),
                         range.order(),
                         group.route().rangeBounds(),
                         context.getMemory())::assignPartitions;
-            default -> throw new IllegalArgumentException(group.route().output() + " has " + sinkCount + " consumers");
+            default ->
+                throw new IllegalArgumentException(group.route().output() + " has " + partitionCount + " consumers");
         };
     }
 
-    private Partitioner createModuloPartitioner(Output.Modulo modulo, int sinkCount) {
-        int workerCount = group.route().destinations().size();
-        return Partitioner.byModulo(modulo, fragment.queryId().hashCode(), workerCount, sinkCount / workerCount);
+    private Partitioner createModuloPartitioner(Output.Modulo modulo, int partitionCount) {
+        // The consecutive partitions of a forwarding relay are on different workers.
+        int workerCount = group.route().forwardedPartitionCount() > 0
+                ? partitionCount
+                : group.route().destinations().size();
+        return Partitioner.byModulo(modulo, fragment.queryId().hashCode(), workerCount, partitionCount / workerCount);
     }
 
     private boolean hasScanEnded() {

@@ -3,6 +3,7 @@ package dev.zaffre.exchange;
 import dev.zaffre.columnar.Batch;
 import dev.zaffre.execution.OperatorContext;
 import dev.zaffre.execution.SourceOperator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -10,16 +11,16 @@ import org.jspecify.annotations.Nullable;
 public final class ForwardOperator implements SourceOperator {
     private final InboundStreams streams;
     private final FrameCursor cursor;
-    private final FrameSink sink;
+    private final List<FrameSink> sinks;
     private final OperatorContext context;
     private @Nullable CompletableFuture<?> sinkBlocker;
     private boolean sinkFinished;
 
-    public ForwardOperator(InboundStreams streams, InputOrder order, FrameSink sink, OperatorContext context) {
+    public ForwardOperator(InboundStreams streams, InputOrder order, List<FrameSink> sinks, OperatorContext context) {
         this.context = context;
         this.streams = streams;
         this.cursor = streams.openAll(order);
-        this.sink = sink;
+        this.sinks = sinks;
     }
 
     @Override
@@ -27,15 +28,16 @@ public final class ForwardOperator implements SourceOperator {
         if (sinkBlocker == null) {
             Frame frame = cursor.poll();
             if (frame != null) {
-                sink.write(frame.bytes(), frame.tag());
+                sinks.get(frame.tag().sinkIndex())
+                        .write(frame.bytes(), frame.tag().withSinkIndex(0));
                 cursor.releaseFrame();
             }
             if (cursor.isFinished()) {
-                sink.finish(streams.getCoverage());
+                FrameSink.finishAll(sinks, streams.getCoverage());
                 sinkFinished = true;
             }
         }
-        sinkBlocker = sink.flush();
+        sinkBlocker = FrameSink.flushAll(sinks);
         return null;
     }
 
@@ -57,6 +59,6 @@ public final class ForwardOperator implements SourceOperator {
     @Override
     public void close() {
         cursor.releaseFrame();
-        sink.close();
+        sinks.forEach(FrameSink::close);
     }
 }

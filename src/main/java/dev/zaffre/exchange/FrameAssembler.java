@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the rows for each of a task's sinks, and writes them as frames of the size that the sink prefers. */
+/** Collects the rows of each partition of a task's output, and writes them as frames of the size that their sink prefers. */
 final class FrameAssembler {
     private static final int MAX_FRAME_ROW_COUNT = 32_768;
 
@@ -29,6 +29,7 @@ final class FrameAssembler {
     private static final int MAX_BUFFERED_BYTES = 8 << 20;
 
     private final List<FrameSink> sinks;
+    private final int partitionCount;
     private final List<BatchBuilder> builders = new ArrayList<>();
     private final List<Type> types;
     private final List<Integer> hashKeys;
@@ -49,21 +50,23 @@ final class FrameAssembler {
 
     private record EncodedFrame(Buffer bytes, int rowCount, long rowHash) {}
 
-    /** With {@code hashKeys}, the rows of a frame may be reordered. */
+    /** Each sink gets the same number of consecutive partitions. With {@code hashKeys}, the rows of a frame may be reordered. */
     FrameAssembler(
             List<Type> types,
             List<FrameSink> sinks,
+            int partitionCount,
             List<Integer> hashKeys,
             @Nullable RowHasher hasher,
             MemoryContext parentMemory) {
         this.types = types;
         this.sinks = sinks;
+        this.partitionCount = partitionCount;
         this.hashKeys = hashKeys;
         this.parentMemory = parentMemory;
         this.hasher = hasher;
         prefersLargeFrames = hasIntegerKey();
         long bufferedBytes = Math.min(MAX_BUFFERED_BYTES, parentMemory.getPool().getLimit() / 128);
-        maxFrameSize = Math.clamp(bufferedBytes / sinks.size(), MIN_FRAME_SIZE, MAX_FRAME_SIZE);
+        maxFrameSize = Math.clamp(bufferedBytes / partitionCount, MIN_FRAME_SIZE, MAX_FRAME_SIZE);
         createBuffers();
     }
 
@@ -83,14 +86,14 @@ final class FrameAssembler {
     }
 
     /** Appends {@code batch[rows[i]]} for each {@code i} below {@code count}. */
-    void appendRows(int sinkIndex, Batch batch, int[] rows, int count) {
-        prepareBuilder(sinkIndex).appendRows(batch, rows, count);
+    void appendRows(int partition, Batch batch, int[] rows, int count) {
+        prepareBuilder(partition).appendRows(batch, rows, count);
     }
 
     /** Writes every collected row. */
     void writeFrames(boolean endsSource) {
-        for (int sinkIndex = 0; sinkIndex < sinks.size(); sinkIndex++) {
-            writeFrame(sinkIndex, endsSource);
+        for (int partition = 0; partition < partitionCount; partition++) {
+            writeFrame(partition, endsSource);
         }
     }
 
@@ -106,7 +109,9 @@ final class FrameAssembler {
         encoder = new BatchEncoder(memory);
         clusterer = hasIntegerKey() ? new RowClusterer(types, hashKeys.getFirst(), memory) : null;
         builders.clear();
-        sinks.forEach(_ -> builders.add(new BatchBuilder(types, memory)));
+        while (builders.size() < partitionCount) {
+            builders.add(new BatchBuilder(types, memory));
+        }
     }
 
     private boolean hasIntegerKey() {
@@ -114,20 +119,24 @@ final class FrameAssembler {
     }
 
     /** A full frame is written only when more rows come, so that the last frame of a source is known as such. */
-    private BatchBuilder prepareBuilder(int sinkIndex) {
-        BatchBuilder builder = builders.get(sinkIndex);
+    private BatchBuilder prepareBuilder(int partition) {
+        BatchBuilder builder = builders.get(partition);
         if (pendingFrame != null
                 || builder.getRowCount() >= MAX_FRAME_ROW_COUNT
-                || builder.getByteCount() >= chooseFrameSize(sinkIndex)) {
-            writeFrame(sinkIndex, false);
+                || builder.getByteCount() >= chooseFrameSize(partition)) {
+            writeFrame(partition, false);
         }
         return builder;
     }
 
-    private long chooseFrameSize(int sinkIndex) {
+    private long chooseFrameSize(int partition) {
         return prefersLargeFrames
                 ? maxFrameSize
-                : Math.min(maxFrameSize, sinks.get(sinkIndex).getFrameSize());
+                : Math.min(maxFrameSize, getSink(partition).getFrameSize());
+    }
+
+    private FrameSink getSink(int partition) {
+        return sinks.get(partition / (partitionCount / sinks.size()));
     }
 
     private static boolean hasLargeDictionary(Batch batch) {
@@ -141,12 +150,19 @@ final class FrameAssembler {
     }
 
     /** Writes the pending frame or the collected rows. There are never both. */
-    private void writeFrame(int sinkIndex, boolean endsSource) {
-        BatchBuilder builder = builders.get(sinkIndex);
+    private void writeFrame(int partition, boolean endsSource) {
+        BatchBuilder builder = builders.get(partition);
         EncodedFrame frame = builder.getRowCount() > 0 ? encodeFrame(builder.build(sourceId)) : pendingFrame;
         if (frame != null) {
-            sinks.get(sinkIndex)
-                    .write(frame.bytes(), new FrameTag(sourceId, frame.rowCount(), frame.rowHash(), endsSource));
+            getSink(partition)
+                    .write(
+                            frame.bytes(),
+                            new FrameTag(
+                                    sourceId,
+                                    frame.rowCount(),
+                                    frame.rowHash(),
+                                    endsSource,
+                                    partition % (partitionCount / sinks.size())));
             builder.reset();
             pendingFrame = null;
         }

@@ -33,6 +33,12 @@ public interface FrameSink {
 
     default void close() {}
 
+    /** Finishes all {@code sinks}. Each split is reported to one consumer only, so that the sets add up at the root. */
+    static void finishAll(List<FrameSink> sinks, SplitCoverage coverage) {
+        sinks.getFirst().finish(coverage);
+        sinks.subList(1, sinks.size()).forEach(sink -> sink.finish(SplitCoverage.NONE));
+    }
+
     /** Flushes all {@code sinks}, and returns a future that completes when any blocked one can continue. */
     static @Nullable CompletableFuture<?> flushAll(List<FrameSink> sinks) {
         CompletableFuture<?> blocker = null;

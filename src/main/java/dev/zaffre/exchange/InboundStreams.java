@@ -136,7 +136,9 @@ public final class InboundStreams {
     }
 
     private void grantCredit(Delivery delivery, int inputIndex) {
-        if (consumedBytes[inputIndex] - acknowledgedBytes[inputIndex] < windows[inputIndex] / 4) {
+        if (delivery.header().tag() == null) {
+            windows[inputIndex] = maxWindow;
+        } else if (consumedBytes[inputIndex] - acknowledgedBytes[inputIndex] < windows[inputIndex] / 4) {
             return;
         }
 

@@ -38,7 +38,7 @@ final class OutboundStream implements FrameSink {
     private boolean finished;
 
     @GuardedBy("this")
-    private long byteLimit = StreamMessages.INITIAL_WINDOW;
+    private long byteLimit;
 
     @GuardedBy("this")
     private int window = StreamMessages.INITIAL_WINDOW;
@@ -53,12 +53,13 @@ final class OutboundStream implements FrameSink {
         this.connection = connection;
         this.context = context;
         this.mode = mode;
+        byteLimit = mode == SendMode.ON_DEMAND ? 0 : StreamMessages.INITIAL_WINDOW;
         frames = new FrameQueue(context);
     }
 
     @Override
     public synchronized int getFrameSize() {
-        return mode == SendMode.RUN_AHEAD ? MAX_FRAME_SIZE : Math.min(window, MAX_FRAME_SIZE);
+        return mode.runsAhead() ? MAX_FRAME_SIZE : Math.min(window, MAX_FRAME_SIZE);
     }
 
     @Override
@@ -79,6 +80,9 @@ final class OutboundStream implements FrameSink {
 
     @Override
     public @Nullable CompletableFuture<?> flush() {
+        if (mode == SendMode.ON_DEMAND && nextSequence == 0 && !tags.isEmpty()) {
+            send(null, Unpooled.EMPTY_BUFFER);
+        }
         while (!tags.isEmpty()) {
             CompletableFuture<?> transfer = frames.getBlocker();
             if (transfer != null) {
@@ -86,11 +90,7 @@ final class OutboundStream implements FrameSink {
             }
             CompletableFuture<?> credit = findMissingCredit();
             if (credit != null) {
-                return mode == SendMode.RUN_AHEAD
-                                && !finished
-                                && context.getMemory().canGrow(MAX_FRAME_SIZE)
-                        ? null
-                        : credit;
+                return mode.runsAhead() && !finished && context.getMemory().canGrow(MAX_FRAME_SIZE) ? null : credit;
             }
             CompletableFuture<?> read = frames.loadFirst();
             if (read != null) {

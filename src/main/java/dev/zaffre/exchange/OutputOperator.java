@@ -40,13 +40,15 @@ public final class OutputOperator implements Operator {
     /**
      * Creates the operator.
      *
-     * @param partitioner absent for a single sink
+     * @param partitionCount the number of {@code sinks}, or a multiple of it if their consumers forward the frames
+     * @param partitioner absent for a single partition
      * @param hasher present for result rows, whose frames carry its sum
      * @param coverage the splits that this task accounts for, read at the end of its input
      */
     public OutputOperator(
             List<Type> types,
             List<FrameSink> sinks,
+            int partitionCount,
             @Nullable Partitioner partitioner,
             @Nullable RowHasher hasher,
             Supplier<SplitCoverage> coverage,
@@ -57,9 +59,9 @@ public final class OutputOperator implements Operator {
         this.partitioner = partitioner;
         this.coverage = coverage;
         List<Integer> hashKeys = partitioner == null ? List.of() : partitioner.listHashKeys();
-        assembler = new FrameAssembler(types, sinks, hashKeys, hasher, context.getMemory());
+        assembler = new FrameAssembler(types, sinks, partitionCount, hashKeys, hasher, context.getMemory());
         batchSize = context.getBatchSize();
-        partitionEnds = new int[sinks.size() + 1];
+        partitionEnds = new int[partitionCount + 1];
     }
 
     @Override
@@ -89,9 +91,7 @@ public final class OutputOperator implements Operator {
     public void finishInput() {
         inputFinished = true;
         assembler.writeFrames(true);
-        // Each split is reported to one consumer only, so that the sets add up at the root.
-        sinks.getFirst().finish(coverage.get());
-        sinks.subList(1, sinks.size()).forEach(sink -> sink.finish(SplitCoverage.NONE));
+        FrameSink.finishAll(sinks, coverage.get());
         flushSinks();
     }
 
@@ -143,8 +143,8 @@ public final class OutputOperator implements Operator {
 
     private void appendPartitions(Batch batch) {
         partitionedRows = ScratchArrays.ensureLength(partitionedRows, batch.rowCount());
-        CountingSort.sortRows(partitions, batch.rowCount(), partitionEnds, sinks.size(), partitionedRows);
-        for (int partition = 0; partition < sinks.size(); partition++) {
+        CountingSort.sortRows(partitions, batch.rowCount(), partitionEnds, partitionEnds.length - 1, partitionedRows);
+        for (int partition = 0; partition < partitionEnds.length - 1; partition++) {
             int start = partition == 0 ? 0 : partitionEnds[partition - 1];
             int count = partitionEnds[partition] - start;
             if (count > 0) {

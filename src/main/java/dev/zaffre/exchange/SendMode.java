@@ -7,5 +7,11 @@ public enum SendMode {
     /** The same, but the last frame, if it is small, may wait to share a packet with the messages of other queries. */
     BATCHED,
     /** Frames queue for as long as memory allows, so that the task works while the consumer still reads other streams. */
-    RUN_AHEAD
+    RUN_AHEAD,
+    /** The same, but only an empty message leaves until the consumer starts to read the stream. */
+    ON_DEMAND;
+
+    boolean runsAhead() {
+        return this == RUN_AHEAD || this == ON_DEMAND;
+    }
 }

@@ -21,7 +21,7 @@ final class StreamMessages {
     record StreamId(String attemptId, int taskId, int inputIndex) {}
 
     /**
-     * A frame, the end marker, or both.
+     * A frame, the end marker, or both. With neither, it asks for the first credit of a {@link SendMode#ON_DEMAND} stream.
      *
      * @param sequence restores the order of messages that were sent at different priorities
      * @param tag describes the frame in the payload

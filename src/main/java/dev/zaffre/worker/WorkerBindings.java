@@ -67,7 +67,8 @@ record WorkerBindings(
     public List<FrameSink> openSinks(
             TaskGroup group, int taskIndex, AttemptExchanges exchanges, OperatorContext context) {
         int inputIndex = group.route().firstInputIndex() + taskIndex;
-        SendMode mode = group.route().output() instanceof Output.Concatenate ? SendMode.RUN_AHEAD : sendMode;
+        SendMode rangeMode = group.route().awaitsDemand() ? SendMode.ON_DEMAND : SendMode.RUN_AHEAD;
+        SendMode mode = group.route().output() instanceof Output.Concatenate ? rangeMode : sendMode;
         List<FrameSink> sinks = new ArrayList<>();
         for (Destination destination : group.route().destinations()) {
             Connection connection = connections.apply(destination.workerIndex());

@@ -6,6 +6,7 @@ import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Hashing;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.dispatch.layout.LayoutSpec;
+import dev.zaffre.dispatch.layout.LayoutSpec.Limits;
 import dev.zaffre.dispatch.layout.ReadUnit;
 import dev.zaffre.dispatch.layout.ScanSpec;
 import dev.zaffre.dispatch.layout.TaskGroup;
@@ -53,6 +54,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Pins what each node computes by itself, and on which the nodes of two releases must agree to give right answers. */
 class LayoutCompatibilityTest {
     private static final int ROW_COUNT = 3_000;
+    private static final Limits LIMITS = new Limits(32, 64, 100_000);
 
     private record Sample(String name, Type type, IntFunction<Object> valueOfRow) {}
 
@@ -110,10 +112,14 @@ class LayoutCompatibilityTest {
             WorkerStates workers = createWorkers(workerCount);
             for (long rowCount : new long[] {100, 3_000_000, 1_000_000_000}) {
                 String shape = " of %d rows on %d workers".formatted(rowCount, workerCount);
-                addLine(
-                        "hash shuffle" + shape,
-                        hashTasks(new Output.Hash(List.of(0), null, rowCount), rowCount, workers));
-                addLine("range shuffle" + shape, hashTasks(new Output.Range(List.of()), rowCount, workers));
+                for (Limits limits : List.of(LIMITS.toVersion11(), LIMITS)) {
+                    String suffix = shape + (limits.equals(LIMITS) ? " in version 12" : "");
+                    Output hash = new Output.Hash(List.of(0), null, rowCount);
+                    addLine("hash shuffle" + suffix, hashTasks(hash, rowCount, workers, limits));
+                    addLine(
+                            "range shuffle" + suffix,
+                            hashTasks(new Output.Range(List.of()), rowCount, workers, limits));
+                }
             }
             List<Integer> readers = IntStream.range(0, 500)
                     .mapToObj(id -> workers.chooseHolder(
@@ -178,7 +184,7 @@ class LayoutCompatibilityTest {
         return new WorkerStates(shares, taskLimits, new byte[] {1});
     }
 
-    private static String hashTasks(Output output, long rowCount, WorkerStates workers) {
+    private static String hashTasks(Output output, long rowCount, WorkerStates workers, Limits limits) {
         List<Type> types = List.of(Type.BIGINT);
         PlanNode scan = new PlanNode.Scan("t", "v", List.of(new Column("key", Type.BIGINT)), null, List.of(0));
         List<Fragment> fragments = List.of(
@@ -202,8 +208,7 @@ class LayoutCompatibilityTest {
         Map<Integer, ScanSpec> scans = Map.of(0, new ScanSpec(taskCounts, List.of(), SplitSet.EMPTY));
         StringBuilder text = new StringBuilder();
         for (long seed = 0; seed < 5; seed++) {
-            TaskLayout layout = new TaskLayout(
-                    new LayoutSpec(fragments, scans, Map.of(), workers, new LayoutSpec.Limits(32, 64, 100_000), seed));
+            TaskLayout layout = new TaskLayout(new LayoutSpec(fragments, scans, Map.of(), workers, limits, seed));
             Map<Integer, List<List<Literal>>> bounds = Map.of(
                     0,
                     LongStream.range(0, layout.countPartitions(fragments.getFirst()) - 1)

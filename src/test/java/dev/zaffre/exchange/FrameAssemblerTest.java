@@ -34,7 +34,7 @@ final class FrameAssemblerTest {
         try (OperatorHarness harness = new OperatorHarness(ROW_COUNT)) {
             MemoryContext memory = harness.getFragment().memory();
             DecodingSink sink = new DecodingSink(new BatchDecoder(TYPES, memory));
-            FrameAssembler assembler = new FrameAssembler(TYPES, List.of(sink), List.of(1), null, memory);
+            FrameAssembler assembler = new FrameAssembler(TYPES, List.of(sink), 1, List.of(1), null, memory);
 
             assembler.appendRows(
                     0,

@@ -44,6 +44,12 @@ public final class RangeSample {
     /** The coordinator holds the sample on its heap, so it has fewer rows for many keys, and only prefixes of strings. */
     private static final int MAX_VALUE_COUNT = 4 * ROW_COUNT;
 
+    /** The sample grows by those limits for each multiple of this many rows, because the partitions do. */
+    private static final long ROWS_PER_SIZE_FACTOR = 50_000_000;
+
+    /** About 30 keys for each of 4,800 partitions. */
+    private static final int MAX_SIZE_FACTOR = 32;
+
     private static final Literal MAX_STRING_LENGTH = Literal.of(Type.BIGINT, 256L);
 
     private final Map<Integer, List<List<Literal>>> keysByFragment = new HashMap<>();
@@ -85,10 +91,11 @@ public final class RangeSample {
                 SELECTIVITY_MARGIN
                         * (double) Math.max(1, estimateOutputRows(plan, fragment))
                         / (double) Math.max(1, splits.getEstimatedRowCount()));
+        int sizeFactor = Math.clamp(estimateOutputRows(plan, fragment) / ROWS_PER_SIZE_FACTOR, 1, MAX_SIZE_FACTOR);
         List<Split> sampledSplits =
-                chooseSplits(splits, (int) Math.min(MAX_SPLIT_COUNT, MAX_DENSE_SPLIT_COUNT / selectivity));
+                chooseSplits(splits, sizeFactor * (int) Math.min(MAX_SPLIT_COUNT, MAX_DENSE_SPLIT_COUNT / selectivity));
         long rowCount = sampledSplits.stream().mapToLong(Split::rowCount).sum();
-        int sampleRowCount = Math.min(ROW_COUNT, Math.ceilDiv(MAX_VALUE_COUNT, order.size()));
+        int sampleRowCount = sizeFactor * Math.min(ROW_COUNT, Math.ceilDiv(MAX_VALUE_COUNT, order.size()));
         PlanNode sample = truncateStrings(sampleColumns(
                 fragment.root(),
                 Math.clamp((long) (selectivity * (double) rowCount / sampleRowCount), 1, Integer.MAX_VALUE),
@@ -99,7 +106,9 @@ public final class RangeSample {
                 .toList();
         // The limit bounds the sample when joins multiply the rows.
         PlanNode limited = new PlanNode.Limit(
-                new PlanNode.RemoteSource(List.of(0), sample.getOutputTypes()), 0, 16L * sampleRowCount);
+                new PlanNode.RemoteSource(List.of(0), sample.getOutputTypes()),
+                0,
+                Math.max(2L, 16 / sizeFactor) * sampleRowCount);
         Output gather = new Output.Gather(null);
         List<Fragment> fragments = List.of(
                 new Fragment(0, sample, Placement.SOURCE, gather, rowCount, null),

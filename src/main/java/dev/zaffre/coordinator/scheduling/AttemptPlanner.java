@@ -2,6 +2,7 @@ package dev.zaffre.coordinator.scheduling;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.EventClock;
 import dev.zaffre.dispatch.layout.LayoutSpec;
@@ -58,7 +59,8 @@ public final class AttemptPlanner {
         limits = new Limits(
                 configuration.get(SchedulingSettings.FAN_IN),
                 configuration.get(SchedulingSettings.MAX_PARTITIONS),
-                configuration.get(SchedulingSettings.ROWS_PER_TASK));
+                configuration.get(SchedulingSettings.ROWS_PER_TASK),
+                configuration.get(SchedulingSettings.MAX_STREAMS));
     }
 
     /**
@@ -150,7 +152,8 @@ public final class AttemptPlanner {
             }
         }
         long seed = seeds.getAsLong();
-        return new LayoutSpec(request.plan().fragments(), scans, requiredWorkers, workers, limits, seed);
+        Limits supportedLimits = view.supportsVersion(ClusterVersions.THIRD) ? limits : limits.toVersion11();
+        return new LayoutSpec(request.plan().fragments(), scans, requiredWorkers, workers, supportedLimits, seed);
     }
 
     /** Returns the average cost of a scanned row, where that of a row which passes the filter is 1. */

@@ -1,6 +1,7 @@
 package dev.zaffre.coordinator.scheduling;
 
 import dev.zaffre.common.Setting;
+import dev.zaffre.dispatch.layout.LayoutSpec;
 import java.time.Duration;
 import java.util.List;
 
@@ -14,10 +15,16 @@ public final class SchedulingSettings {
             _ -> 32);
     public static final Setting<Integer> MAX_PARTITIONS = Setting.ofInteger(
             "exchange.max_partitions",
-            "The most tasks that one task partitions its rows among. With more workers than this, rows take two hops.",
+            "The most workers that one task partitions its rows among. With more workers than this, rows take two hops.",
             1,
             4096,
             _ -> 64);
+    public static final Setting<Integer> MAX_STREAMS = Setting.ofInteger(
+            "exchange.max_streams",
+            "The most tasks of a shuffle for which each producer collects separate frames. With more, relays partition the rows again.",
+            1,
+            4096,
+            _ -> LayoutSpec.Limits.DEFAULT_MAX_STREAM_COUNT);
     public static final Setting<Integer> ROWS_PER_TASK = Setting.ofInteger(
             "exchange.rows_per_task",
             "The input rows for which a fragment gets one more task.",
@@ -71,6 +78,7 @@ public final class SchedulingSettings {
             MAX_LISTED_SPLITS,
             FAN_IN,
             MAX_PARTITIONS,
+            MAX_STREAMS,
             ROWS_PER_TASK);
 
     private SchedulingSettings() {}

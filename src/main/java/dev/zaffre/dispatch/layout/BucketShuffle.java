@@ -2,11 +2,15 @@ package dev.zaffre.dispatch.layout;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
+import dev.zaffre.dispatch.layout.WorkerGrid.Range;
 import dev.zaffre.plan.Fragment;
 import dev.zaffre.plan.Output;
 import dev.zaffre.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -27,7 +31,8 @@ record BucketShuffle(TaskLayout layout, Fragment fragment, Output.Hash output, i
         Map<Boolean, List<TaskGroupBuilder>> producersByIsScan =
                 producers.stream().collect(Collectors.partitioningBy(producer -> producer.fragment.id() == scanId));
         List<TaskGroupBuilder> scans = requireNonNull(producersByIsScan.get(true));
-        List<TaskGroupBuilder> senders = addRelays(requireNonNull(producersByIsScan.get(false)), relayChain);
+        List<TaskGroupBuilder> senders = addRelays(
+                requireNonNull(producersByIsScan.get(false)), relayChain, TaskGroupBuilder.countTasks(reducers));
         if (senders.isEmpty() && owners.shufflingWorkers().isEmpty()) {
             // With a hop for each worker, a backup repeats only the reducers of the workers that it replaces.
             for (TaskGroupBuilder scan : scans) {
@@ -45,7 +50,7 @@ record BucketShuffle(TaskLayout layout, Fragment fragment, Output.Hash output, i
         List<Integer> reducersByBucket = IntStream.of(owners.workersByBucket())
                 .mapToObj(workerIndex -> Arrays.binarySearch(workerIndexes, workerIndex))
                 .toList();
-        new Hop(output, reducers, 0, 0, 1, reducersByBucket).connect(senders);
+        new Hop(output, reducers, 0, 0, 1, reducersByBucket, 0).connect(senders);
         return reducers;
     }
 
@@ -62,17 +67,36 @@ record BucketShuffle(TaskLayout layout, Fragment fragment, Output.Hash output, i
                 .toList();
     }
 
-    /** Returns the groups that send the rows of {@code producers} to all reducers: in a large cluster, one for each grid row. */
-    private List<TaskGroupBuilder> addRelays(List<TaskGroupBuilder> producers, PlanNode relayChain) {
+    /** Returns the groups that send the rows of {@code producers} to all reducers: in a large cluster, a few for each grid row. */
+    private List<TaskGroupBuilder> addRelays(List<TaskGroupBuilder> producers, PlanNode relayChain, int reducerCount) {
         LayoutSpec spec = layout.getSpec();
         if (spec.getGrid().workerCount() <= spec.limits().maxPartitionCount()) {
             return new ArrayList<>(producers);
         }
         List<TaskGroupBuilder> relays = new ArrayList<>();
-        TaskGroupBuilder.groupByRange(producers, spec.getGrid(), 1).forEach((row, rowProducers) -> {
-            relays.add(layout.addGroup(spec.findWorker(row, 0), 1, rowProducers.getFirst().fragment, relayChain));
-            new Hop(new Output.Gather(null), List.of(relays.getLast())).connect(rowProducers);
+        Map<Range, List<TaskGroupBuilder>> producersByRow = TaskGroupBuilder.groupByRange(producers, spec.getGrid(), 1);
+        long senderCount = countUsefulSenders(producers, reducerCount);
+        producersByRow.forEach((row, rowProducers) -> {
+            int relayCount = Math.clamp(senderCount / producersByRow.size(), 1, rowProducers.size());
+            for (List<TaskGroupBuilder> children :
+                    Lists.partition(rowProducers, Math.ceilDiv(rowProducers.size(), relayCount))) {
+                int workerIndex = relayCount == 1 ? spec.findWorker(row, 0) : children.getFirst().workerIndex;
+                relays.add(layout.addGroup(workerIndex, 1, children.getFirst().fragment, relayChain));
+                new Hop(new Output.Gather(null), List.of(relays.getLast())).connect(children);
+            }
         });
         return relays;
+    }
+
+    /** Returns how many tasks the rows of {@code producers} give a useful stream to each of {@code reducerCount} tasks. */
+    private long countUsefulSenders(List<TaskGroupBuilder> producers, int reducerCount) {
+        LayoutSpec.Limits limits = layout.getSpec().limits();
+        Map<Integer, Long> rowCountsByFragment = new HashMap<>();
+        producers.forEach(producer ->
+                rowCountsByFragment.put(producer.fragment.id(), producer.fragment.estimatedInputRowCount()));
+        long rowCount = rowCountsByFragment.values().stream().reduce(0L, LongMath::saturatedAdd);
+        return limits.sizesByCores()
+                ? ShuffleSize.countStreams(Math.min(rowCount, fragment.estimatedInputRowCount()), limits) / reducerCount
+                : 1;
     }
 }

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
  * @param firstPartition the range partition that the first consumer task starts at
  * @param partitionsPerTask how many consecutive range partitions each consumer task gets
  * @param consumersByBucket the index in {@code consumers} for each of the output's buckets; empty if rows are not routed by those
+ * @param forwardedPartitionCount for how many partitions each consumer forwards frames; 0 if the consumers decode their rows
  */
 record Hop(
         Output output,
@@ -22,7 +23,8 @@ record Hop(
         long hashSeed,
         int firstPartition,
         int partitionsPerTask,
-        List<Integer> consumersByBucket) {
+        List<Integer> consumersByBucket,
+        int forwardedPartitionCount) {
     static final int ALL_CONSUMERS = -1;
 
     /** The rows of all tasks go to {@code consumers} as {@code output} prescribes. */
@@ -31,11 +33,23 @@ record Hop(
     }
 
     Hop(Output output, List<TaskGroupBuilder> consumers, long hashSeed, int firstPartition, int partitionsPerTask) {
-        this(output, consumers, hashSeed, firstPartition, partitionsPerTask, List.of());
+        this(output, consumers, hashSeed, firstPartition, partitionsPerTask, List.of(), 0);
     }
 
     Hop withConsumers(List<TaskGroupBuilder> otherConsumers) {
-        return new Hop(output, otherConsumers, hashSeed, firstPartition, partitionsPerTask, consumersByBucket);
+        return new Hop(
+                output,
+                otherConsumers,
+                hashSeed,
+                firstPartition,
+                partitionsPerTask,
+                consumersByBucket,
+                forwardedPartitionCount);
+    }
+
+    Hop withForwardedPartitions(int partitionCount) {
+        return new Hop(
+                output, consumers, hashSeed, firstPartition, partitionsPerTask, consumersByBucket, partitionCount);
     }
 
     /** The producers that reach all consumers get the first input indexes, which are then the same in each consumer. */
@@ -67,9 +81,14 @@ record Hop(
 
     /** Returns the route of one producer; {@code rangeBounds} are those between all partitions of a range output. */
     Route toRoute(
-            int consumerIndex, int firstInputIndex, List<List<Literal>> rangeBounds, List<Integer> unhashedColumns) {
-        int boundCount =
-                output instanceof Output.Range && !rangeBounds.isEmpty() ? TaskGroupBuilder.countTasks(consumers) : 1;
+            int consumerIndex,
+            int firstInputIndex,
+            List<List<Literal>> rangeBounds,
+            List<Integer> unhashedColumns,
+            boolean awaitsDemand) {
+        int boundCount = output instanceof Output.Range && !rangeBounds.isEmpty()
+                ? TaskGroupBuilder.countTasks(consumers) * Math.max(1, forwardedPartitionCount)
+                : 1;
         return new Route(
                 output,
                 selectConsumers(consumerIndex).stream()
@@ -81,15 +100,18 @@ record Hop(
                         .mapToObj(task -> rangeBounds.get(firstPartition + task * partitionsPerTask - 1))
                         .toList(),
                 consumerIndex == ALL_CONSUMERS ? consumersByBucket : List.of(),
-                consumers.getFirst().forwardsFrames(),
-                unhashedColumns);
+                forwardedPartitionCount == 0 && consumers.getFirst().forwardsFrames(),
+                unhashedColumns,
+                forwardedPartitionCount,
+                awaitsDemand);
     }
 
     private Input createInput(int streamCount) {
         return switch (output) {
-            case Output.Merge merge when streamCount > 1 -> new Input(streamCount, InputOrder.MERGED, merge.order());
-            case Output.Concatenate _ -> new Input(streamCount, InputOrder.SEQUENTIAL, List.of());
-            default -> new Input(streamCount, InputOrder.ARRIVAL, List.of());
+            case Output.Merge merge
+            when streamCount > 1 -> new Input(streamCount, InputOrder.MERGED, merge.order(), false);
+            case Output.Concatenate _ -> new Input(streamCount, InputOrder.SEQUENTIAL, List.of(), false);
+            default -> new Input(streamCount, InputOrder.ARRIVAL, List.of(), forwardedPartitionCount > 0);
         };
     }
 }

@@ -24,8 +24,28 @@ public record LayoutSpec(
 
     private static final int MAX_HEAD_DRAW_COUNT = 5;
 
-    /** The values of the coordinator's {@code exchange} settings. */
-    public record Limits(int fanIn, int maxPartitionCount, int rowsPerTask) {}
+    /**
+     * The values of the coordinator's {@code exchange} settings.
+     *
+     * @param maxStreamCount {@link #VERSION_11} selects the layouts of that cluster version
+     */
+    public record Limits(int fanIn, int maxPartitionCount, int rowsPerTask, int maxStreamCount) {
+        public static final int VERSION_11 = 0;
+        public static final int DEFAULT_MAX_STREAM_COUNT = 320;
+
+        public Limits(int fanIn, int maxPartitionCount, int rowsPerTask) {
+            this(fanIn, maxPartitionCount, rowsPerTask, DEFAULT_MAX_STREAM_COUNT);
+        }
+
+        public Limits toVersion11() {
+            return new Limits(fanIn, maxPartitionCount, rowsPerTask, VERSION_11);
+        }
+
+        /** Returns whether {@code maxPartitionCount} bounds only the workers that a task sends to, and not the tasks. */
+        boolean sizesByCores() {
+            return maxStreamCount != VERSION_11;
+        }
+    }
 
     public LayoutSpec withSeed(long otherSeed) {
         return new LayoutSpec(fragments, scansByFragment, workersByFragment, workers, limits, otherSeed);
@@ -38,7 +58,10 @@ public record LayoutSpec(
     /** Returns a specification in whose grid each row is one worker. */
     public LayoutSpec withoutRelays() {
         Limits flatLimits = new Limits(
-                Math.max(limits.fanIn(), workers.shares().length), limits.maxPartitionCount(), limits.rowsPerTask());
+                Math.max(limits.fanIn(), workers.shares().length),
+                limits.maxPartitionCount(),
+                limits.rowsPerTask(),
+                limits.maxStreamCount());
         return new LayoutSpec(fragments, scansByFragment, workersByFragment, workers, flatLimits, seed);
     }
 

@@ -55,7 +55,7 @@ public record TaskGroup(
     static boolean forwardsFrames(PlanNode root, Input input, Output output) {
         return root instanceof PlanNode.RemoteSource
                 && input.order() != InputOrder.MERGED
-                && output instanceof Output.Gather;
+                && (output instanceof Output.Gather || input.isPartitioned());
     }
 
     /** A worker's splits of one scan: those to read, and those that it accounts for, pruned ones included. */
@@ -63,9 +63,13 @@ public record TaskGroup(
         public static final AssignedSplits NONE = new AssignedSplits(List.of(), SplitSet.EMPTY);
     }
 
-    /** The streams that each task reads. */
-    public record Input(int streamCount, InputOrder order, List<SortKey> mergeOrder) {
-        static final Input NONE = new Input(0, InputOrder.ARRIVAL, List.of());
+    /**
+     * The streams that each task reads.
+     *
+     * @param isPartitioned whether the tag of each frame names the one of the task's consumers that its rows are for
+     */
+    public record Input(int streamCount, InputOrder order, List<SortKey> mergeOrder, boolean isPartitioned) {
+        static final Input NONE = new Input(0, InputOrder.ARRIVAL, List.of(), false);
     }
 
     /**
@@ -78,6 +82,9 @@ public record TaskGroup(
      *     the keys alone chooses the consumer
      * @param hashesRows whether the frames may be spooled as they are
      * @param unhashedColumns the columns that those hashes omit
+     * @param forwardedPartitionCount how many consecutive partitions share each stream, whose consumer forwards their frames; 0 if
+     *     each stream is one partition
+     * @param awaitsDemand whether no frame leaves before the consumer starts to read its stream
      */
     public record Route(
             Output output,
@@ -87,10 +94,17 @@ public record TaskGroup(
             List<List<Literal>> rangeBounds,
             List<Integer> destinationsByBucket,
             boolean hashesRows,
-            List<Integer> unhashedColumns) {
+            List<Integer> unhashedColumns,
+            int forwardedPartitionCount,
+            boolean awaitsDemand) {
         /** Returns the route of the root task, which writes the result. */
         static Route createForResult(List<Integer> unhashedColumns) {
-            return new Route(new Output.Gather(null), List.of(), 0, 0, List.of(), List.of(), true, unhashedColumns);
+            return new Route(
+                    new Output.Gather(null), List.of(), 0, 0, List.of(), List.of(), true, unhashedColumns, 0, false);
+        }
+
+        public int countPartitions() {
+            return destinations.stream().mapToInt(Destination::taskCount).sum() * Math.max(1, forwardedPartitionCount);
         }
 
         /** Returns the partitioner of one task with the output {@code hash}. All destinations have the same number of tasks. */
@@ -98,7 +112,7 @@ public record TaskGroup(
             int taskCount = destinations.getFirst().taskCount();
             Output.Buckets buckets = hash.buckets();
             return buckets == null || destinationsByBucket.isEmpty()
-                    ? Partitioner.byHash(hash.keys(), hashSeed, taskCount * destinations.size())
+                    ? Partitioner.byHash(hash.keys(), hashSeed, countPartitions())
                     : new BucketRouter(
                             buckets.keys(),
                             destinationsByBucket,

@@ -124,7 +124,14 @@ final class TaskGroupBuilder {
         return new Destination(workerIndex, firstTaskId, taskCount);
     }
 
-    TaskGroup toGroup(TaskLayout.LocalInputs inputs, Fragment root, List<List<Literal>> rangeBounds) {
+    TaskGroup toGroup(TaskLayout.LocalInputs inputs, LayoutSpec spec, List<List<Literal>> rangeBounds) {
+        Fragment root = spec.fragments().getLast();
+        // The first frames of thousands of sorted ranges would wait in the coordinator's memory.
+        boolean awaitsDemand = fragment.output() instanceof Output.Concatenate
+                && spec.limits().sizesByCores()
+                && firstInputIndex
+                        >= Math.min(
+                                ShuffleSize.CHEAP_STREAM_COUNT, spec.limits().maxStreamCount());
         // A group without input streams can run again if its output is not retained.
         int replayedTaskId = replayedGroup != null && (replayedGroup.inputHop != null || inputs.hasRetainedOutputs())
                 ? replayedGroup.firstTaskId
@@ -147,7 +154,7 @@ final class TaskGroupBuilder {
                 findSourceWorkers(),
                 output == null
                         ? Route.createForResult(unhashedColumns)
-                        : output.toRoute(consumerIndex, firstInputIndex, rangeBounds, unhashedColumns));
+                        : output.toRoute(consumerIndex, firstInputIndex, rangeBounds, unhashedColumns, awaitsDemand));
     }
 
     private Map<Integer, Integer> findSourceWorkers() {

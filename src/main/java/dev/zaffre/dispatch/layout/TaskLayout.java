@@ -100,10 +100,8 @@ public final class TaskLayout {
         List<TaskGroup> groups = new ArrayList<>();
         for (TaskGroupBuilder builder : builders) {
             if (builder.workerIndex == workerIndex) {
-                groups.add(builder.toGroup(
-                        inputs,
-                        spec.fragments().getLast(),
-                        boundsByFragment.getOrDefault(builder.fragment.id(), List.of())));
+                groups.add(
+                        builder.toGroup(inputs, spec, boundsByFragment.getOrDefault(builder.fragment.id(), List.of())));
             }
         }
         return groups;

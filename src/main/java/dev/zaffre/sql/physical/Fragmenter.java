@@ -4,6 +4,7 @@ import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 
 import dev.zaffre.columnar.Column;
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
@@ -46,6 +47,12 @@ public final class Fragmenter {
     static final double MAX_ROOT_ROW_COUNT = 10_000;
     /** The most groups that one task merges. */
     private static final double MAX_GATHERED_GROUP_COUNT = 50_000;
+
+    /** The most partial groups that one task merges: it gets every group from each of its workers. */
+    private static final double MAX_GATHERED_ROW_COUNT = 200_000;
+
+    /** The default of {@code exchange.fan_in}. */
+    private static final int MAX_GATHERED_WORKER_COUNT = 32;
 
     /**
      * The values of the planner's settings.
@@ -308,13 +315,25 @@ public final class Fragmenter {
         merges.replaceAll(
                 (result, aggregation) -> new Aggregation(aggregation.function().getMergeFunction(), result));
         UnaryOperator<PlanNode> combiner = createAggregateStep(partials.layout(), keys, merges, true, 0);
-        if (groupCount > MAX_GATHERED_GROUP_COUNT
+        if (exceedsOneTask(aggregate, groupCount)
                 || (buckets != null && CostModel.isLocalMergeCheaper(groupCount, ownerCount))) {
             return aggregate(
                     builder.partition(partials, partitionKeys, combiner, inputRowCount, groupCount), keys, merges);
         }
         RowStream gathered = builder.gather(partials, combiner, groupCount);
         return aggregate(groupCount > MAX_ROOT_ROW_COUNT ? gathered.moveToWorkers() : gathered, keys, merges);
+    }
+
+    private boolean exceedsOneTask(Aggregate aggregate, double groupCount) {
+        if (groupCount > MAX_GATHERED_GROUP_COUNT) {
+            return true;
+        }
+        return groupCount * MAX_GATHERED_WORKER_COUNT > MAX_GATHERED_ROW_COUNT
+                && context.supportsVersion(ClusterVersions.THIRD)
+                && Math.min(
+                                groupCount * estimator.estimateWorkerCount(aggregate.input()),
+                                estimator.estimateRowCount(aggregate.input()))
+                        > MAX_GATHERED_ROW_COUNT;
     }
 
     private static RowStream aggregate(

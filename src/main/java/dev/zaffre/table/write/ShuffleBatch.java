@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  * the range columns. Each unit then reads all slices, and shuffles, sorts and writes its share of the ranges. Its methods block.
  */
 final class ShuffleBatch {
-    private static final int MAX_READER_COUNT = 64;
+    /** Every worker decodes the fragment of every reader. So each reader beyond this many needs {@link #ROWS_PER_READER} rows. */
+    private static final int CHEAP_READER_COUNT = 64;
+
+    private static final int ROWS_PER_READER = 250_000;
 
     /** Slices of one kind, which {@code workerId} reads in one task unless it fails. */
     private record InputGroup(String workerId, List<InputSlice> slices) {}
@@ -123,7 +126,7 @@ final class ShuffleBatch {
         }
     }
 
-    /** Gives each slice to the least loaded of its preferred workers, and divides each worker's slices among a few tasks. */
+    /** Gives each slice to the least loaded of its preferred workers, and divides each worker's slices among its cores. */
     private void groupSlices() {
         UnitRetries retries = runner.createRetries();
         ListMultimap<String, InputSlice> slicesByWorkerId = ArrayListMultimap.create();
@@ -133,7 +136,8 @@ final class ShuffleBatch {
                     .thenComparingInt(id -> slicesByWorkerId.get(id).size());
             slicesByWorkerId.put(retries.selectReader(List.of(slice), preference), slice);
         }
-        int maxTaskCount = Math.ceilDiv(MAX_READER_COUNT, runner.listReceivers().size());
+        int maxTaskCount = countWorkerReaders(
+                InputSlice.sumRowCounts(slices), runner.listReceivers().size());
         for (String workerId : slicesByWorkerId.keySet()) {
             List<InputSlice> ownSlices = slicesByWorkerId.get(workerId);
             int groupSize = Math.ceilDiv(
@@ -144,6 +148,11 @@ final class ShuffleBatch {
                         .forEach(group -> inputGroups.add(new InputGroup(workerId, group)));
             }
         }
+    }
+
+    /** Returns the most tasks of each of {@code workerCount} workers that reading {@code rowCount} rows is worth. */
+    static int countWorkerReaders(long rowCount, int workerCount) {
+        return Math.ceilDiv(Math.clamp(rowCount / ROWS_PER_READER, CHEAP_READER_COUNT, Integer.MAX_VALUE), workerCount);
     }
 
     /** Divides an input group among other workers if its own cannot read it. */

@@ -339,7 +339,8 @@ final class SimulatedCluster implements AttemptRace.Cluster {
                 Map.of(0, new ScanSpec(taskCounts, List.of(), SplitSet.EMPTY)),
                 Map.of(),
                 new WorkerStates(shares, taskCounts, new byte[0]),
-                new LayoutSpec.Limits(2 + random.nextInt(10), 2 + random.nextInt(20), 1_000),
+                new LayoutSpec.Limits(
+                        2 + random.nextInt(10), 2 + random.nextInt(20), 1_000, random.nextInt(3) * random.nextInt(20)),
                 random.nextLong());
     }
 

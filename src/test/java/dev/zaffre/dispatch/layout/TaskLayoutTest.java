@@ -47,8 +47,11 @@ class TaskLayoutTest {
         Random random = new Random(seed);
         boolean isRange = random.nextBoolean();
         long rowCount = 1L << random.nextInt(30);
-        Output output = isRange ? new Output.Range(List.of()) : new Output.Hash(List.of(0), null, rowCount);
-        Limits limits = new Limits(2 + random.nextInt(8), 1 + random.nextInt(20), 1_000);
+        PlanNode combiner =
+                random.nextBoolean() ? null : new PlanNode.Limit(new PlanNode.RemoteSource(List.of(), TYPES), 0, 1);
+        Output output = isRange ? new Output.Range(List.of()) : new Output.Hash(List.of(0), combiner, rowCount);
+        Limits limits = new Limits(
+                2 + random.nextInt(8), 1 + random.nextInt(60), 1_000, random.nextInt(3) * random.nextInt(200));
         WorkerStates workers = createRandomStates(random, 1 + random.nextInt(60));
         TaskLayout layout = new TaskLayout(createSpec(output, rowCount, workers, limits, seed));
         int partitionCount = layout.countPartitions(layout.getSpec().fragments().getFirst());
@@ -148,6 +151,55 @@ class TaskLayoutTest {
             }
         }
         assertThat(peersByWorker.values()).allMatch(peers -> peers.size() <= 3 * DEFAULT_LIMITS.fanIn());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 16, 48", "30, 16, 480", "64, 16, 1024", "100, 2, 192", "300, 16, 4800"})
+    void aLargeShuffleUsesTheCoresWithFewStreamsForEachTask(int workerCount, byte coreCount, int reducerCount) {
+        long rowCount = 2_400_000_000L;
+        WorkerStates workers = createStates(workerCount);
+        Arrays.fill(workers.taskLimits(), coreCount);
+        for (Output output : List.of(
+                new Output.Hash(List.of(0), null, rowCount), new Output.Range(List.of()), new Output.Modulo(0, 1))) {
+            TaskLayout layout = new TaskLayout(createSpec(output, rowCount, workers, DEFAULT_LIMITS, 1));
+            Map<Integer, TaskGroup> groupsByTask = indexByTask(layout, reducerCount);
+
+            assertThat(layout.countPartitions(layout.getSpec().fragments().getFirst()))
+                    .isEqualTo(reducerCount);
+            assertThat(groupsByTask.values())
+                    .allMatch(group -> listConsumers(group).size() <= 150);
+            for (int worker = 0; worker < workerCount; worker += 7) {
+                assertThat(layout.listGroups(worker, TaskLayout.LocalInputs.NONE, Map.of()).stream()
+                                .filter(group -> isTaskOf(group, 1))
+                                .mapToInt(TaskGroup::taskCount)
+                                .sum())
+                        .isLessThanOrEqualTo(coreCount);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 100", "3, 3000000", "40, 3000000", "300, 100", "300, 3000000", "300, 20000000"})
+    void aSmallShuffleIsNoWiderThanInVersion11(int workerCount, long rowCount) {
+        WorkerStates workers = createStates(workerCount);
+        Arrays.fill(workers.taskLimits(), (byte) 16);
+        for (Output output : List.of(new Output.Hash(List.of(0), null, rowCount), new Output.Range(List.of()))) {
+            TaskLayout layout = new TaskLayout(createSpec(output, rowCount, workers, DEFAULT_LIMITS, 1));
+            TaskLayout earlier = new TaskLayout(createSpec(output, rowCount, workers, DEFAULT_LIMITS.toVersion11(), 1));
+
+            assertThat(indexByTask(layout, 1_000)).hasSameSizeAs(indexByTask(earlier, 1_000));
+        }
+    }
+
+    @Test
+    void theCoordinatorGetsNoFramesOfLaterSortedRangesBeforeItReadsThem() {
+        WorkerStates workers = createStates(300);
+        TaskLayout layout =
+                new TaskLayout(createSpec(new Output.Range(List.of()), 2_400_000_000L, workers, DEFAULT_LIMITS, 1));
+
+        assertThat(indexByTask(layout, 1_000).values().stream().filter(group -> isTaskOf(group, 1)))
+                .hasSize(288)
+                .allMatch(group -> group.route().awaitsDemand() == group.route().firstInputIndex() >= 64);
     }
 
     @Test
@@ -289,11 +341,17 @@ class TaskLayoutTest {
                 ? producer.route().rangeBounds().stream()
                         .filter(bound -> (Long) bound.getFirst().getValue() < key)
                         .count()
-                : ((Hashing.combine(producer.route().hashSeed(), key) >>> 32) * consumers.size()) >>> 32;
-        int consumer = consumers.get((int) partition);
-        return groupsByTask.get(consumer).inner()
-                ? findReducer(groupsByTask.get(consumer), key, groupsByTask)
-                : consumer;
+                : ((Hashing.combine(producer.route().hashSeed(), key) >>> 32)
+                                * producer.route().countPartitions())
+                        >>> 32;
+        int forwardedCount = producer.route().forwardedPartitionCount();
+        int consumer = consumers.get((int) partition / Math.max(1, forwardedCount));
+        TaskGroup group = groupsByTask.get(consumer);
+        assertThat(group.forwardsFrames()).isEqualTo(forwardedCount > 0);
+        if (group.forwardsFrames()) {
+            return listConsumers(group).get((int) partition % forwardedCount);
+        }
+        return group.inner() ? findReducer(group, key, groupsByTask) : consumer;
     }
 
     private static List<Integer> listConsumers(TaskGroup group) {
