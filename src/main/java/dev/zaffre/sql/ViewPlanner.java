@@ -1,5 +1,6 @@
 package dev.zaffre.sql;
 
+import dev.zaffre.sql.view.PatchRelations;
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static java.util.Objects.requireNonNull;
@@ -229,24 +230,27 @@ public record ViewPlanner(QueryPlanner planner) {
     public QueryPlan planViewStates(ViewDefinition definition, TableSchema factRows) {
         List<TableSchema> tables = new ArrayList<>(List.of(factRows));
         definition.sources().stream().skip(1).forEach(source -> tables.add(getTable(source.tableName())));
-        return planRows(definition, relations -> relations.computeStates(tables));
+        return planRows(inputs -> new ViewRelations(definition, inputs.columns()).computeStates(tables));
     }
 
     /** Returns the plan that merges the rows of {@code states} into one for each group. */
     public QueryPlan planViewMerge(ViewDefinition definition, TableSchema states) {
-        return planRows(definition, relations -> relations.mergeStates(states));
+        return planRows(inputs -> new ViewRelations(definition, inputs.columns()).mergeStates(states));
     }
 
-    private QueryPlan planRows(ViewDefinition definition, Function<ViewRelations, ViewRelations.Rows> createRows) {
+    /** Returns the plan that emits the result of {@code createRows}. */
+    public QueryPlan planViewPatch(ViewDefinition definition, Function<PatchRelations, ViewRelations.Rows> createRows) {
+        return planRows(inputs -> createRows.apply(new PatchRelations(definition, inputs.columns(), inputs.uniqueKeys())));
+    }
+
+    private QueryPlan planRows(Function<BindInputs, ViewRelations.Rows> createRows) {
         BindInputs inputs = planner.createInputsWithoutViews(Session.createDefault());
-        ViewRelations.Rows rows = createRows.apply(new ViewRelations(definition, inputs.columns()));
+        ViewRelations.Rows rows = createRows.apply(inputs);
         return planner.planLogicalQuery(
                 new LogicalQuery(
                         rows.relation(),
                         rows.outputs(),
-                        definition.listStoredColumns().stream()
-                                .map(Column::name)
-                                .toList(),
+                        Collections.nCopies(rows.outputs().size(), ""),
                         /* isVolatile= */ false,
                         new Repeatability(inputs.columns(), inputs.uniqueKeys())),
                 inputs);

@@ -211,6 +211,7 @@ public final class CoordinatorStorage implements AutoCloseable {
 
     public void registerMetrics(Metrics metrics) {
         catalog.getNode().registerMetrics(metrics);
+        tableChanges.getViewCounters().registerMetrics(metrics);
         metrics.registerGauge(
                 "zaffre_catalog_lease", "1 while this coordinator may plan statements.", () -> hasLease() ? 1 : 0);
         metrics.registerGauge(

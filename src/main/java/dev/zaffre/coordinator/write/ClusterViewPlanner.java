@@ -1,5 +1,7 @@
 package dev.zaffre.coordinator.write;
 
+import dev.zaffre.sql.view.ViewRelations;
+import dev.zaffre.sql.view.PatchRelations;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.coordinator.stage.DistributedEngine;
 import dev.zaffre.plan.QueryPlan;
@@ -31,6 +33,11 @@ public record ClusterViewPlanner(DistributedEngine engine) implements Maintenanc
     @Override
     public QueryPlan planMerge(TableSnapshot tables, ViewDefinition definition, TableSchema stateScope) {
         return runPlanner(tables, planner -> planner.planViewMerge(definition, stateScope));
+    }
+
+    @Override
+    public QueryPlan planPatch(TableSnapshot tables, ViewDefinition definition, Function<PatchRelations, ViewRelations.Rows> createRows) {
+        return runPlanner(tables, planner -> planner.planViewPatch(definition, createRows));
     }
 
     private <T> T runPlanner(TableSnapshot tables, Function<ViewPlanner, T> planning) {

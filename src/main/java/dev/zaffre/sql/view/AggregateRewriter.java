@@ -1,5 +1,7 @@
 package dev.zaffre.sql.view;
 
+import java.util.Set;
+import java.util.function.Predicate;
 import static dev.zaffre.sql.logical.Scalars.createCase;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 
@@ -20,9 +22,14 @@ import org.jspecify.annotations.Nullable;
  * Expresses an aggregate of a query as a partial result for each row of a view.
  *
  * @param stored the keys and the states of the view
+ * @param mayMixNulls returns false for a state that counts NULL arguments only if no row that the query reads has both kinds
  */
 record AggregateRewriter(
-        SourceMapping mapping, EqualColumns equalColumns, KeyRewriter keys, List<ColumnReference> stored) {
+        SourceMapping mapping, EqualColumns equalColumns, KeyRewriter keys, List<ColumnReference> stored, Predicate<ColumnReference> mayMixNulls) {
+    /** These are NULL exactly if an operand is. */
+    private static final Set<ScalarFunction> STRICT_FUNCTIONS = Set.of(
+            ScalarFunction.ADD, ScalarFunction.SUBTRACT, ScalarFunction.MULTIPLY, ScalarFunction.NEGATE, ScalarFunction.CAST);
+
     /** Returns what the merge function of {@code function} takes: a value of {@code type}, or a sum of another type. Absent if the view lacks it. */
     @Nullable
     Expression createPartial(AggregateCall.Function function, @Nullable Expression argument, Type type) {
@@ -32,8 +39,9 @@ record AggregateRewriter(
         if (function == AggregateCall.Function.EXACT_SUM) {
             return createPartial(AggregateCall.Function.SUM, argument, Type.DOUBLE);
         }
-        Expression state = findState(function, argument);
-        if (state != null) {
+        ColumnReference column = findState(function, argument);
+        if (column != null) {
+            Expression state = function == AggregateCall.Function.COUNT ? ViewRelations.complementCount(getRowCount(), column) : column;
             return function == AggregateCall.Function.SUM && state.type().scale() == type.scale()
                     ? state
                     : Scalars.cast(state, type);
@@ -51,6 +59,7 @@ record AggregateRewriter(
             case NEGATE -> negatePartial(function, call.arguments().getFirst(), type);
             case COALESCE -> replaceNulls(function, call, type);
             case MULTIPLY -> isExactAndInfallible(call) ? extractFactor(function, call, type) : null;
+            case ADD, SUBTRACT -> isExactAndInfallible(call) ? distributeOverTerms(function, call, type) : null;
             default -> null;
         };
     }
@@ -85,7 +94,7 @@ record AggregateRewriter(
         return stored.get(mapping.getDefinition().keys().size());
     }
 
-    private @Nullable Expression findState(AggregateCall.Function function, Expression argument) {
+    private @Nullable ColumnReference findState(AggregateCall.Function function, Expression argument) {
         Expression normalized = equalColumns.normalize(argument);
         List<State> states = mapping.getDefinition().states();
         for (int index = 0; index < states.size(); index++) {
@@ -93,11 +102,7 @@ record AggregateRewriter(
             if (states.get(index).function() == function
                     && candidate != null
                     && equalColumns.normalize(mapping.instantiate(candidate)).equals(normalized)) {
-                ColumnReference column =
-                        stored.get(mapping.getDefinition().keys().size() + index);
-                return function == AggregateCall.Function.COUNT
-                        ? ViewRelations.complementCount(getRowCount(), column)
-                        : column;
+                return stored.get(mapping.getDefinition().keys().size() + index);
             }
         }
         return null;
@@ -162,6 +167,39 @@ record AggregateRewriter(
 
     private static Type getSumType(Expression exactNumber) {
         return Type.decimal(Type.MAX_PRECISION, exactNumber.type().scale());
+    }
+
+    /** A sum ignores a row in which any term is NULL. So it equals the sums of its terms only if no term is NULL in a part of a group. */
+    private @Nullable Expression distributeOverTerms(AggregateCall.Function function, Call call, Type type) {
+        boolean isCount = function == AggregateCall.Function.COUNT;
+        if ((!isCount && function != AggregateCall.Function.SUM) || !hasUniformNulls(call)) {
+            return null;
+        }
+        List<Expression> partials = new ArrayList<>();
+        for (Expression term : call.arguments()) {
+            Expression partial = createPartial(function, term, isCount ? type : getSumType(term));
+            if (partial == null) {
+                return null;
+            }
+            partials.add(partial);
+        }
+        return isCount
+                ? createCase(
+                        createPredicate(ScalarFunction.GREATER_THAN, partials.getFirst(), Scalars.toLiteral(0)),
+                        partials.getLast())
+                : Scalars.call(call.function(), type, partials);
+    }
+
+    /** Returns whether {@code value} is NULL in all rows of each group that the query reads, or in none. */
+    private boolean hasUniformNulls(Expression value) {
+        ColumnReference nullCount = findState(AggregateCall.Function.COUNT, value);
+        if (nullCount != null) {
+            return !mayMixNulls.test(nullCount);
+        }
+        return keys.rewrite(value) != null
+                || (value instanceof Call call
+                        && STRICT_FUNCTIONS.contains(call.function())
+                        && call.arguments().stream().allMatch(this::hasUniformNulls));
     }
 
     /** Moves a factor that is constant within a group out of an exact sum, or out of the count that goes with it. */

@@ -90,6 +90,19 @@ final class StoredStates {
         return Relations.extend(createScan(filters), wideSums);
     }
 
+    /** Returns the keys and the states, in their own types, of the rows that pass {@code filters}. It calls {@link #widenSums}. */
+    ViewRelations.Rows createWideRows(List<Expression> filters) {
+        widenSums(_ -> true);
+        return new ViewRelations.Rows(createRows(filters), listValues());
+    }
+
+    /** Returns false only if no row that passes {@code filters} has counted a NULL argument in the state {@code nullCount}. */
+    boolean mayHaveNulls(ColumnReference nullCount, List<Expression> filters, Catalog catalog) {
+        Expression hasNulls = createPredicate(ScalarFunction.GREATER_THAN, nullCount, Scalars.toLiteral(0));
+        return catalog.hasCandidateRows(
+                createScan(Relations.concatenate(filters, List.of(hasNulls))).toPlanNode(List.of()));
+    }
+
     /** Returns false only if no row has a sum in an overflow column. */
     boolean mayHaveOverflows(Catalog catalog) {
         Expression hasOverflow = Scalars.or(overflowsByPosition.values().stream()

@@ -1,5 +1,7 @@
 package dev.zaffre.sql.view;
 
+import dev.zaffre.sql.logical.SharedOperands;
+import dev.zaffre.plan.MaterializedView;
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static java.util.Objects.requireNonNull;
@@ -115,6 +117,22 @@ final class ViewMatch {
                 .anyMatch(aggregation -> aggregation.function() == AggregateCall.Function.EXACT_SUM);
     }
 
+    /** Returns the rows of {@code aggregate}, whose first table is the fact table of {@code views}, from the first one that has them. */
+    static Relation answerFromFirstView(
+            Aggregate aggregate, List<MaterializedView> views, ColumnRegistry columns, UniqueKeys uniqueKeys) {
+        return SharedOperands.runMatching(views.stream().flatMap(view -> view.definition().streamRowExpressions()), () -> {
+            for (MaterializedView view : hasExactSum(aggregate) ? List.<MaterializedView>of() : views) {
+                QueryBlock block = QueryBlock.flatten(aggregate.input());
+                for (SourceMapping mapping : SourceMapping.listMappings(view, block, block.operands().getFirst(), columns)) {
+                    if (new ViewMatch(aggregate, block, mapping, columns, uniqueKeys).match() instanceof Rewrite rewrite) {
+                        return rewrite.rows();
+                    }
+                }
+            }
+            return aggregate;
+        });
+    }
+
     /** Call it once. */
     Result match() {
         Rejection rejection = compareRows();
@@ -142,15 +160,16 @@ final class ViewMatch {
             return new Rejection("would evaluate a condition that can fail before the conditions that guard it");
         }
         Scan uncovered = findUncoveredRows();
-        if (uncovered != null
-                && hasExactSum(aggregate)
-                && mapping.getDefinition().states().stream().anyMatch(UncoveredRows::isEncoded)) {
+        boolean groupsUncoveredRows =
+                uncovered != null && mapping.getDefinition().states().stream().anyMatch(UncoveredRows::isEncoded);
+        if (groupsUncoveredRows && hasExactSum(aggregate)) {
             return ROUNDED_SUMS;
         }
         boolean mayHaveOverflows = states.mayHaveOverflows(uniqueKeys.catalog());
         states.widenSums(state -> mayHaveOverflows
                 || (uncovered != null && !UncoveredRows.fitsStoredType(state, mapping.getDefinition())));
-        AggregateRewriter aggregates = new AggregateRewriter(mapping, equalColumns, keys, states.listValues());
+        AggregateRewriter aggregates = new AggregateRewriter(mapping, equalColumns, keys, states.listValues(),
+ nullCount -> groupsUncoveredRows || states.mayHaveNulls(nullCount, stateFilters, uniqueKeys.catalog()));
         for (Map.Entry<ColumnReference, Aggregation> entry :
                 aggregate.aggregations().entrySet()) {
             ColumnReference input = entry.getValue().argument();

@@ -36,13 +36,28 @@ import java.util.Map;
 /** Builds the logical plans that compute a view from its tables. */
 public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
     /** A relation, and the columns of its result. */
-    public record Rows(Relation relation, List<ColumnReference> outputs) {}
+    public record Rows(Relation relation, List<ColumnReference> outputs) {
+        /** Returns the rows of {@code first} and of {@code second}, whose columns have the same types. */
+        static Rows uniteRows(Rows first, Rows second, ColumnRegistry columns) {
+            List<ColumnReference> outputs = first.outputs.stream()
+                    .map(column -> columns.create(column.type()))
+                    .toList();
+            return new Rows(
+                    new Relation.Union(
+                            List.of(first.relation, second.relation), outputs, List.of(first.outputs, second.outputs)),
+                    outputs);
+        }
+
+        Rows selectFirstColumns(int columnCount) {
+            return new Rows(relation, outputs.subList(0, columnCount));
+        }
+    }
 
     /** Returns the rows that the view has for a reader in {@code zone}. {@code tables} has the table of each source. */
     public Rows createOutputRows(List<TableSchema> tables, ZoneId zone) {
         List<Expression> zoneName = List.of(Scalars.toLiteral(TimeZones.formatName(zone)));
         List<Expression> keys = concatenate(zoneName, listKeyValues());
-        Rows groups = aggregateSources(tables, instantiateAll(definition.groupKeys(), keys));
+        Rows groups = aggregateSources(tables, instantiateAll(definition.groupKeys(), keys), List.of());
         List<Expression> inputs = concatenate(zoneName, groups.outputs());
         Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
         List<ColumnReference> outputs = definition.outputs().stream()
@@ -54,7 +69,11 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
 
     /** Returns the stored columns for the join of {@code tables}, one row for each group. */
     public Rows computeStates(List<TableSchema> tables) {
-        Rows groups = aggregateSources(tables, listKeyValues());
+        return toStoredRows(countNulls(aggregateSources(tables, listKeyValues(), List.of())));
+    }
+
+    /** Replaces each COUNT of a result of {@link #aggregateSources} by the number of its NULL arguments. */
+    Rows countNulls(Rows groups) {
         int keyCount = definition.keys().size();
         ColumnReference rowCount = groups.outputs().get(keyCount);
         List<ColumnReference> outputs = new ArrayList<>(groups.outputs());
@@ -64,14 +83,13 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
                 outputs.set(index, columns.assign(complementCount(rowCount, outputs.get(index)), nullCounts));
             }
         }
-        return toStoredRows(Relations.extend(groups.relation(), nullCounts), outputs);
+        return new Rows(Relations.extend(groups.relation(), nullCounts), outputs);
     }
 
     /** Returns the stored columns of the rows of {@code states}, merged into one row for each group. */
     public Rows mergeStates(TableSchema states) {
-        StoredStates rows = new StoredStates(definition, states, columns);
-        rows.widenSums(_ -> true);
-        List<ColumnReference> stored = rows.listValues();
+        Rows rows = new StoredStates(definition, states, columns).createWideRows(List.of());
+        List<ColumnReference> stored = rows.outputs();
         List<ColumnReference> keys = stored.subList(0, definition.keys().size());
         Map<ColumnReference, Aggregation> merges = new LinkedHashMap<>();
         for (State state : definition.states()) {
@@ -80,8 +98,7 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
                     columns.create(state.type()),
                     new Aggregation(state.function().getMergeFunction(), partial));
         }
-        return toStoredRows(
-                new Aggregate(rows.createRows(List.of()), keys, merges), concatenate(keys, merges.keySet()));
+        return toStoredRows(new Rows(new Aggregate(rows.relation(), keys, merges), concatenate(keys, merges.keySet())));
     }
 
     /** Converts between the counts of the NULL and the non-NULL values of {@code rowCount} rows. */
@@ -113,19 +130,20 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
     }
 
     /** An aggregation without keys has a row for an empty input, which a join above the view would count as a match. */
-    private Rows toStoredRows(Relation groups, List<ColumnReference> values) {
+    Rows toStoredRows(Rows groups) {
+        List<ColumnReference> values = groups.outputs();
         List<Expression> filters = definition.keys().isEmpty()
                 ? List.of(createPredicate(ScalarFunction.GREATER_THAN, values.getFirst(), Scalars.toLiteral(0)))
                 : List.of();
-        return StoredStates.encodeGroups(definition, new Rows(Relations.filter(groups, filters), values), columns);
+        return StoredStates.encodeGroups(definition, new Rows(Relations.filter(groups.relation(), filters), values), columns);
     }
 
-    private List<Expression> listKeyValues() {
+    List<Expression> listKeyValues() {
         return definition.keys().stream().map(NamedValue::value).toList();
     }
 
-    /** Returns the groups of {@code keyValues}: those, followed by the aggregate of each state. */
-    private Rows aggregateSources(List<TableSchema> tables, List<Expression> keyValues) {
+    /** Returns the groups of {@code keyValues} among the rows that pass {@code conditions}: those, followed by the aggregate of each state. */
+    Rows aggregateSources(List<TableSchema> tables, List<Expression> keyValues, List<Expression> conditions) {
         List<ColumnReference> inputs = new ArrayList<>();
         List<QueryBlock.Operand> operands = new ArrayList<>();
         for (Source source : definition.sources()) {
@@ -153,7 +171,7 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
                             state.function(),
                             argument == null ? null : columns.assign(instantiate(argument, inputs), assignments)));
         }
-        Relation rows = QueryBlock.join(operands, instantiateAll(definition.filters(), inputs));
+        Relation rows = QueryBlock.join(operands, instantiateAll(concatenate(definition.filters(), conditions), inputs));
         return new Rows(
                 new Aggregate(Relations.extend(rows, assignments), keys, aggregations),
                 concatenate(keys, aggregations.keySet()));

@@ -79,6 +79,7 @@ public final class CatalogUpdate {
     private final Set<String> fencedKeys = new HashSet<>();
     private final Map<String, byte[]> newBlobs = new HashMap<>();
     private final Map<String, List<ManifestRevision.Rewrite>> rewritesByTable = new HashMap<>();
+    private final Map<Long, Long> originsByFileId = new HashMap<>();
     private final Map<String, SharedLimit> limitsByName = new HashMap<>();
     private final Map<String, TableEffect> effectsByKey = new HashMap<>();
     private final Set<String> sourceKeys = new HashSet<>();
@@ -142,6 +143,15 @@ public final class CatalogUpdate {
     /** Lets the views of the table keep covering the rows that {@code rewrites} move to other files. */
     public void recordRewrites(String tableName, List<ManifestRevision.Rewrite> rewrites) {
         rewritesByTable.put(tableName, rewrites);
+    }
+
+    /** Lets views subtract only the removed rows of a file. Each key of {@code origins} has some of the rows of its value. */
+    public void recordFileOrigins(Map<Long, Long> origins) {
+        originsByFileId.putAll(origins);
+    }
+
+    public Map<Long, Long> getFileOrigins() {
+        return originsByFileId;
     }
 
     public List<ManifestRevision.Rewrite> getRewrites(String tableName) {
@@ -210,6 +220,7 @@ public final class CatalogUpdate {
         entriesByKey.putAll(later.entriesByKey);
         fencedKeys.addAll(later.fencedKeys);
         newBlobs.putAll(later.newBlobs);
+        originsByFileId.putAll(later.originsByFileId);
         limitsByName.putAll(later.limitsByName);
         sourceKeys.addAll(later.sourceKeys);
         later.effectsByKey.forEach((key, effect) -> effectsByKey.merge(key, effect, Comparators::max));

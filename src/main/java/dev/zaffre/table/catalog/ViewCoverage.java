@@ -169,6 +169,13 @@ public final class ViewCoverage {
         return requireNonNull(tablesByName.get(tableName));
     }
 
+    /** Returns the table of each source, with {@code factRows} for the fact table. */
+    public List<TableSchema> listSourceTables(TableSchema factRows) {
+        return getDefinition().sources().stream()
+                .map(source -> source.tableName().equals(factRows.name()) ? factRows : getSchema(source.tableName()))
+                .toList();
+    }
+
     public List<String> listDimensionNames() {
         return getDefinition().sources().stream()
                 .skip(1)
@@ -240,7 +247,7 @@ public final class ViewCoverage {
         MaterializedView view = new MaterializedView(
                 getName(),
                 getDefinition(),
-                List.copyOf(Lists.transform(getDefinition().sources(), source -> getSchema(source.tableName()))),
+                listSourceTables(fact.getManifest().schema()),
                 validStates.getManifest().schema(),
                 uncoveredSchema.rowCount() == 0 && uncoveredSchema.failure() == null ? null : uncoveredSchema);
         return new Description(view, validStates, uncoveredRows);

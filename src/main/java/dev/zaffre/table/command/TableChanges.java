@@ -1,5 +1,6 @@
 package dev.zaffre.table.command;
 
+import dev.zaffre.table.view.ViewCounters;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.common.ErrorCode;
@@ -80,6 +81,7 @@ public final class TableChanges {
     private final TablePins pins;
     private final Supplier<CatalogChange> beginPlainChange;
     private final ViewMaintenance viewMaintenance;
+    private final ViewCounters viewCounters = new ViewCounters();
     private final RevisionCommitter committer;
     private final LoadCommands loads;
     private final TableMaintenance maintenance;
@@ -218,6 +220,10 @@ public final class TableChanges {
         statementRunner = runner;
     }
 
+    public ViewCounters getViewCounters() {
+        return viewCounters;
+    }
+
     public PlacementWriter getPlacement() {
         return placement;
     }
@@ -310,7 +316,7 @@ public final class TableChanges {
 
     private ViewUpdater createViewUpdater(Supplier<WriteJob> job) {
         return new ViewUpdater(
-                pins, blobs, () -> requireNonNull(viewPlanner), () -> new StateWriter(job.get(), services));
+                pins, blobs, () -> requireNonNull(viewPlanner), () -> new StateWriter(job.get(), services), viewCounters);
     }
 
     private void requireWritable(String tableName) {

@@ -43,6 +43,21 @@ public final class FileSet {
         return List.copyOf(result);
     }
 
+    /** Returns the files of {@code sets} without {@code removedIds}, and with {@code addedIds}. It shares the large sets that stay. */
+    public static List<FileSet> replaceIds(List<FileSet> sets, long[] removedIds, long[] addedIds) {
+        if (removedIds.length + addedIds.length == 0) {
+            return sets;
+        }
+        FileSet removed = of(removedIds);
+        List<FileSet> result = new ArrayList<>();
+        List<FileSet> changedSets = new ArrayList<>();
+        sets.forEach(set -> (LongStream.of(removedIds).anyMatch(set::contains) ? changedSets : result).add(set));
+        result.addAll(partitionIds(
+                LongStream.concat(streamIds(changedSets).filter(id -> !removed.contains(id)), LongStream.of(addedIds))
+                        .toArray()));
+        return coalesceSets(result);
+    }
+
     public static LongStream streamIds(Collection<FileSet> sets) {
         return sets.stream().flatMapToLong(set -> LongStream.of(set.sortedIds));
     }

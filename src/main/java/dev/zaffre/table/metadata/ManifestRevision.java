@@ -25,6 +25,7 @@ public final class ManifestRevision {
     /** By the id of the last input. */
     private final Map<Long, List<Manifest.Entry>> inputsByFileId = new HashMap<>();
 
+    private final Map<Long, Long> originsByFileId = new HashMap<>();
     private final List<Manifest> sources = new ArrayList<>();
 
     private final List<Lineage> deletedLineages = new ArrayList<>();
@@ -50,6 +51,9 @@ public final class ManifestRevision {
         removedRowCount += rowCount;
         if (rowCount > 0) {
             inputs.forEach(input -> deletedLineages.add(input.lineage()));
+            if (inputs.size() == 1) {
+                outputs.forEach(output -> originsByFileId.put(output.fileId(), inputs.getFirst().fileId()));
+            }
         } else {
             rewrites.add(new Rewrite(inputs, outputs));
         }
@@ -58,6 +62,11 @@ public final class ManifestRevision {
     /** Returns the calls of {@link #replaceFiles} that have removed no row. */
     public List<Rewrite> listRewrites() {
         return rewrites;
+    }
+
+    /** Returns the input of each output of a {@link #replaceFiles} that has removed rows from one file. */
+    public Map<Long, Long> getFileOrigins() {
+        return originsByFileId;
     }
 
     /** Makes this revision the result of {@link ManifestIndex#moveFiles}. It must have no other change. */

@@ -190,6 +190,10 @@ public record TableProperties(
                 layoutId);
     }
 
+    public TableProperties withoutShuffle() {
+        return new TableProperties(null, null, clusteringKey, fileRowCount, constraints, owner, clusterJoin, layoutId);
+    }
+
     public TableProperties withLayoutId(int newLayoutId) {
         return new TableProperties(
                 partitioning, distribution, clusteringKey, fileRowCount, constraints, owner, clusterJoin, newLayoutId);

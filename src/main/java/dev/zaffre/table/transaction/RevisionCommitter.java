@@ -159,6 +159,7 @@ public final class RevisionCommitter {
         revision.reassignNewFiles(
                 (inputs, outputs) -> workerCalls.evacuateReplacements(inputs, outputs, base.drainedWorkerIds()));
         update.recordRewrites(tableName, revision.listRewrites());
+        update.recordFileOrigins(revision.getFileOrigins());
         Manifest manifest = revision.createManifest();
         if (manifest.schema().columns().size()
                 > revision.getBaseSchema().columns().size()) {

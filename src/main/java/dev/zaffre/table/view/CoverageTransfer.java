@@ -52,15 +52,7 @@ final class CoverageTransfer {
     }
 
     private static CoverageUnit replaceFiles(CoverageUnit unit, long[] inputIds, List<Manifest.Entry> outputs) {
-        FileSet inputs = FileSet.of(inputIds);
-        List<FileSet> sets = new ArrayList<>();
-        List<FileSet> changedSets = new ArrayList<>();
-        unit.factFiles()
-                .forEach(set -> (LongStream.of(inputIds).anyMatch(set::contains) ? changedSets : sets).add(set));
-        sets.addAll(FileSet.partitionIds(
-                LongStream.concat(FileSet.streamIds(changedSets).filter(id -> !inputs.contains(id)), streamIds(outputs))
-                        .toArray()));
-        return new CoverageUnit(FileSet.coalesceSets(sets), unit.stateFiles(), unit.status());
+        return new CoverageUnit(FileSet.replaceIds(unit.factFiles(), inputIds, streamIds(outputs).toArray()), unit.stateFiles(), unit.status());
     }
 
     private static boolean isTail(Manifest.Entry file, FactPartitions partitions) {

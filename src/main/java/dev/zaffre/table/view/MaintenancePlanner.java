@@ -1,5 +1,8 @@
 package dev.zaffre.table.view;
 
+import java.util.function.Function;
+import dev.zaffre.sql.view.ViewRelations;
+import dev.zaffre.sql.view.PatchRelations;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
@@ -7,7 +10,7 @@ import dev.zaffre.plan.ViewDefinition;
 import dev.zaffre.table.catalog.TableSnapshot;
 import java.util.List;
 
-/** Plans the maintenance of materialized views against {@code tables}. The result of a plan has the stored columns. Thread-safe. */
+/** Plans the maintenance of materialized views against {@code tables}. Thread-safe. */
 public interface MaintenancePlanner {
     /** Returns the definition for the column types of {@code tables}, or throws if its query is no longer valid. {@code earlierTables} precede that change. */
     ViewDefinition rebindView(TableSnapshot tables, ViewDefinition definition, List<TableSchema> earlierTables);
@@ -15,9 +18,12 @@ public interface MaintenancePlanner {
     /** Returns the types that the columns of the plain view {@code key} have in {@code tables}, or throws. */
     List<Type> resolveColumnTypes(TableSnapshot tables, String key);
 
-    /** Aggregates the rows of {@code factScope}. */
+    /** Aggregates the rows of {@code factScope} into the stored columns. */
     QueryPlan planStates(TableSnapshot tables, ViewDefinition definition, TableSchema factScope);
 
     /** Merges the rows of each group in {@code stateScope}. */
     QueryPlan planMerge(TableSnapshot tables, ViewDefinition definition, TableSchema stateScope);
+
+    /** Emits the result of {@code createRows}. */
+    QueryPlan planPatch(TableSnapshot tables, ViewDefinition definition, Function<PatchRelations, ViewRelations.Rows> createRows);
 }

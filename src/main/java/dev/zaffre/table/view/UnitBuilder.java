@@ -47,11 +47,13 @@ final class UnitBuilder {
     private final Manifest layout;
     private final MaintenancePlanner planner;
     private final StateWriter writer;
+    private final ViewCounters counters;
     private final List<BuiltUnit> units = new CopyOnWriteArrayList<>();
     private final AtomicLong splitCount;
 
     /** New files get the columns and properties of {@code layout}, a table with {@code splitCount} splits. */
-    UnitBuilder(Target target, Manifest layout, long splitCount, MaintenancePlanner planner, StateWriter writer) {
+    UnitBuilder(Target target, Manifest layout, long splitCount, MaintenancePlanner planner, StateWriter writer, ViewCounters counters) {
+        this.counters = counters;
         this.target = target;
         this.layout = layout;
         this.splitCount = new AtomicLong(splitCount);
@@ -97,7 +99,8 @@ final class UnitBuilder {
                 FileSet.partitionIds(PartSubset.streamFileIds(files).toArray());
         try {
             Manifest states =
-                    writeStates(tables, fact, files, scope -> planner.planStates(tables, target.definition, scope));
+                    aggregateScope(tables, fact, files, files, scope -> planner.planStates(tables, target.definition, scope));
+            counters.aggregatedRows().add(PartSubset.countRows(files));
             return addUnit(factFiles, states, List.of());
         } catch (ZaffreException e) {
             if (!toleratesFailingRows || !isCausedByRows(e)) {
@@ -118,33 +121,57 @@ final class UnitBuilder {
         CoverageUnit union = CoverageUnit.combineUnits(inputs);
         List<PartSubset> files = view.listStateFiles(
                 inputs.stream().flatMap(input -> input.stateFiles().stream()).toList());
-        Manifest states = writeStates(
-                tables, view.getStates(), files, scope -> planner.planMerge(tables, target.definition, scope));
+        Manifest states = aggregateScope(
+                tables, view.getStates(), files, view.listFactFiles(inputs.stream().flatMap(input -> input.factFiles().stream()).toList()), scope -> planner.planMerge(tables, target.definition, scope));
         addUnit(union.factFiles(), states, inputs);
     }
 
-    private Manifest writeStates(
+    /**
+     * Stores the result of {@code plan}, which reads about {@code inputRowCount} rows, for a unit of {@code factFiles}. Returns nothing
+     * if it is empty.
+     */
+    @Nullable
+    Manifest writeStates(TableSnapshot tables, QueryPlan plan, List<PartSubset> factFiles, long inputRowCount) {
+        List<Column> columns = target.definition.listStoredColumns();
+        if (!plan.getRoot().root().getOutputTypes().equals(Lists.transform(columns, Column::type))) {
+            throw new ZaffreException(
+                    ErrorCode.INTERNAL_ERROR,
+                    "The plan of a view has the columns " + plan.columns() + ", expected " + columns);
+        }
+        boolean isTail = factFiles.stream()
+                .allMatch(subset -> subset.fileIndexes().stream()
+                        .allMatch(index -> subset.part().getDistribution(index).isTail()));
+        Manifest states = writer.writeStates(
+                layout,
+                splitCount.get(),
+                plan,
+                isTail,
+                inputRowCount,
+                tables.getTables().getState().drainedWorkerIds());
+        splitCount.addAndGet(states.entries().stream()
+                .mapToInt(file -> file.splitRowCounts().size())
+                .sum());
+        return states.parts().isEmpty() ? null : states;
+    }
+
+    static long[] listFileIds(@Nullable Manifest states) {
+        return states == null
+                ? new long[0]
+                : CoverageTransfer.streamIds(states.entries()).toArray();
+    }
+
+    /** Aggregates {@code files} of {@code table} for a unit of {@code factFiles}. */
+    private @Nullable Manifest aggregateScope(
             TableSnapshot tables,
             TableVersion table,
             List<PartSubset> files,
+            List<PartSubset> factFiles,
             Function<TableSchema, QueryPlan> planScope) {
         TableVersion scope = table.createScope(files);
         try {
-            QueryPlan plan = planScope.apply(scope.getManifest().schema());
-            List<Column> columns = target.definition.listStoredColumns();
-            if (!plan.getRoot().root().getOutputTypes().equals(Lists.transform(columns, Column::type))) {
-                throw new ZaffreException(
-                        ErrorCode.INTERNAL_ERROR,
-                        "The plan of a view has the columns " + plan.columns() + ", expected " + columns);
-            }
             Stopwatch stopwatch = Stopwatch.createStarted();
             TableSchema input = scope.getManifest().schema();
-            Manifest states = writer.writeStates(
-                    layout,
-                    splitCount.get(),
-                    plan,
-                    input.rowCount(),
-                    tables.getTables().getState().drainedWorkerIds());
+            Manifest states = writeStates(tables, planScope.apply(input), factFiles, input.rowCount());
             LOGGER.atLevel(
                             input.rowCount() < table.getManifest().properties().fileRowCount()
                                     ? Level.DEBUG
@@ -153,7 +180,7 @@ final class UnitBuilder {
                             "Aggregated {} rows of {} into {} rows of the view {} in {}",
                             input.rowCount(),
                             input.name(),
-                            states.schema().rowCount(),
+                            states == null ? 0 : states.schema().rowCount(),
                             layout.schema().name(),
                             stopwatch);
             return states;
@@ -162,15 +189,10 @@ final class UnitBuilder {
         }
     }
 
-    private BuiltUnit addUnit(List<FileSet> factFiles, Manifest states, List<CoverageUnit> inputs) {
-        List<Manifest.Entry> files = states.entries();
-        splitCount.addAndGet(
-                files.stream().mapToInt(file -> file.splitRowCounts().size()).sum());
-        List<FileSet> stateFiles = FileSet.partitionIds(
-                files.stream().mapToLong(Manifest.Entry::fileId).toArray());
+    private BuiltUnit addUnit(List<FileSet> factFiles, @Nullable Manifest states, List<CoverageUnit> inputs) {
         return addUnit(new BuiltUnit(
-                new CoverageUnit(factFiles, stateFiles, CoverageUnit.Status.MERGED),
-                files.isEmpty() ? null : states,
+                new CoverageUnit(factFiles, FileSet.partitionIds(listFileIds(states)), CoverageUnit.Status.MERGED),
+                states,
                 inputs));
     }
 

@@ -1,5 +1,7 @@
 package dev.zaffre.table.view;
 
+import static dev.zaffre.table.metadata.PartSubset.collectFileIds;
+import static dev.zaffre.table.metadata.PartSubset.selectFiles;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -66,9 +68,10 @@ final class ViewReviser {
      * One attempt to commit.
      *
      * @param rewrites those of the fact table
+     * @param originsByFileId for each fact file that has the remaining rows of another one, that file
      * @param releaseLocks precedes each plan, so that other changes commit meanwhile
      */
-    record Attempt(TableSnapshot before, TableSnapshot after, List<Rewrite> rewrites, Runnable releaseLocks) {}
+    record Attempt(TableSnapshot before, TableSnapshot after, List<Rewrite> rewrites, Map<Long, Long> originsByFileId, Runnable releaseLocks) {}
 
     /** The work of the background maintenance: {@code discardedUnits} are aggregated again from their fact files. */
     record Request(List<CoverageUnit> discardedUnits, List<List<CoverageUnit>> merges) {
@@ -84,20 +87,23 @@ final class ViewReviser {
     private final Request request;
     private final MaintenancePlanner planner;
     private final StateWriter writer;
+    private final ViewCounters counters;
 
     /** A version is drawn for each attempt, so the key has the files. */
     private final Map<FingerprintKey, String> fingerprints = new HashMap<>();
 
     private @Nullable UnitBuilder builder;
+    private @Nullable UnitPatcher patcher;
     private boolean isFirstAttempt = true;
     private final AtomicInteger failureCount = new AtomicInteger();
 
-    ViewReviser(String viewName, Cause cause, Request request, MaintenancePlanner planner, StateWriter writer) {
+    ViewReviser(String viewName, Cause cause, Request request, MaintenancePlanner planner, StateWriter writer, ViewCounters counters) {
         this.viewName = viewName;
         this.cause = cause;
         this.request = request;
         this.planner = planner;
         this.writer = writer;
+        this.counters = counters;
     }
 
     /** Returns the rows that a commit may leave uncovered. */
@@ -197,12 +203,16 @@ final class ViewReviser {
             nextUnits.removeAll(request.discardedUnits);
             applyMerges(attempt, view, units, nextUnits, builtUnits);
         }
+        ViewCoverage before = attempt.before.getTables().findView(viewName);
+        if (cause == Cause.TABLE_CHANGE && keepsLayout && attempt.rewrites.isEmpty()) {
+            builtUnits.addAll(patchUnits(attempt, requireNonNull(before), view, keepsUnits));
+            nextUnits.addAll(Lists.transform(builtUnits, BuiltUnit::unit));
+        }
         ViewCoverage.FactCoverage kept = view.coverFact(nextUnits);
         nextUnits = new ArrayList<>(kept.units());
         List<PartSubset> pendingFiles = kept.pendingFiles();
-        ViewCoverage before = attempt.before.getTables().findView(viewName);
         if (cause == Cause.TABLE_CHANGE && keepsUnits) {
-            LongSet backlogIds = collectIds(listBacklog(requireNonNull(before)));
+            LongSet backlogIds = collectFileIds(listBacklog(requireNonNull(before)));
             pendingFiles = selectFiles(pendingFiles, id -> !backlogIds.contains(id));
         }
         for (BuiltUnit built : coverFiles(attempt, attempt.after, view, pendingFiles, units)) {
@@ -215,6 +225,13 @@ final class ViewReviser {
                 target.viewId(),
                 reviseStates(attempt, base, removedFiles, selectUsedStates(builtUnits, nextUnits)),
                 new StoredView(definition, stored.getPropertyValues(), dimensions, nextUnits));
+    }
+
+    /** {@code before} is current. A unit that loses fact rows while a dimension changes is left to be aggregated again. */
+    private List<BuiltUnit> patchUnits(Attempt attempt, ViewCoverage before, ViewCoverage after, boolean keepsDimensions) {
+        return keepsDimensions
+                ? requireNonNull(patcher).removeFactRows(attempt, before, after)
+                : requireNonNull(patcher).changeDimensions(attempt, before, after, extractFingerprints(before.getStored().getDimensionsByName()));
     }
 
     private Map<String, DimensionContent> readDimensions(
@@ -259,7 +276,8 @@ final class ViewReviser {
                             attempt.after.getTables(),
                             writer);
             builder = new UnitBuilder(
-                    target, layout, keepsLayout ? states.getAllSplits().size() : 0, planner, writer);
+                    target, layout, keepsLayout ? states.getAllSplits().size() : 0, planner, writer, counters);
+            patcher = new UnitPatcher(builder, planner, writer, counters);
         }
         return builder;
     }
@@ -272,7 +290,7 @@ final class ViewReviser {
             return view.getIntactUnits();
         }
         FactPartitions partitions = FactPartitions.of(view);
-        LongSet pendingIds = collectIds(before.getPendingFiles());
+        LongSet pendingIds = collectFileIds(before.getPendingFiles());
         List<Rewrite> rewrites = attempt.rewrites.stream()
                 .filter(rewrite -> CoverageTransfer.isTransferable(rewrite, partitions)
                         && !CoverageTransfer.streamIds(rewrite.inputs()).allMatch(pendingIds::contains))
@@ -315,7 +333,7 @@ final class ViewReviser {
      */
     private List<BuiltUnit> coverFiles(
             Attempt attempt, TableSnapshot tables, ViewCoverage view, List<PartSubset> files, UnitBuilder units) {
-        LongSet remainingIds = collectIds(files);
+        LongSet remainingIds = collectFileIds(files);
         List<BuiltUnit> builtUnits = new ArrayList<>(units.claimUnits(remainingIds));
         List<PartSubset> remainingFiles = selectFiles(files, remainingIds::contains);
         if (!isFirstAttempt
@@ -358,7 +376,7 @@ final class ViewReviser {
                     .forEach(file -> fileIds.add(file.fileId()));
             ViewCoverage before = attempt.before.getTables().findView(viewName);
             if (before != null) {
-                fileIds.addAll(collectIds(before.getPendingFiles()));
+                fileIds.addAll(collectFileIds(before.getPendingFiles()));
             }
         }
         return fileIds;
@@ -446,24 +464,6 @@ final class ViewReviser {
 
     private static Map<String, String> extractFingerprints(Map<String, DimensionContent> dimensions) {
         return Map.copyOf(Maps.transformValues(dimensions, DimensionContent::fingerprint));
-    }
-
-    private static LongSet collectIds(List<PartSubset> files) {
-        return LongOpenHashSet.toSet(PartSubset.streamFileIds(files));
-    }
-
-    private static List<PartSubset> selectFiles(List<PartSubset> files, LongPredicate isSelected) {
-        List<PartSubset> selected = new ArrayList<>();
-        for (PartSubset subset : files) {
-            BitSet indexes = new BitSet();
-            subset.fileIndexes().stream()
-                    .filter(index -> isSelected.test(subset.part().getFileId(index)))
-                    .forEach(indexes::set);
-            if (!indexes.isEmpty()) {
-                selected.add(new PartSubset(subset.part(), indexes));
-            }
-        }
-        return selected;
     }
 
     private static long getEntryId(TableSnapshot tables, String tableName) {

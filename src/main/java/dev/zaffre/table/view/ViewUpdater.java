@@ -48,17 +48,19 @@ public final class ViewUpdater implements UpdateExtension {
     private final BlobReader blobs;
     private final Supplier<MaintenancePlanner> planner;
     private final Supplier<StateWriter> writer;
+    private final ViewCounters counters;
     private final Map<String, ViewReviser> revisersByName = new HashMap<>();
 
     /** No other view joins an update that changes none of its tables, because an update that writes an entry ends the change. */
     private final Set<String> requestedNames = new TreeSet<>();
 
     public ViewUpdater(
-            TablePins pins, BlobReader blobs, Supplier<MaintenancePlanner> planner, Supplier<StateWriter> writer) {
+            TablePins pins, BlobReader blobs, Supplier<MaintenancePlanner> planner, Supplier<StateWriter> writer, ViewCounters counters) {
         this.pins = pins;
         this.blobs = blobs;
         this.planner = planner;
         this.writer = writer;
+        this.counters = counters;
     }
 
     /** Makes each later update maintain the view, even if it changes none of its tables. */
@@ -158,7 +160,7 @@ public final class ViewUpdater implements UpdateExtension {
             ViewReviser reviser = revisersByName.computeIfAbsent(name, _ -> createReviser(name, cause, Request.NONE));
             String factName = view.getDefinition().getFactTableName();
             Attempt attempt =
-                    new Attempt(before, after, update.getRewrites(factName), () -> beginAggregation.accept(factName));
+                    new Attempt(before, after, update.getRewrites(factName), update.getFileOrigins(), () -> beginAggregation.accept(factName));
             if (!reviser.isUnaffected(attempt)) {
                 revisions.put(
                         view,
@@ -179,6 +181,6 @@ public final class ViewUpdater implements UpdateExtension {
     }
 
     private ViewReviser createReviser(String viewName, Cause cause, Request request) {
-        return new ViewReviser(viewName, cause, request, planner.get(), writer.get());
+        return new ViewReviser(viewName, cause, request, planner.get(), writer.get(), counters);
     }
 }

@@ -1,5 +1,6 @@
 package dev.zaffre.table.write;
 
+import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.QueryPlan;
@@ -23,7 +24,7 @@ public final class StateWriter {
     /** The plans of one view that run at once read about this many fact files for each task that the workers can run. */
     private static final int FILES_PER_TASK = 4;
 
-    private static final int MAX_RUNNING_PLAN_COUNT = 8;
+    private static final int MAX_RUNNING_PLAN_COUNT = 32;
 
     /** Aggregating this many rows counts as the progress of writing one. */
     private static final int ROWS_PER_WRITTEN_ROW = 4;
@@ -67,9 +68,12 @@ public final class StateWriter {
         return new QueryWriter(job, services).writeRows(target, columns, null);
     }
 
-    /** Returns the manifest of new files with the result of {@code query}. They have the layout of {@code view}, and no tail. */
+    /**
+     * Returns the manifest of new files with the result of {@code query}. They have the layout of {@code view}, unless {@code isTail}:
+     * the states of the fact table's tail are rewritten too often for a file in each partition and bucket.
+     */
     public Manifest writeStates(
-            Manifest view, long existingSplitCount, QueryPlan query, long inputRowCount, Set<String> drainedWorkerIds) {
+            Manifest view, long existingSplitCount, QueryPlan query, boolean isTail, long inputRowCount, Set<String> drainedWorkerIds) {
         List<Column> columns = Manifest.listStoredColumns(view.schema().columns());
         List<Expression> values = IntStream.range(0, columns.size())
                 .<Expression>mapToObj(index ->
@@ -77,8 +81,8 @@ public final class StateWriter {
                 .toList();
         WriteTarget target = new WriteTarget(
                 view.schema().name(),
-                view.properties(),
-                /* isNewTable= */ true,
+                isTail ? view.properties().withoutShuffle() : view.properties(),
+                /* isNewTable= */ !isTail,
                 /* allowsTail= */ false,
                 existingSplitCount,
                 view.replicaCount(),
@@ -86,7 +90,10 @@ public final class StateWriter {
         Manifest states = new QueryWriter(job.createSubtask(), services)
                 .writeRows(target, columns, new WritePlan.NewRows(query, values));
         job.addCompletedRows(inputRowCount / ROWS_PER_WRITTEN_ROW);
-        return states;
+        FileDistribution tail = FileDistribution.TAIL.withLayoutId(view.properties().layoutId());
+        return isTail
+                ? states.withEntries(states.entries().stream().map(file -> file.withDistribution(tail)).toList())
+                : states;
     }
 
     /**
