@@ -10,6 +10,8 @@
 | So were those of other files | The same | They are refused unless some column has a value in every other row |
 | `COPY FROM STDIN` stored `AP8=` as those four bytes | Only the reader of S3 files had the check | Both use `Base64Fields` |
 
+The word lists and the remaining guesses [were later removed](../csv-without-guesses.md).
+
 **What no rule can decide.** Two of these examples [were later refused](csv-header-of-percentiles-was-loaded.md). `Leeds,City` above `Otley,Town` has the form of `Owner,City` above `Al,Rome`, and `Metric,50,90,99` that of `Alice,50,90,99`. The line `,` between `1,Al` and `2,Bo` is
 what a spreadsheet writes for an empty row, and a database for a row of NULLs. Refusing those would refuse most files of text and most sheets
 with a gap, so the command takes the likelier reading and prints the line. Base64 of a multiple of three bytes has no padding, and is also any word

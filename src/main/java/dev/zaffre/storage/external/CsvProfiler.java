@@ -20,7 +20,6 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -44,14 +43,13 @@ final class CsvProfiler {
         final CsvText.Block block;
         final List<ValueProfile.Builder> builders;
         final SkippedLines.Builder skippedLines = new SkippedLines.Builder();
-        final BitSet nullableColumns = new BitSet();
         long rowCount;
         long firstEmptyLine = NO_LINE;
 
         BlockProfile(CsvText.Block block, CsvLayout layout) {
             this.block = block;
             builders = layout.columnNames().stream()
-                    .map(_ -> new ValueProfile.Builder(object.location()))
+                    .map(_ -> new ValueProfile.Builder(object.location(), /* mayHaveDecimalCommas= */ !isExported))
                     .toList();
         }
 
@@ -60,9 +58,6 @@ final class CsvProfiler {
             rowCount++;
             for (int index = 0; index < fields.size(); index++) {
                 builders.get(index).addValue(fields.get(index), line);
-                if (fields.get(index) == null) {
-                    nullableColumns.set(index);
-                }
             }
         }
 
@@ -75,12 +70,14 @@ final class CsvProfiler {
     private final StoredObject object;
     private final FileFormat.Csv format;
     private final RangeReader reader;
+    private final boolean isExported;
     private final SkippedLines.Builder skippedLines = new SkippedLines.Builder();
 
     CsvProfiler(StoredObject object, FileFormat.Csv format, RangeReader reader) {
         this.object = object;
         this.format = format;
         this.reader = reader;
+        isExported = ExportManifest.isExportedFile(object.location());
     }
 
     /** It parses {@code threadCount} blocks at a time. */
@@ -92,8 +89,7 @@ final class CsvProfiler {
             String encoding = options.encoding() != null ? options.encoding() : CsvText.readEncoding(content);
             InputStream input = CsvText.transcode(content, encoding);
             byte[] sample = input.readNBytes(CsvSniffer.SAMPLE_SIZE);
-            boolean keepsEmptyRows = options.keepsEmptyRows()
-                    || (options.infersEmptyRows() && ExportManifest.isExportedFile(object.location()));
+            boolean keepsEmptyRows = options.keepsEmptyRows() || (options.infersEmptyRows() && isExported);
             CsvSniffer.Start start = new CsvSniffer(format, encoding, keepsEmptyRows, sample, skippedLines).findStart();
             CsvLayout layout = start.layout();
             CsvText text = new CsvText(
@@ -106,7 +102,6 @@ final class CsvProfiler {
             List<ValueProfile> profiles =
                     Collections.nCopies(layout.columnNames().size(), ValueProfile.EMPTY);
             long endOffset = start.offset();
-            BitSet nullableColumns = new BitSet();
             long firstEmptyLine = NO_LINE;
             List<CsvText.Block> blocks = new ArrayList<>();
             for (CsvText.Block block = text.readBlock(); block != null; ) {
@@ -124,18 +119,13 @@ final class CsvProfiler {
                                         result.builders.stream().map(ValueProfile.Builder::build),
                                         ValueProfile::merge)
                                 .toList();
-                        nullableColumns.or(result.nullableColumns);
                         firstEmptyLine = Math.min(firstEmptyLine, result.firstEmptyLine);
                     }
                     blocks.clear();
                 }
                 block = next;
             }
-            // A column with a value in every row, such as a key, shows that an empty row is the padding of a
-            // spreadsheet.
-            boolean hasRequiredColumn = nullableColumns.cardinality() < profiles.size()
-                    && profiles.stream().anyMatch(ValueProfile::hasText);
-            if (firstEmptyLine != NO_LINE && options.infersEmptyRows() && !hasRequiredColumn) {
+            if (firstEmptyLine != NO_LINE && options.infersEmptyRows()) {
                 throw CsvText.createError(
                         firstEmptyLine,
                         "it may be a row of NULLs or padding. Pass the option empty_rows=keep to load it, or empty_rows=skip");

@@ -108,8 +108,8 @@ final class CsvSniffer {
         Line first = lines.get(firstIndex);
         List<Line> rest = lines.subList(firstIndex + 1, lines.size());
         if (!headers.hasHeader(first, rest)) {
-            // The earlier lines have no value, so those with as many fields are rows of NULLs.
-            while (keepsEmptyRows
+            // The earlier lines have no value, so those with as many fields may be rows of NULLs.
+            while ((keepsEmptyRows || options.infersEmptyRows())
                     && firstIndex > 0
                     && lines.get(firstIndex - 1).fields().size()
                             == first.fields().size()) {

@@ -15,4 +15,8 @@ public record CsvSummary(
         List<ValueProfile> profiles,
         long endOffset,
         boolean isSeekable,
-        @Ignorable List<SkippedLines> skippedLines) {}
+        @Ignorable List<SkippedLines> skippedLines) {
+    public boolean hasHeader() {
+        return skippedLines.stream().anyMatch(lines -> lines.reason() == SkippedLines.Reason.HEADER);
+    }
+}

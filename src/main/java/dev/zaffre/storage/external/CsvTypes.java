@@ -183,7 +183,7 @@ public final class CsvTypes {
         return notations.contains(family.first) ? family.first : family.second;
     }
 
-    /** The other columns of {@code family} decide if they agree. Only files with semicolons commonly group digits by points. */
+    /** The other columns of {@code family} decide if they agree. Without semicolons, their {@code 1,2} may be a list, so it never makes 1234 of {@code 1.234}. */
     private CsvNotation resolveAmbiguity(char delimiter, String name, Family family, ValueProfile.Example example) {
         List<CsvNotation> evidence = requireNonNull(profilesByDelimiter.get(delimiter)).entrySet().stream()
                 .filter(column -> familiesByName.get(column.getKey()) == family)
@@ -192,12 +192,10 @@ public final class CsvTypes {
                 .map(Iterables::getOnlyElement)
                 .distinct()
                 .toList();
-        boolean isLikelyFraction =
-                family == Family.NUMBER && delimiter != ';' && !example.value().contains(",");
-        if (isLikelyFraction && (evidence.isEmpty() || evidence.contains(family.first))) {
-            return family.first;
-        }
-        if (!isLikelyFraction && evidence.size() == 1) {
+        boolean mayBeMisleading = evidence.contains(CsvNotation.DECIMAL_COMMA)
+                && delimiter != ';'
+                && !example.value().contains(",");
+        if (evidence.size() == 1 && !mayBeMisleading) {
             return evidence.getFirst();
         }
         throw new ZaffreException(

@@ -39,7 +39,7 @@ public record ValueProfile(
             CsvNotation.DAY_FIRST,
             CsvNotation.MONTH_FIRST);
 
-    static final ValueProfile EMPTY = new Builder("").build();
+    static final ValueProfile EMPTY = new Builder("", /* mayHaveDecimalCommas= */ true).build();
 
     /**
      * The largest counts of digits, and whether any value has an exponent, a time, or a time zone.
@@ -113,8 +113,9 @@ public record ValueProfile(
         private boolean hasValues;
         private @Nullable Example ambiguity;
 
-        Builder(String location) {
+        Builder(String location, boolean mayHaveDecimalCommas) {
             this.location = location;
+            candidates.removeIf(candidate -> !mayHaveDecimalCommas && candidate.notation == CsvNotation.DECIMAL_COMMA);
         }
 
         void addValue(@Nullable String field, long line) {

@@ -90,6 +90,31 @@ final class ExternalSource implements OpenSource {
             throw new ZaffreException(
                     ErrorCode.INVALID_VALUE, files.getFirst().path() + " is empty, so the table would have no column");
         }
+        if (csvTypes != null) {
+            refusePartsWithoutHeader(files);
+        }
+    }
+
+    /** Only the first part of a split file has the header. The fields of the others must not go to different columns. */
+    private static void refusePartsWithoutHeader(List<SourceLocation> files) {
+        Map<Boolean, List<SourceLocation>> filesByHasHeader = files.stream()
+                .filter(file -> !getSummary(file).schema().names().isEmpty())
+                .collect(Collectors.partitioningBy(
+                        file -> requireNonNull(getSummary(file).csv()).hasHeader()));
+        SourceLocation part =
+                requireNonNull(filesByHasHeader.get(false)).stream().findFirst().orElse(null);
+        for (SourceLocation file : requireNonNull(filesByHasHeader.get(true))) {
+            List<String> names = getSummary(file).schema().names();
+            if (part != null
+                    && !names.toString()
+                            .equalsIgnoreCase(getSummary(part).schema().names().toString())) {
+                throw new ZaffreException(
+                        ErrorCode.INVALID_VALUE,
+                        "%s has no header, so its columns may be %s or those of %s: %s. Concatenate the parts of a split file, or load these files separately"
+                                .formatted(
+                                        part.path(), getSummary(part).schema().names(), file.path(), names));
+            }
+        }
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.zaffre.table.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.primitives.Bytes;
 import dev.zaffre.table.load.TableAdministration.Action;
@@ -30,7 +29,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CsvLoadTest {
     private static final AtomicInteger TABLE_COUNT = new AtomicInteger();
@@ -59,7 +57,7 @@ class CsvLoadTest {
                 "\uFEFF" + CLEAN.replace("\n", "\r\n") + "\r\n\r\n",
                 CLEAN.replace('\n', '\r').strip(),
                 "Sales, by day\nExported today\n\n" + CLEAN,
-                "Sales,,,\n,,,\n" + CLEAN + ",,,\n",
+                "Sales,,,\n,,,\n" + CLEAN,
                 CLEAN.replace("\n", ",\n"),
                 "Sales\n2026-02-02\n" + CLEAN,
                 CLEAN.replace("\n2,", "\n\uFEFFid,day,price,name\n2,"),
@@ -170,6 +168,14 @@ class CsvLoadTest {
                 Arguments.of("name,city\nAl,Rome\nname,city\nBo,Oslo\n", "line 3: it may be a row or a repeat"),
                 Arguments.of("id,n\n1,2\nn,id\n3,4\n", "line 3: it has the names of the header in another order"),
                 Arguments.of("pumps,price\n\"1,2\",1.799\n", "the value '1.799' of column price may be"),
+                Arguments.of("Depot,17,23,42\nRome,5,61,7\n", "line 1: it may be a header or a row"),
+                Arguments.of("Suriname,Paramaribo\nPeru,Lima\n", "line 1: it may be a header or a row"),
+                Arguments.of("apple\npear\nplum\n", "line 1: it may be a header or a row"),
+                Arguments.of("Al,-\nBo,3\nCy,5\n", "line 1: it may be a header or a row"),
+                Arguments.of("id,name\n1,Al\n,\n2,Bo\n", "line 3: it may be a row of NULLs"),
+                Arguments.of("id,name\n1,Al\n,\n", "line 3: it may be a row of NULLs"),
+                Arguments.of(",,\n1,Al,30\n2,Bo,42\n", "line 1: it may be a row of NULLs"),
+                Arguments.of("id,count\n1,1.234\n2,950\n", "the value '1.234' of column count may be 1.234 or 1234"),
                 Arguments.of("", "is empty"));
     }
 
@@ -236,16 +242,12 @@ class CsvLoadTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "First Name,Home\nAl,Rome\nBo,Oslo\n",
                 "who,where\nAl,Rome\nBo,Oslo\n",
-                "Customer,Team\nAl,Red\nBo,Blue\n",
-                "Firm,Type\nAcme,Customer\nBolt,Supplier\n",
-                "Flavour,City\nMint,Rome\nPlum,Oslo\n",
-                "Product\nChair\nDesk\n",
-                "Part,Maker\nX12,Acme\nY7,Bolt\n",
+                "größe_2\nKlein\nSehr groß\n",
+                "Flavour,Sold\nMint,true\nPlum,false\n",
                 "Store,2026-01-01,2026-01-02\nRome,1,2\nOslo,3,4\n"
             })
-    void aHeaderIsRecognizedByItsWordsOrItsForm(String text) throws IOException {
+    void aHeaderIsRecognizedByItsTypesOrItsIdentifiers(String text) throws IOException {
         cluster.addTable(table, writeFile("a.csv", text));
 
         assertThat(cluster.describeTable(table).getFirst()).isEqualTo(text.split("[,\n]", -1)[0] + " VARCHAR");
@@ -254,21 +256,8 @@ class CsvLoadTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {
-                "1,2,3\n4,5,6\n",
-                "Al,1990\nBo,1985\n",
-                "Email,12\nPhone,3\n",
-                "1,2\n2,7\n",
-                "Al,12,45,93\nBo,31,77,14\n",
-                "Al,10,20,50,100\nBo,15,30,40,60\n",
-                "1,Alice,30,50000\n2,Bob,42,61000\n",
-                "1,Laptop,10,200,999\n2,Mouse,120,17,19\n",
-                "1,2,4,8\n2,17,3,5\n",
-                "Laptop,10,20,999\nMouse,120,17,19\n",
-                "Lamp,1,2,4\nDesk,7,3,9\n",
-                "Otley,Town,13668\nWetwang,Parish,761\n"
-            })
-    void aFirstLineLikeTheOthersIsARow(String text) throws IOException {
+            strings = {"1,Alice,30,50000\n2,Bob,42,61000\n", "Al,2026-01-13,7\nBo,2026-01-14,9\n", "1,true\n2,false\n"})
+    void aFirstLineWhoseValuesAreNoSeriesIsARow(String text) throws IOException {
         cluster.addTable(table, writeFile("a.csv", text));
 
         assertThat(cluster.fetchRows("SELECT count(*) FROM " + table)).containsExactly("[2]");
@@ -277,7 +266,11 @@ class CsvLoadTest {
     @ParameterizedTest
     @CsvSource({"keep, [4]", "skip, [2]"})
     void theOptionDecidesWhetherEmptyRowsAreLoaded(String choice, String expectedRow) throws IOException {
-        loadFile(Action.ADD, writeFile("a.csv", ",\n1,\n,\n,2\n"), Map.of("empty_rows", choice), Map.of());
+        loadFile(
+                Action.ADD,
+                writeFile("a.csv", ",\n1,\n,\n,2\n"),
+                Map.of("empty_rows", choice, "header", "false"),
+                Map.of());
 
         assertThat(cluster.fetchRows("SELECT count(*) FROM " + table)).containsExactly(expectedRow);
     }
@@ -292,40 +285,19 @@ class CsvLoadTest {
     }
 
     @Test
-    @ExpectedToFail("A first row of only text is taken for a header if it has a usual name of a column")
-    void aFirstRowThatResemblesAHeaderIsLoadedOrRefused() throws IOException {
-        Path file = writeFile("a.csv", "Leeds,City\nOtley,Borough\nEsholt,Hamlet\n");
+    void aPartWithoutAHeaderLoadsOnlyIntoTheColumnsOfTheFirstPart() throws IOException {
+        writeFile("part-0.csv", "amount,name,id\n15,Al,1\n");
+        Path directory = writeFile("part-1.csv", "31,Bo,2\n").getParent();
+        cluster.fetchRows("CREATE TABLE %s_other (id int, name text, amount int)".formatted(table));
+        cluster.fetchRows("CREATE TABLE %s_same (\"Amount\" int, name text, id int)".formatted(table));
 
-        Throwable refusal = catchThrowable(() -> cluster.addTable(table, file));
-
-        if (refusal == null) {
-            assertThat(cluster.fetchRows("SELECT count(*) FROM " + table)).containsExactly("[3]");
-        } else {
-            assertThat(refusal).hasMessageContaining("it may be a header or a row");
-        }
-    }
-
-    @Test
-    @ExpectedToFail("A header of a word and irregular numbers has the form of a row")
-    void aHeaderThatResemblesARowIsNotLoaded() throws IOException {
-        Path file = writeFile("a.csv", "Depot,17,23,42\nWait,12,45,93\nLoad,31,77,140\n");
-
-        Throwable refusal = catchThrowable(() -> cluster.addTable(table, file));
-
-        if (refusal == null) {
-            assertThat(cluster.fetchRows("SELECT count(*) FROM " + table)).containsExactly("[2]");
-        } else {
-            assertThat(refusal).hasMessageContaining("it may be a header or a row");
-        }
-    }
-
-    @Test
-    @ExpectedToFail(
-            "Beside a column without NULLs, a line of only delimiters has the bytes of a spreadsheet's empty row")
-    void aRowOfOnlyNullsIsLoaded() throws IOException {
-        cluster.addTable(table, writeFile("a.csv", "id,name\n1,Al\n,\n2,Bo\n"));
-
-        assertThat(cluster.fetchRows("SELECT count(*) FROM " + table)).containsExactly("[3]");
+        assertThatThrownBy(() -> cluster.addTable(table, directory))
+                .hasMessageContainingAll("part-1.csv has no header", "[amount, name, id]");
+        assertThatThrownBy(() -> cluster.appendFiles(table + "_other", directory))
+                .hasMessageContaining("part-1.csv has no header");
+        cluster.appendFiles(table + "_same", directory);
+        assertThat(cluster.fetchRows("TABLE %s_same ORDER BY id".formatted(table)))
+                .containsExactly("[15,\"Al\",1]", "[31,\"Bo\",2]");
     }
 
     @Test
@@ -344,13 +316,13 @@ class CsvLoadTest {
     @Test
     void neitherATextColumnNorAFileOfAnotherDelimiterDecidesTheDecimalSeparator() throws IOException {
         cluster.fetchRows("CREATE TABLE " + table + " (id int, pumps text, price numeric(8,3))");
-        writeFile("a.csv", "id,pumps,price\n1,\"1,2\",1.799\n");
+        writeFile("a.csv", "id,pumps,price\n1,\"1,2\",1.799\n3,,0.5\n");
 
         cluster.appendFiles(
                 table, writeFile("b.csv", "id;pumps;price\n2;3;1,5\n").getParent());
 
         assertThat(cluster.fetchRows("SELECT price FROM " + table + " ORDER BY id"))
-                .containsExactly("[\"1.799\"]", "[\"1.500\"]");
+                .containsExactly("[\"1.799\"]", "[\"1.500\"]", "[\"0.500\"]");
     }
 
     @Test
@@ -391,7 +363,7 @@ class CsvLoadTest {
     void aDamagedLaterMemberOfAGzipFileIsRefused() throws IOException {
         ByteArrayOutputStream member = new ByteArrayOutputStream();
         try (OutputStream output = new GZIPOutputStream(member)) {
-            output.write("1,2\n".getBytes(StandardCharsets.UTF_8));
+            output.write("1,a,2\n".getBytes(StandardCharsets.UTF_8));
         }
         byte[] members = Bytes.concat(member.toByteArray(), member.toByteArray());
         Path file = Files.write(writeFile("a.csv.gz", ""), members);
@@ -410,7 +382,7 @@ class CsvLoadTest {
     @Test
     void aCommandReportsItsSkippedLinesAndChangedColumns() throws IOException {
         cluster.addTable(table, writeFile("a.csv", "id,price\n1,2\n"));
-        Path file = writeFile("b.csv", "Prices\n\nid,price,note\n2,2.5,x\n,,\nid,price,note\n3,4,y\n\n");
+        Path file = writeFile("b.csv", "Prices\n\nid,price,note\n2,2.5,x\n\nid,price,note\n3,4,y\n\n");
 
         cluster.appendFiles(table, file);
 
@@ -426,7 +398,7 @@ class CsvLoadTest {
 
     @Test
     void aListWithoutAHeaderKeepsItsFirstValue() throws IOException {
-        cluster.addTable(table, writeFile("ids.csv", "5\n\n7\n\n"));
+        loadFile(Action.ADD, writeFile("ids.csv", "5\n\n7\n\n"), Map.of("header", "false"), Map.of());
 
         assertThat(cluster.fetchRows("SELECT count(*), sum(_c0)::BIGINT FROM " + table))
                 .containsExactly("[3,12]");

@@ -190,11 +190,13 @@ class S3LoadTest {
 
     @Test
     void anExportedRowOfNullsIsLoaded() {
-        cluster.fetchRows("COPY (VALUES (NULL, NULL), (1, 2), (NULL, NULL)) TO '" + prefix + "' (FORMAT csv)");
+        cluster.fetchRows(
+                "COPY (VALUES (NULL, NULL), (1, 1.234), (NULL, NULL)) TO '" + prefix + "' (FORMAT csv, HEADER)");
 
         cluster.addTable(table, prefix);
 
-        assertThat(cluster.fetchRows("SELECT count(*) FROM " + table)).containsExactly("[3]");
+        assertThat(cluster.fetchRows("SELECT count(*), max(column2) FROM " + table))
+                .containsExactly("[3,\"1.234\"]");
     }
 
     @Test
