@@ -10,8 +10,11 @@ a load has widened such a column before its commit.
 
 **Cost.** `VALUES`, `SET` and `COPY` declare the column even if their values were `REAL`s already, because their casts are inside
 the query. A later file of `DOUBLE`s must then fit `REAL`. Tables that earlier releases wrote to stay inferred.
-A set operation declares the column too, but a `SELECT` whose expression is a `REAL`, such as `coalesce(price, 19.99)`, does not:
-`aRealColumnWithDecimalNumbersOfAnExpressionNeverWidens` is expected to fail.
+
+**Later.** A `SELECT` whose values were `REAL`s did not declare the column, although `coalesce(price, 19.99)` or a copy from another
+table has rounded numbers too. Now every `INSERT` of a value declares it. And a `REAL` without values, which `ADD COLUMN` of
+`e4b84e15` left undeclared, took the type of the first loaded values, so after a file of integers an `INSERT` rounded 0.5. It now only
+widens to `DOUBLE`. Keeping it a `REAL` had been tried, and refused later files with more digits.
 
 **Tests.** In `ColumnTypeResolverTest`: `aRealColumnWithDecimalNumbersOfAStatementNeverWidens` and
 `roundedValuesAreNotCommittedAfterTheirColumnHasWidened`.

@@ -66,7 +66,7 @@ final class TableCommand {
                 names = "--option",
                 paramLabel = "KEY=VALUE",
                 description =
-                        "How to read CSV files: format, delimiter, header, encoding, quote, null, skip_lines, skip_footer, date_order, decimal_separator or empty_rows. Repeatable. Default: inferred.")
+                        "How to read CSV files: format, delimiter, header, encoding, quote, null, skip_lines, skip_footer, date_order, decimal_separator or empty_rows. Default: inferred. For other sources, unsupported_columns=omit. Repeatable.")
         Map<String, String> options = new LinkedHashMap<>();
 
         @Option(

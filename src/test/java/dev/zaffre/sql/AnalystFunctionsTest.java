@@ -36,7 +36,7 @@ class AnalystFunctionsTest {
     static void startCluster(@TempDir Path directory) throws SQLException {
         DuckDb.writeParquet(
                 directory.resolve("data/events/0.parquet"),
-                "SELECT range AS id, [range] AS tags, '{\"n\": ' || range || '}' AS body FROM range(10000)");
+                "SELECT range AS id, '{\"n\": ' || range || '}' AS body FROM range(10000)");
         cluster = TestCluster.start(directory.resolve("data"), directory.resolve("state"), 2, List.of(), Map.of());
         connection = DriverManager.getConnection(
                 cluster.getUrl().replace("http:", "jdbc:postgresql:") + "/zaffre?user=ann&prepareThreshold=-1");

@@ -19,7 +19,6 @@ import dev.zaffre.sql.binder.TableResolver;
 import dev.zaffre.sql.logical.Types;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Matches the values of one INSERT with the columns of its table. Without a column list, a row may omit the last ones. */
 final class InsertPlanner {
@@ -37,17 +36,9 @@ final class InsertPlanner {
         QueryPlan query = planner.planQuery(castParameters(createTypedQuery(), statement), statement, this::checkValues)
                 .plan();
         TargetColumns targets = selectTargets(query.columns().size());
-        boolean hasCastValues = !(insert.query().body() instanceof QueryBody.Select);
-        List<Column> convertedColumns = IntStream.range(0, targets.columns().size())
-                .filter(index -> hasCastValues
-                        || !query.columns()
-                                .get(index)
-                                .type()
-                                .equals(targets.columns().get(index).type()))
-                .mapToObj(targets.columns()::get)
-                .toList();
+        // Even a value of the column's own type may have been rounded, by an expression or by an earlier write.
         return new WritePlan.Insertion(
-                table.name(), targets.createRows(query, statement.session()).withConvertedColumns(convertedColumns));
+                table.name(), targets.createRows(query, statement.session()).withConvertedColumns(targets.columns()));
     }
 
     /** Returns the query. In a list of VALUES, each value has the type of its column instead of one that all rows share. */

@@ -65,7 +65,7 @@ public final class ColumnTypeResolver {
                 ? declared
                 : ColumnNames.findColumn(tableColumns, name)
                         .filter(column -> !isPlaceholder(column) || mayBeDeliberate(column))
-                        .map(Column::type)
+                        .map(this::chooseTypeForDecimals)
                         .orElse(null);
     }
 
@@ -170,7 +170,7 @@ public final class ColumnTypeResolver {
         } catch (ZaffreException conflict) {
             if (widerFiles.stream().allMatch(file -> isVerifiable(file, column.type()))) {
                 // The conversion names the first value that it refuses.
-                return column.type();
+                return chooseTypeForDecimals(column);
             }
             if (isPlaceholder(column)) {
                 return SchemaMerger.mergeTypes(files);
@@ -234,11 +234,20 @@ public final class ColumnTypeResolver {
                 && (!hasLostRows() || (manifest.schema().rowCount() > 0 && !isHashKey(column)));
     }
 
-    /** Returns whether a placeholder stays if it can. Writers choose no decimal type for NULLs, and deletes may have left those. */
+    /** Returns whether a placeholder stays if it can. Writers choose neither REAL nor a decimal type for NULLs, and deletes may have left those. */
     private boolean mayBeDeliberate(Column column) {
         Type.Kind kind = column.type().kind();
         return kind != Type.Kind.VARCHAR
-                && (kind == Type.Kind.DECIMAL || kind == Type.Kind.NUMERIC || hasLostRows() || isHashKey(column));
+                && (kind == Type.Kind.REAL
+                        || kind == Type.Kind.DECIMAL
+                        || kind == Type.Kind.NUMERIC
+                        || hasLostRows()
+                        || isHashKey(column));
+    }
+
+    /** A REAL without values widens before it takes decimal numbers, after which it could not. */
+    private Type chooseTypeForDecimals(Column column) {
+        return column.type().equals(Type.REAL) && isPlaceholder(column) ? Type.DOUBLE : column.type();
     }
 
     private boolean hasLostRows() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
@@ -14,6 +15,7 @@ import dev.zaffre.plan.PlanNode;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.TableSchema.TableColumn;
 import dev.zaffre.sql.PredicatePlanner;
+import dev.zaffre.storage.file.ColumnNames;
 import dev.zaffre.storage.file.Partitions;
 import dev.zaffre.table.catalog.ReplicaLocations.Worker;
 import dev.zaffre.table.catalog.TableVersion;
@@ -40,11 +42,12 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the types of a load's source files, and has the workers convert them. */
@@ -105,12 +108,14 @@ public record SourceLoader(WriteJob job, WriteServices services) implements Sour
         requireOptionColumns(request, sourceNames);
         Map<String, @Nullable Type> sourceTypes = new LinkedHashMap<>(tableTypes);
         sourceTypes.keySet().removeIf(name -> !sourceNames.contains(name));
+        List<String> omissions = describeOmissions(request, sourceTypes);
         List<Column> columns = MergedSchema.listColumns(sourceTypes);
         List<ColumnUnit> durationUnits =
                 DurationUnits.mergeUnits(Lists.transform(sources, OpenSource::listDurationUnits));
 
-        job.setLoadReport(new LoadReport(Stream.concat(
+        job.setLoadReport(new LoadReport(Streams.concat(
                         resolver.describeChanges(tableTypes).stream(),
+                        omissions.stream(),
                         sources.stream().flatMap(source -> source.describeSkippedLines().stream()))
                 .toList()));
 
@@ -158,6 +163,30 @@ public record SourceLoader(WriteJob job, WriteServices services) implements Sour
                         .mapToObj(index -> Map.entry((index + 0.5) / slices.size(), slices.get(index))))
                 .sorted(Map.Entry.comparingByKey())
                 .map(Map.Entry::getValue)
+                .toList();
+    }
+
+    /** Returns a sentence for each column without a type. Throws UNSUPPORTED unless the request omits those, or the table does already. */
+    private static List<String> describeOmissions(ImportTarget request, Map<String, @Nullable Type> sourceTypes) {
+        // A COPY names its columns.
+        boolean isAllowed = request.options().omitsUnsupportedColumns() || request.copyTarget() != null;
+        List<String> acceptedNames = Optional.ofNullable(request.table()).stream()
+                .flatMap(table -> table.getManifest().schema().columns().stream())
+                .filter(column -> column.type() == null)
+                .map(TableColumn::name)
+                .toList();
+        Set<String> names = Maps.filterValues(sourceTypes, Objects::isNull).keySet();
+        if (!isAllowed
+                && names.stream()
+                        .anyMatch(name ->
+                                ColumnNames.findName(acceptedNames, name).isEmpty())) {
+            throw new ZaffreException(
+                    ErrorCode.UNSUPPORTED,
+                    "The columns %s of the source of table %s have unsupported types, such as lists, maps, structs or times. To load only the others, pass --option %s=omit to `zaffre table add`, `replace` or `append`"
+                            .formatted(names, request.tableName(), SourceOptions.UNSUPPORTED_COLUMNS));
+        }
+        return names.stream()
+                .map("Omitted column %s, whose type is unsupported."::formatted)
                 .toList();
     }
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How the files of a source are read.
  *
- * @param values {@code format}, and the keys of {@link CsvOptions}
+ * @param values {@code format}, {@value #UNSUPPORTED_COLUMNS}, and the keys of {@link CsvOptions}
  * @param columnTypes by column name, the SQL types that are declared for the files
  * @param icebergTable the table of the REST catalog that is the source
  * @param copyColumns for a {@code COPY} of other files than Parquet, their columns, so that nothing is inferred
@@ -33,6 +33,8 @@ public record SourceOptions(
     public static final SourceOptions NONE = new SourceOptions(Map.of(), Map.of(), null, null);
 
     static final SourceOptions PARQUET = new SourceOptions(Map.of("format", "parquet"), Map.of(), null, null);
+
+    static final String UNSUPPORTED_COLUMNS = "unsupported_columns";
 
     private static final Pattern CSV_NAME = Pattern.compile("(?is).*\\.(csv|tsv|psv|tab)(\\.gz)?");
 
@@ -49,13 +51,23 @@ public record SourceOptions(
                 : format.equals("csv");
         if (!isCsv
                 && ((!columnTypes.isEmpty() && locations.isEmpty())
-                        || !Set.of("format").containsAll(values.keySet()))) {
+                        || !Set.of("format", UNSUPPORTED_COLUMNS).containsAll(values.keySet()))) {
             var _ = getCsvOptions();
             throw new ZaffreException(
                     ErrorCode.INVALID_REQUEST,
                     "The options apply only to CSV files. If the source has such files under other names than *.csv, pass the option format=csv");
         }
         return isCsv;
+    }
+
+    boolean omitsUnsupportedColumns() {
+        String value = values.get(UNSUPPORTED_COLUMNS);
+        if (value != null && !value.equalsIgnoreCase("omit")) {
+            throw new ZaffreException(
+                    ErrorCode.INVALID_REQUEST,
+                    "Invalid value '" + value + "' for the option " + UNSUPPORTED_COLUMNS + ": expected omit");
+        }
+        return value != null;
     }
 
     /** Returns null unless the files have the text or the binary format of {@code COPY}. */

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 @Tag("slow")
@@ -170,6 +169,8 @@ class ColumnTypeResolverTest {
                 "INSERT INTO %s VALUES (3, NULL); INSERT INTO %1$s VALUES (2, 19.99)",
                 "UPDATE %s SET id = 2, price = 19.99",
                 "MERGE INTO %s t USING (SELECT 2 AS id) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT VALUES (2, 19.99)",
+                "INSERT INTO %s SELECT 2, coalesce(nullif(price, price), 19.99) FROM %1$s",
+                "INSERT INTO %s SELECT * FROM (SELECT 2, 19.99::REAL) AS rounded",
                 "COPY %s FROM STDIN"
             })
     void aRealColumnWithDecimalNumbersOfAStatementNeverWidens(String statement) throws IOException, SQLException {
@@ -192,7 +193,11 @@ class ColumnTypeResolverTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"INSERT INTO %s VALUES (2, NULL)", "INSERT INTO %s SELECT * FROM %1$s", "UPDATE %s SET id = 2"})
+            strings = {
+                "INSERT INTO %s VALUES (2, NULL)",
+                "INSERT INTO %s (id) SELECT id FROM %1$s",
+                "UPDATE %s SET id = 2"
+            })
     void aRealColumnWidensAfterAStatementThatHasConvertedNoValue(String statement) {
         cluster.addTable(table, writeParquet("SELECT 1 AS id, 1.5::REAL AS price"));
         cluster.fetchRows(statement.formatted(table));
@@ -203,10 +208,15 @@ class ColumnTypeResolverTest {
     }
 
     @Test
-    @ExpectedToFail("A write cannot tell that an expression of the type REAL has rounded a decimal number")
-    void aRealColumnWithDecimalNumbersOfAnExpressionNeverWidens() throws IOException, SQLException {
-        aRealColumnWithDecimalNumbersOfAStatementNeverWidens(
-                "INSERT INTO %s SELECT 2, coalesce(nullif(price, price), 19.99) FROM %1$s");
+    void aRealColumnWithoutValuesStaysFractional() throws IOException {
+        cluster.addTable(table, writeParquet("SELECT 1 AS id, NULL::REAL AS price"));
+
+        cluster.appendFiles(table, writeParquet("SELECT 2 AS id, 7 AS price"));
+        cluster.appendFiles(table, writeCsv("id,price\n3,8\n"));
+        cluster.fetchRows("INSERT INTO " + table + " VALUES (4, 0.5)");
+
+        assertThat(cluster.describeTable(table)).contains("price REAL");
+        assertThat(cluster.fetchRows("SELECT sum(price) FROM " + table)).containsExactly("[15.5]");
     }
 
     @ParameterizedTest
@@ -313,14 +323,32 @@ class ColumnTypeResolverTest {
     }
 
     @Test
-    void aRealColumnOfNullsFromSeveralLoadsTakesTheTypeOfItsFirstValues() throws IOException {
+    void aRealColumnOfNullsWidensForDecimalNumbers() throws IOException {
         cluster.addTable(table, writeParquet("SELECT 1 AS id, NULL::REAL AS price"));
         cluster.appendFiles(table, writeParquet("SELECT 2 AS id, NULL::REAL AS price"));
 
         cluster.appendFiles(table, writeParquet("SELECT 3 AS id, 19.99::DECIMAL(12,2) AS price"));
         cluster.appendFiles(table, writeCsv("id,price\n4,1234567.89\n"));
 
-        assertThat(cluster.fetchRows("SELECT sum(price) FROM " + table)).containsExactly("[\"1234587.88\"]");
+        assertThat(cluster.fetchRows("SELECT price FROM " + table + " WHERE id > 2 ORDER BY id"))
+                .containsExactly("[19.99]", "[1234567.89]");
+    }
+
+    @Test
+    void aLoadOmitsAColumnOnlyWithTheOptionOrIfTheTableDoes() {
+        Path file = writeParquet("SELECT 1 AS id, [1, 2] AS tags");
+        assertThatThrownBy(() -> cluster.addTable(table, file))
+                .hasMessageContainingAll("[tags]", "unsupported_columns=omit");
+
+        SourceOptions options = new SourceOptions(Map.of("unsupported_columns", "omit"), Map.of(), null, null);
+        cluster.changeTable(Action.ADD, table, LoadCluster.createSource(file, Map.of(), options));
+        cluster.appendFiles(table, writeParquet("SELECT 2 AS id, [3] AS tags"));
+
+        assertThat(cluster.getReport()).containsExactly("Omitted column tags, whose type is unsupported.");
+        assertThatThrownBy(() ->
+                        cluster.appendFiles(table, writeParquet("SELECT 3 AS id, [4] AS tags, {'a': 1} AS address")))
+                .hasMessageContaining("[tags, address]");
+        assertThat(cluster.fetchRows("SELECT * FROM " + table + " ORDER BY id")).containsExactly("[1]", "[2]");
     }
 
     @Test

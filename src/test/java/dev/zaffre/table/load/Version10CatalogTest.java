@@ -19,7 +19,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The fixture has the disks and a backup of e4b84e15. It loaded {@code added} and {@code inserted} with an empty column {@code refund}, and
@@ -70,29 +69,16 @@ class Version10CatalogTest {
 
     @Test
     void aRealColumnThatNoFileHasIsDeclared() throws IOException {
-        assertAddedRealIsDeclared(List.of());
-    }
-
-    @Test
-    @ExpectedToFail("After a write, a REAL from ADD COLUMN has the metadata of a loaded column of NULLs")
-    void anAddedRealColumnIsDeclaredAfterAnInsert() throws IOException {
-        assertAddedRealIsDeclared(List.of("INSERT INTO prices (id) VALUES (2)"));
-    }
-
-    /** Removes the declaration, which e4b84e15 did not record, after {@code laterStatements}. */
-    private void assertAddedRealIsDeclared(List<String> laterStatements) throws IOException {
         Path file = root.resolve("ids.parquet");
         DuckDb.writeParquet(file, "SELECT 1 AS id");
         try (LoadCluster cluster = new LoadCluster(root, 1, Map.of())) {
             cluster.addTable("prices", file);
             cluster.fetchRows("ALTER TABLE prices ADD COLUMN price real");
-            for (String statement : laterStatements) {
-                cluster.fetchRows(statement);
-            }
         }
         try (StorageCluster disks = new StorageCluster(root.resolve("state"))) {
             disks.startNodes(1);
             try (TableSnapshot snapshot = disks.getWriter().pinTables()) {
+                // e4b84e15 did not record the declaration.
                 Manifest undeclared = snapshot.getTables()
                         .findTable("prices")
                         .orElseThrow()

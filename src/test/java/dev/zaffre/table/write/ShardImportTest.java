@@ -9,6 +9,7 @@ import dev.zaffre.columnar.Hashing;
 import dev.zaffre.table.CoordinatorStorage;
 import dev.zaffre.table.StorageCluster;
 import dev.zaffre.table.catalog.TableSnapshot;
+import dev.zaffre.table.load.SourceOptions;
 import dev.zaffre.table.load.TableAdministration.Action;
 import dev.zaffre.table.load.TableAdministration.Source;
 import dev.zaffre.table.load.TableAdministration.TableChange;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -122,7 +124,9 @@ class ShardImportTest {
                     "SELECT -1 AS id, {'host': %d} AS payload".formatted(index % 2));
         }
 
-        cluster.changeTable(WRITER, IMPORT);
+        SourceOptions options = new SourceOptions(Map.of("unsupported_columns", "omit"), Map.of(), null, null);
+        cluster.changeTable(
+                WRITER, new TableChange(Action.ADD, "t", new Source("shard", true, 2, null, Map.of(), options)));
 
         assertThat(listSplits()).hasSize(FILE_COUNT + 4);
     }
