@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * What every attempt of a plan is certain to repeat of one step's output.
  *
  * @param hasSameRows whether the multiset of rows is the same, apart from {@code volatileColumns}
- * @param volatileColumns the columns that depend on a lookup table or on {@code random()}
+ * @param volatileColumns the columns that depend on a lookup table or on {@code random()}. With {@code hasSameRows}, each row has
+ *     its own evaluation of them, so the rows of two attempts can be combined
  */
 public record Determinism(boolean hasSameRows, Order order, Set<Integer> volatileColumns) {
     /** What fixes the position of a row. */
@@ -110,7 +111,9 @@ public record Determinism(boolean hasSameRows, Order order, Set<Integer> volatil
                 new Determinism(
                         hasSameRows
                                 && Collections.disjoint(volatileColumns, join.probeKeys())
-                                && !isVolatile(join.residual()),
+                                && !isVolatile(join.residual())
+                                && (Collections.disjoint(volatileColumns, join.probeOutputs())
+                                        || !mayRepeatProbeRows(plan, join)),
                         keepsOrder(plan, join) ? order : Order.NONE,
                         findColumns(join, index -> isVolatile(join.probeOutputs(), index)));
             case PlanNode.Sort sort -> applySort(sort);
@@ -138,6 +141,20 @@ public record Determinism(boolean hasSameRows, Order order, Set<Integer> volatil
 
     private Determinism reorderRows(boolean isDeterministic) {
         return new Determinism(hasSameRows && isDeterministic && volatileColumns.isEmpty(), Order.NONE, Set.of());
+    }
+
+    /** The copies of a probe row share its volatile values, which another attempt would replace in only the later ones. */
+    private static boolean mayRepeatProbeRows(QueryPlan plan, PlanNode.BroadcastJoin join) {
+        return switch (join.joinType()) {
+            case LEFT_ANY, SEMI, ANTI, MARK, NULL_AWARE_MARK -> false;
+            case INNER, LEFT, MATCHED_ROWS ->
+                plan.images().stream()
+                        .filter(image -> image.id() == join.imageId())
+                        .noneMatch(image -> switch (image) {
+                            case ImageSpec.QueryImage subquery -> subquery.hasUniqueKeys();
+                            case ImageSpec.TableImage table -> table.requiresUniqueKeys();
+                        });
+        };
     }
 
     /** The matches of a probe row are in the order of the image, which for a subquery depends on timing. They would also split ties. */

@@ -69,6 +69,27 @@ class ResultSequencesTest {
         assertMode(sql, DeliveryMode.DEFERRED);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", " ORDER BY t.store_id, a.sale_id"})
+    void aVolatileValueThatSeveralRowsShareIsDeferred(String order) {
+        String draws = "(SELECT sale_id, store_id, channel, random() < 0.5 AS is_treated FROM sales) a";
+        for (String join : List.of(
+                "JOIN store t ON t.region = a.channel",
+                "LEFT JOIN store t ON t.region = a.channel",
+                "CROSS JOIN store t")) {
+            assertMode(
+                    "SELECT t.store_id, a.sale_id, a.is_treated FROM " + draws + " " + join + order,
+                    DeliveryMode.DEFERRED);
+        }
+    }
+
+    @Test
+    void aVolatileValueStreamsThroughJoinsThatDoNotRepeatItsRow() {
+        String draws = "SELECT a.* FROM (SELECT sale_id, store_id, random() AS draw FROM sales) a ";
+        assertMode(draws + "WHERE store_id IN (SELECT store_id FROM store WHERE region = 'a')", DeliveryMode.STREAMED);
+        assertMode(draws + "JOIN (SELECT DISTINCT store_id FROM store) t USING (store_id)", DeliveryMode.STREAMED);
+    }
+
     @Test
     void onlyTheFinalSortGetsFurtherKeys() {
         assertThat(listSortKeyCounts("SELECT sale_id, channel, amount FROM sales ORDER BY store_id"))
