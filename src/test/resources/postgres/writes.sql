@@ -77,6 +77,10 @@ SELECT * FROM e
 -- MERGE
 CREATE TABLE m (k int NOT NULL, v decimal(5, 1), note text)
 MERGE INTO m USING u ON m.k = u.k WHEN NOT MATCHED THEN INSERT VALUES (k, v / 3.0)
+MERGE INTO m USING (VALUES (1)) s(k) ON false WHEN NOT MATCHED THEN INSERT DEFAULT VALUES
+CREATE TABLE marker (id int, note text)
+MERGE INTO marker USING (VALUES (1), (2)) s(k) ON id = k WHEN NOT MATCHED THEN INSERT DEFAULT VALUES
+TABLE marker
 INSERT INTO m VALUES (3, 1, 'twin'), (3, 1, 'twin'), (4, NULL, 'old'), (5, 5, 'kept')
 MERGE INTO m t USING (VALUES (1, 7), (2, 0), (3, 8), (4, 1), (6, 6), (6, 6), (7, 0)) s(k, v) ON t.k = s.k WHEN MATCHED AND s.v = 0 THEN DELETE WHEN MATCHED AND t.v IS NULL THEN DO NOTHING WHEN MATCHED THEN UPDATE SET v = t.v + s.v WHEN NOT MATCHED AND v > 0 THEN INSERT (note, k) VALUES (CASE WHEN v > 1 THEN 'new' END, 60 / v)
 SELECT * FROM m

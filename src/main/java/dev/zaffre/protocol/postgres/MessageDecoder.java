@@ -2,6 +2,7 @@ package dev.zaffre.protocol.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Ints;
 import dev.zaffre.protocol.postgres.FrontendMessage.Bind;
 import dev.zaffre.protocol.postgres.FrontendMessage.CancelRequest;
 import dev.zaffre.protocol.postgres.FrontendMessage.Close;
@@ -41,12 +42,16 @@ final class MessageDecoder extends ByteToMessageDecoder {
     private static final int TLS_REQUEST_CODE = 80_877_103;
     private static final int GSS_REQUEST_CODE = 80_877_104;
 
+    /** The boundaries of CopyData messages have no meaning, so a longer one is passed on in parts as it arrives. */
+    private static final int MAX_COPY_PART_BYTE_COUNT = 64 << 10;
+
     /** A message and its size on the wire. */
     record Frame(FrontendMessage message, int byteCount) {}
 
     private final LongConsumer bufferListener;
     private int bufferedByteCount;
     private int maxByteCount = MAX_HANDSHAKE_BYTE_COUNT;
+    private int remainingCopyByteCount;
     private boolean isStarted;
     private boolean hasFailed;
 
@@ -81,11 +86,21 @@ final class MessageDecoder extends ByteToMessageDecoder {
     }
 
     private Optional<Frame> readFrame(ByteBuf input) {
+        if (remainingCopyByteCount > 0) {
+            return Optional.of(readCopyPart(input));
+        }
         int typeSize = isStarted ? 1 : 0;
         if (input.readableBytes() < typeSize + Integer.BYTES) {
             return Optional.empty();
         }
         int length = input.getInt(input.readerIndex() + typeSize);
+        if (length > MAX_COPY_PART_BYTE_COUNT
+                && maxByteCount > MAX_HANDSHAKE_BYTE_COUNT
+                && input.getByte(input.readerIndex()) == 'd') {
+            input.skipBytes(typeSize + Integer.BYTES);
+            remainingCopyByteCount = length - Integer.BYTES;
+            return Optional.of(readCopyPart(input));
+        }
         if (length < Integer.BYTES || length > maxByteCount) {
             throw createError("The message length is %d, expected 4 to %d".formatted(length, maxByteCount));
         }
@@ -107,6 +122,12 @@ final class MessageDecoder extends ByteToMessageDecoder {
         }
         isStarted |= message instanceof Startup;
         return Optional.of(new Frame(message, typeSize + length));
+    }
+
+    private Frame readCopyPart(ByteBuf input) {
+        int byteCount = Ints.min(input.readableBytes(), remainingCopyByteCount, MAX_COPY_PART_BYTE_COUNT);
+        remainingCopyByteCount -= byteCount;
+        return new Frame(new FrontendMessage.CopyData(readBytes(input, byteCount)), byteCount);
     }
 
     private static FrontendMessage readFirstMessage(ByteBuf body) {

@@ -306,13 +306,16 @@ final class WriteStatementParser {
         }
         if (action == MergeAction.INSERT) {
             List<Identifier> names = tokens.readColumnNames();
+            boolean hasOnlyDefaults = names.isEmpty() && tokens.accept("default");
             tokens.expect("values");
             return new WriteStatement.MergeClause(
                     false,
                     condition,
                     action,
                     names,
-                    tokens.readParenthesizedList(expressions::parseExpressionOrDefault));
+                    hasOnlyDefaults
+                            ? List.of(new SqlExpression.DefaultValue(tokens.getPosition()))
+                            : tokens.readParenthesizedList(expressions::parseExpressionOrDefault));
         }
         List<Assignment> assignments = action == MergeAction.UPDATE ? parseAssignments() : List.of();
         return new WriteStatement.MergeClause(

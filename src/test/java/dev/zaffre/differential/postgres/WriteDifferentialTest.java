@@ -3,6 +3,7 @@ package dev.zaffre.differential.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
@@ -25,11 +26,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +41,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
 
 /** Runs the same writes in several sessions of Zaffre and of PostgreSQL, and compares each row count, result and refusal. */
@@ -172,6 +177,32 @@ final class WriteDifferentialTest {
                 "a",
                 "SELECT *, count(*) FROM typed GROUP BY 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15 HAVING count(*) = 4");
         runInBoth("a", "SELECT count(*) FROM typed");
+        assertThat(differences).isEmpty();
+    }
+
+    @Test
+    void aMessageOfCopyMayExceedTheLimitOfOtherMessages() throws SQLException {
+        runInBoth("a", "CREATE TEMP TABLE long_copy (id int, line text)");
+        byte[] data = IntStream.range(0, 60_000)
+                .mapToObj(id -> id + "\t" + "ä".repeat(id % 100) + "\n")
+                .collect(Collectors.joining())
+                .getBytes(UTF_8);
+        for (Connection connection : requireNonNull(sessionsByName.get("a"))) {
+            CopyIn copy = getCopyManager(connection).copyIn("COPY long_copy FROM STDIN");
+            copy.writeToCopy(data, 0, data.length);
+            assertThat(copy.endCopy()).isEqualTo(60_000);
+
+            CopyIn malformed = getCopyManager(connection).copyIn("COPY long_copy (id) FROM STDIN");
+            assertThatThrownBy(() -> {
+                        malformed.writeToCopy(data, 0, data.length);
+                        malformed.endCopy();
+                    })
+                    .isInstanceOfSatisfying(
+                            SQLException.class,
+                            error -> assertThat(error.getSQLState()).isEqualTo("22P04"));
+        }
+
+        runInBoth("a", "SELECT count(*), sum(id), sum(length(line)) FROM long_copy");
         assertThat(differences).isEmpty();
     }
 
