@@ -5,20 +5,27 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Untyped;
 import dev.zaffre.sql.ast.Query;
+import dev.zaffre.sql.binder.DeferredErrors.Captured;
+import dev.zaffre.sql.binder.DeferredErrors.Outcome;
 import dev.zaffre.sql.logical.ColumnRegistry;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Relation.Snapshot;
 import dev.zaffre.sql.logical.Relations;
+import dev.zaffre.sql.logical.Scalars;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Binds a large WITH query once, into a snapshot, for a statement that exceeds a size limit if each reference is a copy. Smaller
@@ -27,14 +34,22 @@ import java.util.function.UnaryOperator;
 final class LargeWithQueries {
     private static final int MAX_INLINED_NODE_COUNT = 32;
 
-    /** The {@code snapshot} has the {@code outputs} of {@code result}, which are its fields and the columns of its order. */
-    private record StoredQuery(QueryResult result, List<ColumnReference> outputs, Snapshot snapshot) {
+    /** The {@code snapshot} has the {@code outputs}: the fields of {@code result} or their {@code outcomes}, and the columns of its order. */
+    private record StoredQuery(
+            QueryResult result,
+            List<ColumnReference> outputs,
+            Map<ColumnReference, Outcome> outcomes,
+            Snapshot snapshot) {
         /** Returns a reference with columns of its own. */
         QueryResult createReader(ColumnRegistry columns) {
-            Map<ColumnReference, ColumnReference> copies = Maps.toMap(outputs, columns::create);
+            Map<ColumnReference, ColumnReference> copies = new LinkedHashMap<>(Maps.toMap(outputs, columns::create));
             UnaryOperator<ColumnReference> getCopy = column -> requireNonNull(copies.get(column));
-            Relation reader =
+            Relation storedRows =
                     new Relation.Union(List.of(snapshot), List.copyOf(copies.values()), List.of(snapshot.columns()));
+            Map<ColumnReference, Expression> checks = new LinkedHashMap<>();
+            outcomes.forEach((field, outcome) -> copies.put(
+                    field, columns.assign(Scalars.substitute(outcome.createCheckedValue(), copies), checks)));
+            Relation reader = Relations.extend(storedRows, checks);
             List<OrderKey> order = Relations.findOrder(result.rows().relation()).stream()
                     .map(key -> new OrderKey(getCopy.apply(key.column()), key.descending(), key.nullsFirst()))
                     .toList();
@@ -86,10 +101,18 @@ final class LargeWithQueries {
         if (!isLarge || !isStorable(context.columns, copy.rows())) {
             return copy;
         }
-        List<ColumnReference> outputs = WithSnapshots.listOutputs(copy.rows());
-        return WithSnapshots.createSnapshot(context, rows, outputs)
+        BitSet orderIds = Relations.findIds(Lists.transform(Relations.findOrder(rows), OrderKey::column));
+        Captured captured = new DeferredErrors(context.columns, /* isStored= */ true)
+                .captureErrors(rows, copy.rows().fields(), orderIds);
+        List<ColumnReference> outputs = WithSnapshots.listOutputs(copy.rows()).stream()
+                .flatMap(column -> {
+                    Outcome outcome = captured.outcomes().get(column);
+                    return outcome == null ? Stream.of(column) : Stream.of(outcome.value(), outcome.error());
+                })
+                .toList();
+        return WithSnapshots.createSnapshot(context, captured.rows(), outputs)
                 .map(snapshot -> {
-                    StoredQuery created = new StoredQuery(copy, outputs, snapshot);
+                    StoredQuery created = new StoredQuery(copy, outputs, captured.outcomes(), snapshot);
                     queries.add(query);
                     storedQueries.put(key, created);
                     return created.createReader(context.columns);

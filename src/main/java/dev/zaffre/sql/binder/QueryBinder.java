@@ -77,7 +77,8 @@ record QueryBinder(BindContext context) {
                 context.withSnapshots.replaceReference(context, result.rows(), syntax), syntax.query());
         return result.withRows(
                 needsBarrier(syntax, rows)
-                        ? rows.withRelation(new Relation.Barrier(rows.relation(), /* hidesRows= */ false))
+                        ? rows.withRelation(
+                                new DeferredErrors(context.columns, /* isStored= */ false).addBarrier(rows.relation()))
                         : rows);
     }
 

@@ -99,6 +99,11 @@ public final class Scalars {
         return new Call(ScalarFunction.RAISE, List.of(toLiteral(code.name()), toLiteral(message)), type);
     }
 
+    /** Returns {@code value}, but fails for a row that has an {@code error} from CATCH_ERROR. */
+    public static Expression rethrowError(Expression error, Expression value) {
+        return createCase(createPredicate(ScalarFunction.RETHROW_ERROR, error), new Literal(value.type(), null), value);
+    }
+
     public static Literal toLiteral(long value) {
         return Literal.of(Type.BIGINT, value);
     }

@@ -150,12 +150,7 @@ final class UncoveredRows {
         ColumnReference errorColumn = columns.create(new Literal(Type.VARCHAR, null));
         errorColumns.add(errorColumn);
         addKey(errorColumn, error);
-        checkedValues.put(
-                column,
-                createCase(
-                        createPredicate(ScalarFunction.RETHROW_ERROR, errorColumn),
-                        new Literal(column.type(), null),
-                        column));
+        checkedValues.put(column, Scalars.rethrowError(errorColumn, column));
         return createCase(createPredicate(ScalarFunction.IS_NULL, error), value);
     }
 }

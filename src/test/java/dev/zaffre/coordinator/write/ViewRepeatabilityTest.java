@@ -1,8 +1,8 @@
 package dev.zaffre.coordinator.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.zaffre.common.ZaffreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A query has the same result in a view as by itself, although some of its properties are known only after a first binding. */
 class ViewRepeatabilityTest {
@@ -78,17 +77,42 @@ class ViewRepeatabilityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A stored WITH query is computed for all of its rows",
-            withExceptions = ZaffreException.class)
     void anOuterConditionGuardsTheDivisionOfAStoredWithQuery() throws IOException {
         assertThat(cluster.fetchRows(createGuardedDivision(1, 21))).containsExactly("[1,1050]");
     }
 
     @Test
-    @ExpectedToFail(value = "The condition stays above the division", withExceptions = ZaffreException.class)
     void anOuterConditionGuardsTheDivisionOfARepeatedLargeUnion() throws IOException {
         assertThat(cluster.fetchRows(createGuardedDivision(2, 1))).containsExactly("[1,50]");
+    }
+
+    /** With 20 further branches the query is stored, and with none it is inlined for each reference. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            0  | SELECT n, 100 / n AS inverse FROM w1
+            0  | SELECT a.n, b.q AS inverse FROM w1 a LEFT JOIN (SELECT n, coalesce(100 / n, 1) AS q FROM w0) b USING (n)
+            20 | SELECT n, 100 / n AS inverse FROM w1
+            20 | SELECT n, sum(100 / n) + 1 AS inverse FROM w1 GROUP BY n
+            20 | SELECT n, max(q) AS inverse FROM (SELECT n, 100 / n AS q FROM w1 UNION ALL SELECT n, 7 FROM w1) t GROUP BY n
+            20 | SELECT a.n, b.q AS inverse FROM w1 a LEFT JOIN (SELECT n, coalesce(100 / n, 1) AS q FROM w0) b USING (n)
+            20 | SELECT n, q + count(*) OVER () AS inverse FROM (SELECT n, 100 / n AS q FROM w1 ORDER BY n LIMIT 40) t
+            """)
+    void aRepeatedWithQueryFailsOnlyForTheValuesThatAreRead(int branchCount, String query) throws IOException {
+        String definitions = """
+                WITH w0 AS (SELECT mod(n, 2) AS n FROM numbers GROUP BY 1), w1 AS (%s),
+                    w2 AS (SELECT * FROM (%s) t WHERE n IN (TABLE w1)%s), w3 AS (SELECT n, inverse + n AS inverse FROM w2 UNION ALL SELECT n, n FROM w1)
+                """.formatted(
+                        String.join(" UNION ALL ", Collections.nCopies(25, "TABLE w0")),
+                        query,
+                        " UNION ALL SELECT n, n FROM w1".repeat(branchCount));
+        String copies = " FROM (" + String.join(" UNION ALL ", Collections.nCopies(21, "TABLE w3")) + ") t";
+
+        assertThat(cluster.fetchRows(definitions + "SELECT max(n)" + copies)).containsExactly("[1]");
+        assertThat(cluster.fetchRows(definitions + "SELECT max(inverse)" + copies + " WHERE n <> 0"))
+                .isEqualTo(cluster.fetchRows(definitions.replace("100 / n", "100 / greatest(n, 1)")
+                        + "SELECT max(inverse) FROM w3 WHERE n <> 0"));
+        assertThatThrownBy(() -> cluster.fetchRows(definitions + "SELECT max(inverse)" + copies))
+                .hasMessageContaining("Division by zero");
     }
 
     /** With a {@code countedCopyCount} of 21, the copies exceed the fragment limit. */
