@@ -132,3 +132,12 @@ SELECT percentile_disc(ARRAY[0.5, 1]) WITHIN GROUP (ORDER BY k) FROM numbers WHE
 SELECT k, e::text FROM numbers, generate_series(TIMESTAMP '2024-01-28' + k * INTERVAL '1 day', '2024-06-01', INTERVAL '1 month') e
 SELECT k, e::text FROM numbers, generate_series(TIMESTAMP '2024-05-30' + k * INTERVAL '1 day', '2024-01-01', INTERVAL '-1 month -1 day -1 hour') e
 SELECT k, e::text FROM numbers, generate_series(TIMESTAMP '2024-05-30' + k * INTERVAL '9 hours', '2024-05-31', INTERVAL '7 hours') e
+
+-- JSONB numbers are equal whatever their trailing zeros
+SELECT '1'::jsonb = '1.0', '{"a": [1.50, 10]}'::jsonb = '{"a": [1.5, 10.00]}', '10'::jsonb = '1', '"1.0"'::jsonb = '"1"', '["\"", "1.0"]'::jsonb = '["\"", "1"]', '1.01'::jsonb = '1.1'
+SELECT count(DISTINCT j), count(*) FILTER (WHERE j IN ('1.000', '3')) FROM (VALUES ('1'::jsonb), ('1.0'), ('2'), (NULL)) v(j)
+SELECT count(*) FROM (VALUES ('1'::jsonb), ('1.0'), ('2')) v(j) GROUP BY j
+SELECT count(*) OVER (PARTITION BY j) FROM (VALUES ('1'::jsonb), ('1.0'), ('2')) v(j)
+SELECT a::text, b::text FROM (VALUES ('1'::jsonb), ('2.0')) v(a) JOIN (VALUES ('1.0'::jsonb), ('2.00')) w(b) ON a = b
+SELECT count(*) FROM (SELECT '1'::jsonb UNION SELECT '1.0'::jsonb EXCEPT SELECT '2'::jsonb) v
+SELECT j IN (SELECT '1.0'::jsonb), j = ANY (a), a @> ARRAY[j], a = ARRAY[j, NULL], array_position(a, j) FROM (VALUES ('1'::jsonb, ARRAY['1.00'::jsonb, NULL])) v(j, a)

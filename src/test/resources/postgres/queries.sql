@@ -277,3 +277,7 @@ SELECT c, c ~ '[[:punct:]]' FROM (VALUES ('€'), ('¿'), ('—'), ('é'), ('+')
 SELECT regexp_replace(c, '[[:punct:]]', '', 'gi'), substring(c FROM '[[:punct:]]+') FROM (VALUES ('a€+b'), ('é')) v(c)
 SELECT to_char(r, '990.9'), to_char(r, '990.99') FROM (VALUES (0.615::real), (0.45), (0.15), (1.345), (2.675)) v(r)
 SELECT to_char(d, '990'), to_char(d, '990.99'), to_char(d::numeric, '990.99') FROM (VALUES (2.5::float8), (0.125), (2.675), (-3.5), (1.005), (0.1)) v(d)
+
+-- A regular expression finds the longest match, in short and in long texts
+SELECT regexp_replace(s, 'a|ab|abc', '#', 'g'), regexp_replace(s, 'A?(AB)?', '<\&>', 'gi'), substring(s FROM '(a|ab).*'), substring(s FROM 'b|bc|c.'), substring(s FROM '(?:ab|a)(?:c|bcd)?'), regexp_replace(s, '(x|xa)(b|abcd)?', '[\1,\2]') FROM (VALUES ('abc'), ('xabcd ab a'), (repeat('z', 300) || 'xabcd ab a'), ('')) v(s)
+SELECT regexp_replace('Mrs Li', '^(Mr|Mrs) ?(.*)', '\2, \1'), substring('a1b1' FROM '(.*?)(?:1|1b)')

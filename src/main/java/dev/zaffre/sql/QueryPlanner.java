@@ -5,7 +5,6 @@ import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 import static java.util.Objects.requireNonNull;
 
-import dev.zaffre.columnar.Type;
 import dev.zaffre.common.Configuration;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
@@ -24,6 +23,7 @@ import dev.zaffre.sql.binder.ParameterValues;
 import dev.zaffre.sql.binder.TableResolver;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.logical.LogicalQuery;
+import dev.zaffre.sql.logical.PlanningVersion;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.SharedOperands;
 import dev.zaffre.sql.optimizer.Optimizer;
@@ -34,7 +34,6 @@ import dev.zaffre.sql.system.PostgresCatalog;
 import dev.zaffre.sql.view.ViewRewriter;
 import dev.zaffre.transport.codec.RecordCodec;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -144,15 +143,9 @@ public final class QueryPlanner {
 
     /** As {@link #runPlanning}, for a query whose result defines the columns of a new table. */
     public <T> T planTableQuery(SqlStatement statement, Function<BindInputs, T> planning) {
-        return DeclaredTypes.planWithValidTypes(
-                statement.declaredTypes(),
-                /* createsTable= */ true,
-                types -> {
-                    BindInputs inputs =
-                            createInputs(statement, types, new RecordingCatalog(catalog), /* isDescribed= */ false);
-                    inputs.columns().trackModifiers();
-                    return runStep(() -> planning.apply(inputs));
-                });
+        BindInputs inputs = createInputs(statement, new RecordingCatalog(catalog), ParameterValues.Use.NEW_TABLE);
+        inputs.columns().trackModifiers();
+        return runStep(() -> planning.apply(inputs));
     }
 
     /** Returns a planner for after a build side has proved too large to broadcast. */
@@ -277,28 +270,24 @@ public final class QueryPlanner {
     BindInputs createInputsWithoutViews(Session session) {
         return createInputs(
                 new SqlStatement("").withSession(session).withoutViews(),
-                Map.of(),
                 new RecordingCatalog(catalog),
-                /* isDescribed= */ false);
+                ParameterValues.Use.EXECUTION);
     }
 
     private <T> T planWithInputs(
             SqlStatement statement, RecordingCatalog recorded, boolean isDescribed, Function<BindInputs, T> planning) {
-        return DeclaredTypes.planWithValidTypes(
-                statement.declaredTypes(),
-                /* createsTable= */ false,
-                types -> planning.apply(createInputs(statement, types, recorded, isDescribed)));
+        return planning.apply(createInputs(
+                statement, recorded, isDescribed ? ParameterValues.Use.DESCRIPTION : ParameterValues.Use.EXECUTION));
     }
 
-    private BindInputs createInputs(
-            SqlStatement statement, Map<Integer, Type> declaredTypes, RecordingCatalog recorded, boolean isDescribed) {
+    private BindInputs createInputs(SqlStatement statement, RecordingCatalog recorded, ParameterValues.Use use) {
         PlanningContext planning = PlanningContext.create(
                 recorded, sharedImageRowLimit, fragmenterOptions.avoidsBroadcasts(), statement.getDisabledRules());
         return new BindInputs(
                 recorded,
                 new PostgresCatalog(recorded, statement.session()),
                 statement.session(),
-                new ParameterValues(statement.parameters(), statement.arraysByIndex(), declaredTypes, isDescribed),
+                new ParameterValues(statement.parameters(), statement.arraysByIndex(), statement.declaredTypes(), use),
                 planning,
                 new ViewRewriter(planning, statement.usesViews()));
     }
@@ -316,7 +305,8 @@ public final class QueryPlanner {
     }
 
     private <T> T runStep(Supplier<T> step) {
-        return refuseDeepNesting(() -> SharedOperands.runPlanning(step));
+        return refuseDeepNesting(
+                () -> PlanningVersion.runPlanning(catalog::supportsVersion, () -> SharedOperands.runPlanning(step)));
     }
 
     static <T> T refuseDeepNesting(Supplier<T> step) {

@@ -30,6 +30,7 @@ import dev.zaffre.sql.binder.Binder;
 import dev.zaffre.sql.binder.BoundQuery;
 import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.logical.LogicalQuery;
+import dev.zaffre.sql.logical.PlanningVersion;
 import dev.zaffre.sql.logical.Repeatability;
 import dev.zaffre.sql.view.ViewAnalyzer;
 import dev.zaffre.sql.view.ViewRelations;
@@ -73,13 +74,15 @@ public record ViewPlanner(QueryPlanner planner) {
         if (!statement.parameters().isEmpty()) {
             throw ViewAnalyzer.createRefusal("it has a parameter");
         }
-        return removeUnreadColumns(analyzeQuery(
-                create.query(),
-                create.queryText(),
-                create.columnNames().stream().map(Identifier::text).toList(),
-                null,
-                statement.session().settings(),
-                UnaryOperator.identity()));
+        return PlanningVersion.runPlanning(
+                planner.getCatalog()::supportsVersion,
+                () -> removeUnreadColumns(analyzeQuery(
+                        create.query(),
+                        create.queryText(),
+                        create.columnNames().stream().map(Identifier::text).toList(),
+                        null,
+                        statement.session().settings(),
+                        UnaryOperator.identity())));
     }
 
     /** Returns {@code definition} with only the columns that it reads in its binding, unless its text then gives another one. */
@@ -131,7 +134,29 @@ public record ViewPlanner(QueryPlanner planner) {
                 }
             }
         });
-        return analyzeStoredQuery(definition, planner.getCatalog(), binding).withBinding(definition.binding());
+        boolean isCurrent = isBoundAsNow(definition, binding, earlierTables);
+        return PlanningVersion.runPlanning(
+                        version -> isCurrent && planner.getCatalog().supportsVersion(version),
+                        () -> analyzeStoredQuery(definition, planner.getCatalog(), binding))
+                .withBinding(definition.binding());
+    }
+
+    /** A view from before the cluster's version keeps the functions with which its stored rows were computed. */
+    private boolean isBoundAsNow(ViewDefinition definition, ViewBinding binding, List<TableSchema> tables) {
+        Catalog sources = restoreSources(definition, tables, /* hasUnreadColumns= */ true);
+        return PlanningVersion.runPlanning(
+                        planner.getCatalog()::supportsVersion, () -> tryAnalyzeQuery(definition, sources, binding))
+                .filter(candidate -> haveSameMeaning(candidate, definition))
+                .isPresent();
+    }
+
+    private static Catalog restoreSources(
+            ViewDefinition definition, List<TableSchema> tables, boolean hasUnreadColumns) {
+        return new SourceCatalog(tables.stream()
+                .distinct()
+                .map(table -> restoreTypes(
+                        table, requireNonNull(definition.getColumnsByTable().get(table.name())), hasUnreadColumns))
+                .toList());
     }
 
     /** Returns the current types of the columns of the view {@code key}, or throws if its query is no longer valid. */
@@ -157,11 +182,7 @@ public record ViewPlanner(QueryPlanner planner) {
         List<ViewDefinition> candidates = new ArrayList<>();
         boolean ignoresOrder = true;
         for (boolean hasUnreadColumns : List.of(true, false)) {
-            Catalog sources = new SourceCatalog(tables.stream()
-                    .distinct()
-                    .map(table -> restoreTypes(
-                            table, requireNonNull(definition.getColumnsByTable().get(table.name())), hasUnreadColumns))
-                    .toList());
+            Catalog sources = restoreSources(definition, tables, hasUnreadColumns);
             ViewDefinition candidate =
                     tryAnalyzeQuery(definition, sources, null).orElse(null);
             if (candidate != null) {

@@ -27,6 +27,7 @@ final class Automaton {
 
     private final State start;
     private final int[] unsetSlots;
+    private final boolean findsLongest;
 
     /** The first code points of the matches that start after index 0, or null if such a match may be empty. */
     private final @Nullable CodePointSet firstCodePoints;
@@ -57,13 +58,15 @@ final class Automaton {
         }
     }
 
-    Automaton(State start, int slotCount) {
+    /** If {@code findsLongest}, slot 0 is the start of the match, and precedence decides only among the longest matches. */
+    Automaton(State start, int slotCount, boolean findsLongest) {
+        this.findsLongest = findsLongest;
         this.start = start;
         unsetSlots = new int[slotCount];
         Arrays.fill(unsetSlots, -1);
         firstCodePoints = findFirstCodePoints(start, step);
         prefix = findPrefix(start);
-        backtracker = Backtracker.create(start);
+        backtracker = Backtracker.create(start, findsLongest);
     }
 
     /** Returns the slots of the leftmost match from {@code startIndex} on, or null without one. */
@@ -106,8 +109,14 @@ final class Automaton {
             int codePoint = index < input.length() ? input.codePointAt(index) : -1;
             index += Character.charCount(codePoint);
             for (int thread = 0; thread < current.size; thread++) {
+                if (findsLongest && match != null && current.slots[thread][0] > match[0]) {
+                    break;
+                }
                 if (!(current.states[thread] instanceof Consume consume)) {
                     match = current.slots[thread];
+                    if (findsLongest) {
+                        continue;
+                    }
                     // Without slots, a longer match is no better.
                     threads.size = match.length == 0 ? 0 : threads.size;
                     break;

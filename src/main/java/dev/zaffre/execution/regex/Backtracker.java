@@ -33,6 +33,7 @@ final class Backtracker {
         STACK_OVERFLOW
     }
 
+    private final boolean findsLongest;
     private final State[] states;
     /** For each state, the number of its next or preferred state. */
     private final int[] nextNumbers;
@@ -44,7 +45,8 @@ final class Backtracker {
 
     private int searchCount;
 
-    private Backtracker(List<State> stateList) {
+    private Backtracker(List<State> stateList, boolean findsLongest) {
+        this.findsLongest = findsLongest;
         states = stateList.toArray(State[]::new);
         nextNumbers = new int[states.length];
         otherNumbers = new int[states.length];
@@ -58,7 +60,7 @@ final class Backtracker {
     }
 
     /** Returns null if the automaton has too many states. */
-    static @Nullable Backtracker create(State start) {
+    static @Nullable Backtracker create(State start, boolean findsLongest) {
         List<State> states = new ArrayList<>(List.of(start));
         for (int number = 0; number < states.size() && states.size() <= MAX_STATE_COUNT; number++) {
             for (State target : listTargets(states.get(number))) {
@@ -67,7 +69,7 @@ final class Backtracker {
                 }
             }
         }
-        return states.size() <= MAX_STATE_COUNT ? new Backtracker(states) : null;
+        return states.size() <= MAX_STATE_COUNT ? new Backtracker(states, findsLongest) : null;
     }
 
     /** Prepares the calls of {@link #matchAt} from {@code startIndex} on, and returns whether {@code input} is short enough. */
@@ -87,6 +89,8 @@ final class Backtracker {
         int number = 0;
         int index = startIndex;
         int stackSize = 0;
+        int[] longestSlots = null;
+        int longestEnd = -1;
         while (true) {
             State state = states[number];
             long visited = visitedStates[index];
@@ -101,7 +105,14 @@ final class Backtracker {
             } else if (state instanceof Check check) {
                 advances = check.assertion.holdsAt(input, index);
             } else if (state instanceof Accept) {
-                return Outcome.MATCH;
+                if (!findsLongest || index == input.length()) {
+                    return Outcome.MATCH;
+                }
+                if (index > longestEnd) {
+                    longestEnd = index;
+                    longestSlots = slots.clone();
+                }
+                advances = false;
             } else if (stackSize == stack.length && !tryGrowStack()) {
                 return Outcome.STACK_OVERFLOW;
             } else if (state instanceof Capture capture) {
@@ -115,7 +126,11 @@ final class Backtracker {
             number = nextNumbers[number];
             while (!advances) {
                 if (stackSize == 0) {
-                    return Outcome.MISMATCH;
+                    if (longestSlots == null) {
+                        return Outcome.MISMATCH;
+                    }
+                    System.arraycopy(longestSlots, 0, slots, 0, slots.length);
+                    return Outcome.MATCH;
                 }
                 index = stack[--stackSize];
                 number = stack[--stackSize];

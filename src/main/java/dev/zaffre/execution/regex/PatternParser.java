@@ -27,6 +27,8 @@ final class PatternParser {
     private final ClassParser classes;
     private EnumSet<Flag> flags = EnumSet.of(Flag.DOT_ALL);
     private int groupCount;
+    private boolean prefersLongestMatch;
+    private boolean hasLazyQuantifier;
 
     private enum Flag {
         IGNORE_CASE,
@@ -51,6 +53,10 @@ final class PatternParser {
 
     int getGroupCount() {
         return groupCount;
+    }
+
+    boolean findsLongestMatch() {
+        return prefersLongestMatch && !hasLazyQuantifier;
     }
 
     private Node parseAlternation(int depth) {
@@ -110,6 +116,10 @@ final class PatternParser {
             classes.enableUnicodePunctuation();
             return;
         }
+        if (reader.trySkip(Regex.LONGEST_MATCH_FLAG + ")")) {
+            prefersLongestMatch = true;
+            return;
+        }
         EnumSet<Flag> outerFlags = flags.clone();
         int number = 0;
         MatchResult header = reader.tryRead(FLAGS);
@@ -147,7 +157,9 @@ final class PatternParser {
         if (maxCount < minCount) {
             throw new InvalidRegexException("descending repetition counts", quantifier.group());
         }
-        return new Repetition(body, minCount, maxCount, reader.trySkip("?") == flags.contains(Flag.UNGREEDY));
+        boolean isGreedy = reader.trySkip("?") == flags.contains(Flag.UNGREEDY);
+        hasLazyQuantifier |= !isGreedy;
+        return new Repetition(body, minCount, maxCount, isGreedy);
     }
 
     private static int parseCount(String digits) {

@@ -6,6 +6,7 @@ import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.UserText;
 import dev.zaffre.common.ZaffreException;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Regex {
     static final String UNICODE_PUNCTUATION_FLAG = "?u";
+    static final String LONGEST_MATCH_FLAG = "?l";
+
+    /** Without an alternative or a repeated group, the first match is also the longest. */
+    private static final Pattern AMBIGUOUS_SYNTAX = Pattern.compile("\\||\\)[*+?{]");
 
     private static final int MAX_QUOTED_LENGTH = 200;
     private static final long SYNTAX_BYTES_PER_CHARACTER = 24;
@@ -36,10 +41,17 @@ public final class Regex {
         try {
             budget.addBytes(Backtracker.HEAP_BYTES + SYNTAX_BYTES_PER_CHARACTER * pattern.length());
             PatternParser parser = new PatternParser(pattern, budget);
-            State start =
-                    new AutomatonBuilder(capturedGroups, budget).buildStates(parser.parsePattern(), new State.Accept());
+            Node syntax = parser.parsePattern();
+            boolean findsLongest = parser.findsLongestMatch() && capturedGroups.indexOf(0) == 0;
+            State start = new AutomatonBuilder(capturedGroups, budget)
+                    .buildStates(
+                            findsLongest
+                                    ? LongestAlternatives.sortAlternatives(syntax)
+                                            .node()
+                                    : syntax,
+                            new State.Accept());
             groupCount = parser.getGroupCount();
-            automaton = new Automaton(start, 2 * capturedGroups.size());
+            automaton = new Automaton(start, 2 * capturedGroups.size(), findsLongest);
         } catch (InvalidRegexException e) {
             throw createError(requireNonNull(e.getMessage()));
         } catch (StackOverflowError _) {
@@ -53,6 +65,11 @@ public final class Regex {
      */
     public static String markUnicodePunctuation(String pattern) {
         return pattern.contains("punct:]") ? "(" + UNICODE_PUNCTUATION_FLAG + ")" + pattern : pattern;
+    }
+
+    /** Returns {@code pattern} such that the longest match is found, as in PostgreSQL, unless it has a lazy quantifier. It needs cluster version 12. */
+    public static String markLongestMatch(String pattern) {
+        return AMBIGUOUS_SYNTAX.matcher(pattern).find() ? "(" + LONGEST_MATCH_FLAG + ")" + pattern : pattern;
     }
 
     public int getGroupCount() {

@@ -10,7 +10,7 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.sql.logical.ColumnRegistry;
-import dev.zaffre.sql.logical.IntervalKeys;
+import dev.zaffre.sql.logical.ComparisonKeys;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Aggregation;
 import dev.zaffre.sql.logical.Relation.Expand;
@@ -149,7 +149,7 @@ final class Accumulators {
 
     private Relation createAggregate(
             Relation input, List<ColumnReference> keys, Map<ColumnReference, Aggregation> aggregations) {
-        return IntervalKeys.createAggregate(input, keys, aggregations, columns);
+        return ComparisonKeys.createAggregate(input, keys, aggregations, columns);
     }
 
     private List<ColumnReference> listArguments(Predicate<Accumulator> predicate) {

@@ -271,9 +271,16 @@ final class ExpressionBinder {
 
     private Expression bindOperator(String name, SqlExpression node) {
         List<SqlExpression> operands = Subexpressions.listChildren(node);
-        return operands.getFirst() instanceof RowConstructor
-                ? compareRows(name, node)
-                : applyOperator(name, node, operands, bindAll(operands));
+        if (operands.getFirst() instanceof RowConstructor) {
+            return compareRows(name, node);
+        }
+        List<Expression> bound = bindAll(operands);
+        List<Expression> resolved = Streams.zip(
+                        operands.stream(),
+                        bound.stream(),
+                        (operand, value) -> context.parameters.resolveDeclaredText(name, operand, value, bound))
+                .toList();
+        return applyOperator(name, node, operands, resolved);
     }
 
     private Expression applyOperator(

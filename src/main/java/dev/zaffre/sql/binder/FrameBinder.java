@@ -13,7 +13,7 @@ import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.WindowFrame;
 import dev.zaffre.sql.ast.Window;
 import dev.zaffre.sql.function.FunctionBinder;
-import dev.zaffre.sql.logical.IntervalKeys;
+import dev.zaffre.sql.logical.ComparisonKeys;
 import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
@@ -65,7 +65,7 @@ record FrameBinder(
         if (key.type().equals(Type.TIME)) {
             // Arithmetic on times wraps around midnight. As in PostgreSQL, the days and months of the offset do not
             // count.
-            key = IntervalKeys.toKey(cast(key, Type.INTERVAL));
+            key = ComparisonKeys.toKey(cast(key, Type.INTERVAL));
             offset = Scalars.call(
                     ScalarFunction.INTERVAL_MICROSECONDS, Type.BIGINT, functions.coerce(offset, Type.INTERVAL));
         }
@@ -73,7 +73,9 @@ record FrameBinder(
         Expression distance = requireNonNegative(
                 Types.isNumeric(keyType)
                         ? functions.adapt(
-                                ordersIntervals ? IntervalKeys.toKey(functions.coerce(offset, Type.INTERVAL)) : offset,
+                                ordersIntervals
+                                        ? ComparisonKeys.toKey(functions.coerce(offset, Type.INTERVAL))
+                                        : offset,
                                 keyType)
                         : functions.coerce(offset, Type.INTERVAL));
         // A decimal has room for the sum.

@@ -22,7 +22,7 @@ import dev.zaffre.sql.ast.SortItem;
 import dev.zaffre.sql.function.FunctionBinder;
 import dev.zaffre.sql.function.TypeName;
 import dev.zaffre.sql.logical.ColumnRegistry;
-import dev.zaffre.sql.logical.IntervalKeys;
+import dev.zaffre.sql.logical.ComparisonKeys;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Aggregate;
 import dev.zaffre.sql.logical.Relation.Extend;
@@ -70,7 +70,7 @@ final class OrderedAggregates {
     private final Set<ColumnReference> inputs = new LinkedHashSet<>();
 
     /** The columns by which the windows partition and sort intervals. */
-    private final Map<ColumnReference, Expression> intervalLengths = new LinkedHashMap<>();
+    private final Map<ColumnReference, Expression> comparisonKeys = new LinkedHashMap<>();
 
     private final List<ColumnReference> partitionKeys;
 
@@ -190,11 +190,11 @@ final class OrderedAggregates {
     }
 
     private ColumnReference addKey(ColumnReference column) {
-        return columns.assign(IntervalKeys.toKey(column), intervalLengths);
+        return columns.assign(ComparisonKeys.toKey(column), comparisonKeys);
     }
 
     private Relation addWindows(Relation rows) {
-        Relation numbered = groupWindows.build(valueWindows.build(Relations.extend(rows, intervalLengths)));
+        Relation numbered = groupWindows.build(valueWindows.build(Relations.extend(rows, comparisonKeys)));
         // The filter lets the planner drop most rows before the sort.
         boolean readsOneRow = hasOnlyExtremes && selections.size() == 1;
         return Relations.extend(readsOneRow ? new Filter(numbered, List.copyOf(selections)) : numbered, selectedValues);
@@ -294,7 +294,7 @@ final class OrderedAggregates {
         concatenate(order, OrderKey.listAscending(isDistinct ? List.of(value) : tieBreakers))
                 .forEach(key -> keysByColumn.putIfAbsent(key.column(), key));
         keysByColumn.keySet().stream()
-                .filter(column -> !intervalLengths.containsKey(column))
+                .filter(column -> !comparisonKeys.containsKey(column))
                 .forEach(inputs::add);
         Expression parts = groupWindows.addCall(
                 new WindowBuilder.Keys(partitionKeys, List.copyOf(keysByColumn.values())),

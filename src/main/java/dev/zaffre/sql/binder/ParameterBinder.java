@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Binds parameters. As in PostgreSQL, the first context of an untyped one decides its type for all later ones. */
 final class ParameterBinder {
@@ -28,6 +29,9 @@ final class ParameterBinder {
     private final SequencedMap<Integer, Type> inferredTypes = new LinkedHashMap<>();
     private final Map<Integer, SuggestedType> suggestedTypes = new HashMap<>();
     private final BitSet arrayIndexes = new BitSet();
+    /** The parameters that are declared as text, and that a context has read as a date. */
+    private final BitSet dateIndexes = new BitSet();
+
     private final long untypedValueCount;
     private int parameterCount;
 
@@ -39,6 +43,10 @@ final class ParameterBinder {
                         && !parameters.declaredTypes().containsKey(index))
                 .count();
         this.parameterCount = parameters.values().size();
+        if (parameters.declaredTypes().containsValue(Type.UUID)
+                || parameters.declaredTypes().containsValue(Type.UUID.toArrayType())) {
+            functions.acceptUuidText();
+        }
     }
 
     boolean mayInferMoreTypes() {
@@ -60,7 +68,7 @@ final class ParameterBinder {
 
     Expression bindValue(Parameter parameter) {
         Literal value = getValue(parameter);
-        Type declaredType = parameters.declaredTypes().get(parameter.index());
+        Type declaredType = findDeclaredType(parameter);
         return declaredType != null && declaredType.isArray()
                 ? new Literal(declaredType, isNull(parameter) ? null : "{}")
                 : applyType(parameter, value);
@@ -80,11 +88,36 @@ final class ParameterBinder {
 
     /** Returns {@code value}, the binding of {@code node}, for a context that gives it no type. Only there is a UUID not its text. */
     Expression resolveUuids(SqlExpression node, Expression value) {
-        Type type =
-                node instanceof Parameter parameter ? parameters.declaredTypes().get(parameter.index()) : null;
+        Type type = findDeclaredType(node);
         return type != null && (type.isArray() ? type.getElementType() : type).equals(Type.UUID)
                 ? Scalars.cast(Scalars.resolveText(value), type)
                 : value;
+    }
+
+    /** Returns {@code value}, the binding of {@code node}, as one of the {@code operands} of an operator that has several meanings for a literal. */
+    Expression resolveDeclaredText(String operator, SqlExpression node, Expression value, List<Expression> operands) {
+        if (!(node instanceof Parameter parameter) || findDeclaredType(node) == null) {
+            return value;
+        }
+        if (operator.equals("||")) {
+            return Scalars.resolveText(value);
+        }
+        boolean addsDays = (operator.equals("+") || operator.equals("-"))
+                && dateIndexes.get(parameter.index())
+                && operands.stream().anyMatch(operand -> operand.type().isInteger());
+        return addsDays ? functions.adapt(value, Type.DATE) : value;
+    }
+
+    private @Nullable Type findDeclaredType(SqlExpression node) {
+        Type type =
+                node instanceof Parameter parameter ? parameters.declaredTypes().get(parameter.index()) : null;
+        if (type == null || parameters.use() == ParameterValues.Use.NEW_TABLE) {
+            return type;
+        }
+        if (type.equals(Type.UUID.toArrayType())) {
+            return Type.VARCHAR.toArrayType();
+        }
+        return type.equals(Type.UUID) ? Type.VARCHAR : type;
     }
 
     /** Returns whether the value is an array whose type follows from {@link #bindElements}. */
@@ -138,7 +171,7 @@ final class ParameterBinder {
                 .toList();
     }
 
-    /** Declared text converts like a literal in each context, because drivers declare every string so. */
+    /** Declared text converts like a literal in a context that takes no text, because drivers declare every string so. */
     private Expression applyType(Parameter parameter, Literal value) {
         if (!value.type().equals(Type.VARCHAR)) {
             return value;
@@ -149,10 +182,13 @@ final class ParameterBinder {
         }
         Type type = declaredType.isArray() ? declaredType.getElementType() : declaredType;
         if (type.equals(Type.VARCHAR) || type.equals(Type.UUID)) {
-            return new Untyped(value.text(), _ -> {});
+            return new Untyped(value.text(), contextType -> {
+                if (contextType.equals(Type.DATE)) {
+                    dateIndexes.set(parameter.index());
+                }
+            });
         }
-        // An invalid value fails only when it is evaluated, because the statement may need it as text.
-        return Scalars.cast(value, type);
+        return functions.bindDeclared(value, type);
     }
 
     private Expression applyInferredType(int index, Literal value) {

@@ -18,7 +18,7 @@ import dev.zaffre.sql.ast.SqlExpression.FunctionCall;
 import dev.zaffre.sql.ast.SqlExpression.Star;
 import dev.zaffre.sql.ast.Subexpressions;
 import dev.zaffre.sql.binder.FromBinder.Source;
-import dev.zaffre.sql.logical.IntervalKeys;
+import dev.zaffre.sql.logical.ComparisonKeys;
 import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Types;
 import java.util.ArrayList;
@@ -188,7 +188,7 @@ final class SelectBinder {
         fields.forEach(context::requireSupported);
         List<ColumnReference> keys = fields.stream().distinct().toList();
         rows = new BoundRelation(
-                IntervalKeys.createAggregate(rows.removeOrder().relation(), keys, Map.of(), context.columns), keys);
+                ComparisonKeys.createAggregate(rows.removeOrder().relation(), keys, Map.of(), context.columns), keys);
         values.startGrouping();
         for (int index = 0; index < items.size(); index++) {
             values.put(items.get(index), fields.get(index));
@@ -236,7 +236,7 @@ final class SelectBinder {
             boolean isConstant =
                     (value instanceof ColumnReference column ? context.columns.findDefinition(column) : value)
                             instanceof Expression.Literal;
-            columns.add(projection.assign(IntervalKeys.toKey(isConstant ? value : Types.requireOrdered(value))));
+            columns.add(projection.assign(ComparisonKeys.toKey(isConstant ? value : Types.requireOrdered(value))));
         }
         rows = rows.withRelation(projection.extend(binder.getInput(0)));
         return columns;

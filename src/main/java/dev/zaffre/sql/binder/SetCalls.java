@@ -17,7 +17,7 @@ import dev.zaffre.sql.ast.SqlExpression.FunctionCall;
 import dev.zaffre.sql.ast.Subexpressions;
 import dev.zaffre.sql.function.FunctionBinder;
 import dev.zaffre.sql.function.RowSet;
-import dev.zaffre.sql.logical.IntervalKeys;
+import dev.zaffre.sql.logical.ComparisonKeys;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Relation.Sort;
@@ -196,7 +196,7 @@ final class SetCalls {
     /** Returns sort keys for {@code argument} that each element can carry. Copies of a whole array would take quadratic space. */
     private static List<Expression> listShortKeys(ColumnReference argument) {
         if (argument.type().getLayout() != Layout.STRING) {
-            return List.of(IntervalKeys.toKey(argument));
+            return List.of(ComparisonKeys.toKey(argument));
         }
         Expression hash = Scalars.call(ScalarFunction.UNIFORM_HASH, Type.DOUBLE, argument);
         Expression prefix = Scalars.call(

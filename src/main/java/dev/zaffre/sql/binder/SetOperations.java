@@ -18,8 +18,8 @@ import dev.zaffre.sql.ast.QueryBody.SetOperation;
 import dev.zaffre.sql.ast.QueryBody.SetOperator;
 import dev.zaffre.sql.ast.SqlExpression;
 import dev.zaffre.sql.function.FunctionBinder;
+import dev.zaffre.sql.logical.ComparisonKeys;
 import dev.zaffre.sql.logical.Decomposition;
-import dev.zaffre.sql.logical.IntervalKeys;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.Aggregation;
 import dev.zaffre.sql.logical.Relation.Filter;
@@ -110,7 +110,7 @@ record SetOperations(BindContext context) {
             return operation.isAll()
                     ? all
                     : all.withRelation(
-                            IntervalKeys.createAggregate(all.relation(), all.fields(), Map.of(), context.columns));
+                            ComparisonKeys.createAggregate(all.relation(), all.fields(), Map.of(), context.columns));
         }
         boolean intersects = operation.operator() == SetOperator.INTERSECT;
         BoundRelation result = compare(operands.getFirst(), operands.get(1), intersects, operation.isAll());
@@ -194,7 +194,7 @@ record SetOperations(BindContext context) {
                 ? concatenate(
                         fields, List.of(windows.addRowNumber(windows.addKeys(all.fields(), List.of(), List.of()))))
                 : fields;
-        Relation groups = IntervalKeys.createAggregate(windows.build(all.relation()), keys, sides, context.columns);
+        Relation groups = ComparisonKeys.createAggregate(windows.build(all.relation()), keys, sides, context.columns);
         return new BoundRelation(new Filter(groups, conjuncts), fields);
     }
 

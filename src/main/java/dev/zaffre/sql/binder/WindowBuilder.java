@@ -13,7 +13,7 @@ import dev.zaffre.plan.WindowFrame;
 import dev.zaffre.sql.ast.SortItem;
 import dev.zaffre.sql.function.FunctionBinder;
 import dev.zaffre.sql.logical.ColumnRegistry;
-import dev.zaffre.sql.logical.IntervalKeys;
+import dev.zaffre.sql.logical.ComparisonKeys;
 import dev.zaffre.sql.logical.Relation;
 import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Relation.Window;
@@ -82,7 +82,7 @@ final class WindowBuilder {
     Keys addKeys(List<? extends Expression> partition, List<? extends Expression> order, List<SortItem> directions) {
         return new Keys(
                 partition.stream()
-                        .map(key -> addArgument(IntervalKeys.toKey(key)))
+                        .map(key -> addArgument(ComparisonKeys.toKey(key)))
                         .toList(),
                 addOrder(order, directions));
     }
@@ -92,7 +92,7 @@ final class WindowBuilder {
                         keys.stream(),
                         directions.stream(),
                         (key, direction) -> new OrderKey(
-                                addArgument(IntervalKeys.toKey(Types.requireOrdered(key))),
+                                addArgument(ComparisonKeys.toKey(Types.requireOrdered(key))),
                                 direction.isDescending(),
                                 direction.nullsFirst()))
                 .toList();

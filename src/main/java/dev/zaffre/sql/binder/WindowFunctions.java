@@ -19,7 +19,7 @@ import dev.zaffre.sql.ast.SqlExpression;
 import dev.zaffre.sql.ast.SqlExpression.FunctionCall;
 import dev.zaffre.sql.ast.Window;
 import dev.zaffre.sql.function.FunctionBinder;
-import dev.zaffre.sql.logical.IntervalKeys;
+import dev.zaffre.sql.logical.ComparisonKeys;
 import dev.zaffre.sql.logical.Relation.OrderKey;
 import dev.zaffre.sql.logical.Scalars;
 import java.util.List;
@@ -131,7 +131,7 @@ final class WindowFunctions {
             throw createUnsupportedError("With OVER, DISTINCT is supported only for count of a whole partition");
         }
         Arguments.requireCount(name, arguments, 1, 1);
-        ColumnReference value = windows.addArgument(createCase(filter, IntervalKeys.toKey(arguments.getFirst())));
+        ColumnReference value = windows.addArgument(createCase(filter, ComparisonKeys.toKey(arguments.getFirst())));
         Expression hasNull = createPredicate(
                 ScalarFunction.LESS_THAN,
                 addCall(WindowCall.Function.COUNT, value, frame, Type.BIGINT),

@@ -22,7 +22,7 @@ import dev.zaffre.plan.AggregateCall.Function;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.ScalarFunction;
-import dev.zaffre.sql.logical.IntervalKeys;
+import dev.zaffre.sql.logical.ComparisonKeys;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import java.util.List;
@@ -58,7 +58,7 @@ record AggregateFunctions(AggregatePrimitives primitives, boolean isDistinct) {
             Types.requireOrdered(argument.value);
         }
         return switch (name) {
-            case "count" -> argument.map(IntervalKeys::toKey).count();
+            case "count" -> argument.map(ComparisonKeys::toKey).count();
             case "count_if" ->
                 condition.get().map(value -> createCase(value, Scalars.TRUE)).count();
             case "sum" -> isInterval ? sumIntervals(argument) : bindSum(number.get());
@@ -68,7 +68,7 @@ record AggregateFunctions(AggregatePrimitives primitives, boolean isDistinct) {
                                 ScalarFunction.DIVIDE,
                                 Type.INTERVAL,
                                 sumIntervals(argument),
-                                cast(argument.map(IntervalKeys::toKey).count(), Type.DOUBLE))
+                                cast(argument.map(ComparisonKeys::toKey).count(), Type.DOUBLE))
                         : bindAverage(number.get());
             case "min", "any_value", "arbitrary" -> argument.accumulate(MIN, argument.value.type());
             case "max" -> argument.accumulate(MAX, argument.value.type());

@@ -10,6 +10,7 @@ import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.Json;
@@ -18,6 +19,7 @@ import dev.zaffre.plan.ElementFunction;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.ComparisonKeys;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import java.util.ArrayList;
@@ -178,7 +180,9 @@ public final class ArrayFunctions {
                     + values.getFirst().type());
         }
         return callOnArrays(
-                isOverlap ? TextFunction.ARRAYS_OVERLAP : TextFunction.ARRAY_CONTAINS, Type.BOOLEAN, values);
+                isOverlap ? TextFunction.ARRAYS_OVERLAP : TextFunction.ARRAY_CONTAINS,
+                Type.BOOLEAN,
+                Lists.transform(values, ComparisonKeys::toKey));
     }
 
     private static Expression bindSubscript(Arguments arguments) {
@@ -214,12 +218,13 @@ public final class ArrayFunctions {
         Expression array = getArray(arguments, 0);
         Type elementType = array.type().getElementType();
         Expression value = coercions.adapt(arguments.get(1), elementType);
-        Type commonType = requireNonNullElse(Types.findCommonType(elementType, value.type()), elementType);
+        Type commonType = requireNonNullElse(coercions.findOperandType(elementType, value.type()), elementType);
+        Expression element = coercions.coerce(value, commonType);
         return callText(
                 TextFunction.ARRAY_SEARCH,
                 Type.INTEGER,
-                coercions.convert(array, commonType.toArrayType()),
-                toElementText(coercions.coerce(value, commonType)));
+                ComparisonKeys.toKey(coercions.convert(array, commonType.toArrayType())),
+                toElementText(commonType.equals(Type.JSONB) ? ComparisonKeys.toKey(element) : element));
     }
 
     /** Makes an array of an argument that is an element. With {@code wrapsText}, a string literal is one too. */

@@ -10,12 +10,15 @@ import dev.zaffre.execution.expression.function.TimeText;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Expression.Untyped;
+import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.ComparisonKeys;
 import dev.zaffre.sql.logical.Comparisons;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -34,8 +37,12 @@ final class Coercions {
 
     private final Session session;
     private final Zone zone;
+    /** For the value of each JSON or TIME parameter, the text that its client has sent. */
+    private final IdentityHashMap<Expression, Untyped> sentTexts = new IdentityHashMap<>(0);
+
     private ZoneId literalZone;
     private boolean hasReadClock;
+    private boolean parsesUuids;
 
     private final UnaryOperator<Expression> formatOidAlias;
 
@@ -89,9 +96,37 @@ final class Coercions {
         return Literal.of(Type.TIMESTAMPTZ, session.statementTime());
     }
 
-    Expression coerce(Expression value, Type type) {
+    /** Returns the value of a parameter that is declared as {@code type}. If {@code text} is invalid, only its evaluation fails. */
+    Expression bindDeclared(Literal text, Type type) {
+        Expression value = Scalars.cast(text, type);
+        sentTexts.put(value, new Untyped(text.text(), _ -> {}));
+        return value;
+    }
+
+    void acceptUuidText() {
+        parsesUuids = true;
+    }
+
+    @Nullable
+    Type findOperandType(Type first, Type second) {
+        return Types.findOperandType(first, second, parsesUuids);
+    }
+
+    boolean isDeclared(Expression value) {
+        return sentTexts.containsKey(value);
+    }
+
+    /** Returns {@code value}, or its untyped text if it is a parameter whose declared type does not convert to {@code otherType}. */
+    Expression fitDeclared(Expression value, Type otherType) {
+        return isDeclared(value) && findOperandType(value.type(), otherType) == null
+                ? Objects.requireNonNull(sentTexts.get(value))
+                : value;
+    }
+
+    Expression coerce(Expression operand, Type type) {
+        Expression value = fitDeclared(operand, type);
         if (!isUntyped(value)
-                && !type.equals(Types.findCommonType(value.type(), type))
+                && !type.equals(findOperandType(value.type(), type))
                 && !(type.isExactNumeric() && Types.isWholeNumber(value.type()))) {
             throw createInvalidError("Expected a value of type " + type + ", not " + value.type());
         }
@@ -127,20 +162,21 @@ final class Coercions {
     }
 
     /** Returns the type that holds each value of {@code decimalType} and each number of {@code arrayText}. */
-    private static Type widenElementType(Type decimalType, String arrayText) {
+    private Type widenElementType(Type decimalType, String arrayText) {
         try {
             return ArrayText.listElements(arrayText).stream()
                     .map(element -> String.valueOf(element).strip())
                     .filter(element -> DECIMAL_TEXT.matcher(element).matches())
                     .map(element -> Literal.ofDecimal(new BigDecimal(element)).type())
-                    .reduce(decimalType, Coercions::requireCommonType);
+                    .reduce(decimalType, this::requireCommonType);
         } catch (IllegalArgumentException _) {
             // The conversion reports the malformed text.
             return decimalType;
         }
     }
 
-    Type findCommonType(List<Expression> values) {
+    Type findCommonType(List<Expression> operands) {
+        List<Expression> values = fitDeclared(operands);
         List<Expression> typedValues =
                 values.stream().filter(value -> !isUntyped(value)).toList();
         if (typedValues.isEmpty()) {
@@ -156,12 +192,54 @@ final class Coercions {
 
     List<Expression> unify(List<Expression> values) {
         Type type = findCommonType(values);
-        return values.stream()
+        return fitDeclared(values).stream()
                 .map(value -> zone.convert(adapt(value, type), type))
                 .toList();
     }
 
+    /** Fits the parameters among {@code values} to the first other value that has a type. */
+    private List<Expression> fitDeclared(List<Expression> values) {
+        if (sentTexts.isEmpty()) {
+            return values;
+        }
+        return values.stream()
+                .filter(value -> !isUntyped(value) && !isDeclared(value))
+                .findFirst()
+                .map(other -> values.stream()
+                        .map(value -> fitDeclared(value, other.type()))
+                        .toList())
+                .orElse(values);
+    }
+
     List<Expression> makeCompatible(Expression left, Expression right) {
+        if (isParsedForComparison(left, right.type())) {
+            return List.of(toTextKey(left, right.type()), toTextKey(right, right.type()));
+        }
+        if (isParsedForComparison(right, left.type())) {
+            return List.of(toTextKey(left, left.type()), toTextKey(right, left.type()));
+        }
+        List<Expression> values = fitDeclared(List.of(left, right));
+        return convertOperands(values.getFirst(), values.getLast());
+    }
+
+    /** Loaded tables hold JSON and times as text, in any spelling. */
+    private static boolean isParsedForComparison(Expression value, Type otherType) {
+        return value.type().equals(Type.VARCHAR)
+                && !isUntyped(value)
+                && (otherType.isJson() || otherType.equals(Type.TIME));
+    }
+
+    /** Returns the text that all spellings of {@code value} share as a {@code type}, or its own text if it is no such value. */
+    private Expression toTextKey(Expression value, Type type) {
+        Expression text = Scalars.resolveText(fitDeclared(value, Type.VARCHAR));
+        if (type.equals(Type.JSON) || !text.type().equals(Type.VARCHAR)) {
+            return Scalars.cast(ComparisonKeys.toKey(text), Type.VARCHAR);
+        }
+        Expression parsed = Scalars.call(ScalarFunction.TRY_CAST, type, text);
+        return Scalars.coalesce(Scalars.cast(ComparisonKeys.toKey(parsed), Type.VARCHAR), text);
+    }
+
+    private List<Expression> convertOperands(Expression left, Expression right) {
         List<Expression> operands = List.of(adapt(left, right.type()), adapt(right, left.type()));
         Type first = operands.getFirst().type();
         Type second = operands.getLast().type();
@@ -231,15 +309,12 @@ final class Coercions {
                 LocalDate.ofInstant(session.transactionTime(), session.zone()).plusDays(dayOffset));
     }
 
-    private static Type reduceTypes(List<Expression> values, Function<Expression, Type> typeFinder) {
-        return values.stream()
-                .map(typeFinder)
-                .reduce(Coercions::requireCommonType)
-                .orElseThrow();
+    private Type reduceTypes(List<Expression> values, Function<Expression, Type> typeFinder) {
+        return values.stream().map(typeFinder).reduce(this::requireCommonType).orElseThrow();
     }
 
-    private static Type requireCommonType(Type first, Type second) {
-        Type common = Types.findCommonType(first, second);
+    private Type requireCommonType(Type first, Type second) {
+        Type common = findOperandType(first, second);
         if (common == null) {
             throw createInvalidError("The types " + first + " and " + second + " do not match");
         }

@@ -122,6 +122,16 @@ public final class FunctionBinder {
         return new Casts(coercions, true).bind(value, target);
     }
 
+    /** Returns the value of a parameter that has {@code type} in each context that takes it, and is like a literal in any other. */
+    public Expression bindDeclared(Literal text, Type type) {
+        return coercions.bindDeclared(text, type);
+    }
+
+    /** Lets any text convert implicitly to a UUID, because that may be a UUID parameter that has become a column. */
+    public void acceptUuidText() {
+        coercions.acceptUuidText();
+    }
+
     /** Converts {@code value} to {@code type}, to which its own type must convert implicitly. */
     public Expression coerce(Expression value, Type type) {
         return coercions.coerce(value, type);

@@ -22,8 +22,8 @@ import dev.zaffre.plan.Expression.Call;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.Expression.Untyped;
 import dev.zaffre.plan.ScalarFunction;
+import dev.zaffre.sql.logical.ComparisonKeys;
 import dev.zaffre.sql.logical.Comparisons;
-import dev.zaffre.sql.logical.IntervalKeys;
 import dev.zaffre.sql.logical.Scalars;
 import dev.zaffre.sql.logical.Types;
 import java.util.ArrayList;
@@ -136,8 +136,8 @@ record Operators(Coercions coercions) {
         if (!EQUALITIES.contains(operator)) {
             Types.requireOrdered(values.getFirst());
         }
-        Expression comparison =
-                createPredicate(operator, IntervalKeys.toKey(values.getFirst()), IntervalKeys.toKey(values.getLast()));
+        Expression comparison = createPredicate(
+                operator, ComparisonKeys.toKey(values.getFirst()), ComparisonKeys.toKey(values.getLast()));
         List<Expression> operands = Coercions.isUntyped(left) ? List.of(right, left) : List.of(left, right);
         if (!operands.getFirst().type().equals(Type.VARBINARY) || !isUuidText(operands.getLast())) {
             return comparison;
@@ -202,7 +202,7 @@ record Operators(Coercions coercions) {
     }
 
     private Expression compareWithMembers(Expression value, List<Expression> members) {
-        Expression key = IntervalKeys.toKey(value);
+        Expression key = ComparisonKeys.toKey(value);
         Set<Expression> literals = new LinkedHashSet<>();
         List<Expression> alternatives = new ArrayList<>();
         for (Expression member : members) {
@@ -287,16 +287,22 @@ record Operators(Coercions coercions) {
                         .toList());
     }
 
-    private Expression bindConcatenation(List<Expression> operands) {
+    private Expression bindConcatenation(List<Expression> values) {
+        if (values.stream().anyMatch(value -> value.type().equals(Type.JSONB))
+                && values.stream().allMatch(this::isJsonOperand)) {
+            throw createUnsupportedError("The operator || of JSONB values is not supported");
+        }
+        List<Expression> operands = values.stream()
+                .map(value -> coercions.isDeclared(value)
+                        ? Scalars.resolveText(coercions.fitDeclared(value, Type.VARCHAR))
+                        : value)
+                .toList();
         List<Type> types = operands.stream().map(Expression::type).toList();
-        if (types.contains(Type.JSONB)
-                && operands.stream()
-                        .allMatch(operand -> operand.type().equals(Type.JSONB) || operand instanceof Untyped)) {
-            // As in PostgreSQL, a literal that is not JSON is invalid. A declared parameter is then bound as text.
-            operands.forEach(operand -> {
+        if (types.contains(Type.JSONB)) {
+            // As in PostgreSQL, a literal beside a JSONB must be JSON.
+            operands.stream().filter(Untyped.class::isInstance).forEach(operand -> {
                 var _ = coercions.convert(operand, Type.JSONB);
             });
-            throw createUnsupportedError("The operator || of JSONB values is not supported");
         }
         List<Expression> typedOperands = operands.stream()
                 .filter(operand -> !(operand instanceof Untyped))
@@ -322,6 +328,13 @@ record Operators(Coercions coercions) {
                                 ? ((Call) part).arguments().stream()
                                 : Stream.of(part))
                         .toList());
+    }
+
+    private boolean isJsonOperand(Expression value) {
+        return value.type().equals(Type.JSONB)
+                || (value instanceof Untyped
+                        && (Scalars.isNull(value)
+                                || !Scalars.isNull(call(ScalarFunction.TRY_CAST, Type.JSONB, value))));
     }
 
     private Expression bindCase(List<Expression> operands) {

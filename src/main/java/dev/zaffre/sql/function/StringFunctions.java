@@ -12,14 +12,17 @@ import static dev.zaffre.sql.logical.Scalars.toLiteral;
 import static dev.zaffre.sql.logical.SqlErrors.createUnsupportedError;
 
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ClusterVersions;
 import dev.zaffre.execution.regex.Regex;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
-import dev.zaffre.sql.logical.IntervalKeys;
+import dev.zaffre.sql.logical.ComparisonKeys;
+import dev.zaffre.sql.logical.PlanningVersion;
 import dev.zaffre.sql.logical.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** The functions of text and bytes. */
 final class StringFunctions {
@@ -77,7 +80,10 @@ final class StringFunctions {
             return allArguments.callCoerced(ScalarFunction.REGEXP_EXTRACT, VARCHAR, VARCHAR, VARCHAR, BIGINT);
         });
         functions.define(
-                "regexp_replace", 3, 4, arguments -> bindRegexReplacement(bindPattern(arguments.append(EMPTY))));
+                "regexp_replace",
+                3,
+                4,
+                arguments -> bindRegexReplacement(bindPattern(preferLongestMatch(arguments.append(EMPTY)))));
         functions.define(
                 "regexp_like", 2, 2, arguments -> callWithPattern(ScalarFunction.REGEXP_LIKE, BOOLEAN, arguments));
     }
@@ -88,7 +94,7 @@ final class StringFunctions {
                 fields.stream()
                         .map(field -> Types.isApproximate(field.type())
                                 ? Arithmetic.add(field, toLiteral(0))
-                                : IntervalKeys.toKey(field))
+                                : ComparisonKeys.toKey(field))
                         .map(key -> cast(key, VARCHAR))
                         .map(text -> coalesce(
                                 call(
@@ -106,7 +112,9 @@ final class StringFunctions {
         boolean hasPattern =
                 arguments.values().stream().map(Expression::type).toList().equals(List.of(VARCHAR, VARCHAR))
                         && !isNull(arguments.get(1));
-        return hasPattern ? callWithPattern(ScalarFunction.REGEXP_EXTRACT, VARCHAR, arguments) : bindSlice(arguments);
+        return hasPattern
+                ? callWithPattern(ScalarFunction.REGEXP_EXTRACT, VARCHAR, preferLongestMatch(arguments))
+                : bindSlice(arguments);
     }
 
     private static Expression bindSlice(Arguments arguments) {
@@ -120,10 +128,18 @@ final class StringFunctions {
 
     /** Returns {@code arguments} with the second one, which must be a constant, as a pattern for {@link Regex}. */
     private static Arguments bindPattern(Arguments arguments) {
+        return markPattern(arguments, Regex::markUnicodePunctuation);
+    }
+
+    private static Arguments preferLongestMatch(Arguments arguments) {
+        return PlanningVersion.supportsVersion(ClusterVersions.THIRD)
+                ? markPattern(arguments, Regex::markLongestMatch)
+                : arguments;
+    }
+
+    private static Arguments markPattern(Arguments arguments, UnaryOperator<String> marker) {
         List<Expression> values = new ArrayList<>(arguments.values());
-        values.set(
-                1,
-                arguments.bindWithText(1, "pattern", VARCHAR, text -> toLiteral(Regex.markUnicodePunctuation(text))));
+        values.set(1, arguments.bindWithText(1, "pattern", VARCHAR, text -> toLiteral(marker.apply(text))));
         return new Arguments(arguments.functionName(), values, arguments.coercions());
     }
 

@@ -16,7 +16,7 @@ import dev.zaffre.execution.expression.function.IntervalParser;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
-import dev.zaffre.sql.logical.IntervalKeys;
+import dev.zaffre.sql.logical.ComparisonKeys;
 import java.util.Locale;
 import java.util.Map;
 
@@ -125,7 +125,7 @@ final class TimeFields {
                 convertMicroseconds(reduceModulo(micros, Interval.MICROS_PER_MINUTE), field);
             case "microsecond" -> reduceModulo(micros, Interval.MICROS_PER_MINUTE);
             case "epoch" -> {
-                Expression length = IntervalKeys.toKey(interval);
+                Expression length = ComparisonKeys.toKey(interval);
                 Expression extraMicros = Arithmetic.multiply(
                         countUnits(months, Interval.MONTHS_PER_YEAR), toLiteral(EXTRA_MICROS_PER_YEAR));
                 yield Arithmetic.shiftPoint(

@@ -16,7 +16,7 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.PlanningBudget;
 import dev.zaffre.plan.ScalarFunction;
-import dev.zaffre.sql.logical.IntervalKeys;
+import dev.zaffre.sql.logical.ComparisonKeys;
 import java.time.DayOfWeek;
 import java.time.Month;
 import java.util.ArrayList;
@@ -80,7 +80,7 @@ final class TimeFormats {
         Expression hour = null;
         if (time.type().equals(Type.TIME)) {
             // The time 24:00 is hour 0 of the next day as a timestamp.
-            Expression micros = IntervalKeys.toKey(cast(time, Type.INTERVAL));
+            Expression micros = ComparisonKeys.toKey(cast(time, Type.INTERVAL));
             value = call(ScalarFunction.ADD_MICROSECONDS, Type.TIMESTAMP, TimeFunctions.EPOCH, micros);
             hour = Arithmetic.divide(micros, toLiteral(Interval.MICROS_PER_HOUR));
         }

@@ -19,7 +19,7 @@ import dev.zaffre.execution.expression.text.TextFunction;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import dev.zaffre.plan.ScalarFunction;
-import dev.zaffre.sql.logical.IntervalKeys;
+import dev.zaffre.sql.logical.ComparisonKeys;
 import dev.zaffre.sql.logical.Types;
 import java.time.LocalDate;
 import java.util.List;
@@ -105,7 +105,7 @@ final class TimeFunctions {
         functions.defineFixed("justify_hours", ScalarFunction.JUSTIFY_HOURS, Type.INTERVAL, Type.INTERVAL);
         functions.defineFixed("justify_days", ScalarFunction.JUSTIFY_DAYS, Type.INTERVAL, Type.INTERVAL);
         functions.define("justify_interval", 1, 1, arguments -> {
-            Expression length = IntervalKeys.toKey(arguments.coerce(0, Type.INTERVAL));
+            Expression length = ComparisonKeys.toKey(arguments.coerce(0, Type.INTERVAL));
             return call(
                     ScalarFunction.JUSTIFY_DAYS,
                     Type.INTERVAL,

@@ -9,6 +9,7 @@ import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Literal;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rules that relate types to each other. */
@@ -114,11 +115,26 @@ public final class Types {
         return null;
     }
 
+    /** As {@link #findCommonType}, but a time of day also converts to an interval, and text to a UUID if {@code parsesUuids}. */
+    public static @Nullable Type findOperandType(Type first, Type second, boolean parsesUuids) {
+        if (first.isArray() && second.isArray()) {
+            Type element = findOperandType(first.getElementType(), second.getElementType(), parsesUuids);
+            return element == null ? null : element.toArrayType();
+        }
+        List<Type> types = List.of(first, second);
+        if (parsesUuids && types.contains(Type.UUID) && types.contains(Type.VARCHAR)) {
+            return Type.UUID;
+        }
+        return types.contains(Type.TIME) && types.contains(Type.INTERVAL)
+                ? Type.INTERVAL
+                : findCommonType(first, second);
+    }
+
     /** Throws unless a column of type {@code target} can store {@code value}, by PostgreSQL's assignment casts. Constant text fits any. */
     public static void requireAssignable(Expression value, Type target) {
         Type source = value.type();
         if (!target.equals(Type.VARCHAR)
-                && findCommonType(source, target) == null
+                && findOperandType(source, target, /* parsesUuids= */ target.equals(Type.UUID)) == null
                 && !(value instanceof Literal && source.equals(Type.VARCHAR))) {
             throw createInvalidError("A column of type %s cannot store a value of type %s without a cast"
                     .formatted(target.getCastName(), source.getCastName()));

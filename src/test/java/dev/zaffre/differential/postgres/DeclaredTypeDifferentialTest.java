@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.util.PGobject;
 
 /** Binds values with a declared type. The driver sends {@code ?} as {@code $1}, which repeats the parameter. */
@@ -40,6 +40,14 @@ class DeclaredTypeDifferentialTest extends ParameterDifferentialFixture {
             _int4   |                  | SELECT count(*) FROM sample WHERE (id = ANY(?)) IS NULL
             _int4   | {}               | SELECT pg_typeof(?)::text
             _int4   | {NULL}           | SELECT pg_typeof(?)::text
+            text    | new              | `SELECT (ARRAY['old'] || ?)::text`
+            varchar | {x,y}            | `SELECT (? || ARRAY['old'])::text`
+            varchar | {"a": 1}         | `SELECT to_jsonb(id) || ? FROM sample WHERE id = 1`
+            varchar | ab               | `SELECT 'c'::bytea || ?`
+            uuid    | TOKEN            | `SELECT (ARRAY[token] || ?)::text FROM sample WHERE id = 2`
+            uuid    | TOKEN            | SELECT coalesce(t, token)::text FROM sample, (VALUES (?)) v(t) WHERE id = 2
+            time    | 10:00            | SELECT ? < INTERVAL '11 hours'
+            jsonb   | [1.50]           | SELECT ? = '[1.5]'
             """)
     void aParameterKeepsItsDeclaredType(String type, String text, String sql) throws SQLException {
         PGobject value = createValue(type, text);
@@ -139,11 +147,48 @@ class DeclaredTypeDifferentialTest extends ParameterDifferentialFixture {
         }
     }
 
-    @Test
-    @ExpectedToFail("A subquery gives the parameter its declared type, which normalizes the text")
-    void aTextColumnMatchesAParameterThatItTookFromASubquery() throws SQLException {
-        aTextColumnMatchesTheParameterThatItWasWrittenWith(
-                "jsonb", "{\"b\":2,\"a\":1}", "INSERT INTO notes SELECT * FROM (VALUES (?)) v");
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            jsonb | {"b":2.0,"a":1} | SELECT * FROM (VALUES (?)) v
+            jsonb | {"b":2.0,"a":1} | SELECT (SELECT ?)
+            jsonb | {"b":2.0,"a":1} | SELECT unnest(ARRAY[?])
+            jsonb | {"b":2.0,"a":1} | SELECT coalesce(nullif(body, body), ?) FROM letters
+            time  | 9:00:00.50      | SELECT (SELECT ?)
+            time  | 9:00:00.50      | SELECT CASE WHEN body = 'none' THEN ? END FROM letters
+            """)
+    void aTextColumnMatchesAParameterThatAnExpressionHasNormalized(String type, String text, String query)
+            throws SQLException {
+        executeSql(connection, "DROP TABLE IF EXISTS letters; CREATE TABLE letters AS SELECT 'none' AS body");
+        PGobject value = createValue(type, text);
+        try (var write = connection.prepareStatement("INSERT INTO letters " + query)) {
+            write.setObject(1, value);
+            write.execute();
+        }
+
+        for (String condition : List.of("body = ?", "body <> ?", "body IN (SELECT ?)", "body = ANY (ARRAY[?])")) {
+            assertThat(readRows(connection, "SELECT count(*) FROM letters WHERE " + condition, value))
+                    .as(condition)
+                    .containsExactly("1");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sold_at::time::text = ?",
+                "length(?) = 8 AND id = 1",
+                "coalesce(nullif(id::text, '1'), ?) = '01:00:00'"
+            })
+    void theContextOfOneParameterDoesNotChangeTheTypeOfAnother(String condition) throws SQLException {
+        try (var query = connection.prepareStatement(
+                "SELECT jsonb_build_object('limits', ?)::text FROM sample WHERE " + condition)) {
+            query.setObject(1, createValue("jsonb", "{\"daily\":1}"));
+            query.setObject(2, createValue("time", "01:00:00"));
+            try (var rows = query.executeQuery()) {
+                assertThat(rows.next()).isTrue();
+                assertThat(rows.getString(1)).isEqualTo("{\"limits\": {\"daily\": 1}}");
+            }
+        }
     }
 
     @Test

@@ -84,7 +84,7 @@ final class ZaffreEvaluator {
                 catalog,
                 new PostgresCatalog(catalog, session),
                 session,
-                new ParameterValues(List.of(), Map.of(), Map.of(), false),
+                new ParameterValues(List.of(), Map.of(), Map.of(), ParameterValues.Use.EXECUTION),
                 planning,
                 new ViewRewriter(planning, /* isEnabled= */ false));
         LogicalQuery query = Binder.bindQuery(

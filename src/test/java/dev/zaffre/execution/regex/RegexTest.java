@@ -69,6 +69,33 @@ class RegexTest {
     }
 
     @Test
+    void aMarkedPatternFindsTheLongestOfTheLeftmostMatches() {
+        List<String> terms = List.of("| a b a* b? (a|ab) (b|ba|a)? (?:ab)? (ab|a)* [ab]".split(" "));
+        Random random = new Random(1);
+        for (int index = 0; index < 5_000; index++) {
+            String pattern =
+                    random.ints(3, 0, terms.size()).mapToObj(terms::get).collect(joining());
+            String input = random.ints(6, 0, 2).mapToObj(List.of("a", "b")::get).collect(joining());
+            Matcher reference = Pattern.compile(pattern).matcher(input);
+            List<Integer> expected = List.of();
+            if (reference.find()) {
+                int start = reference.start();
+                int end = input.length();
+                while (!reference.region(start, end).matches()) {
+                    end--;
+                }
+                expected = List.of(start, end);
+            }
+            Regex regex = new Regex(Regex.markLongestMatch(pattern), List.of(0));
+            for (String suffix : List.of("-", "-".repeat(300))) {
+                assertThat(regex.findMatch(input + suffix, 0) ? List.of(regex.getStart(0), regex.getEnd(0)) : List.of())
+                        .as("%s ~ %s", input, pattern)
+                        .isEqualTo(expected);
+            }
+        }
+    }
+
+    @Test
     void aSearchThatOverflowsTheStackOfTheBacktrackerContinuesWithThreads() {
         Regex regex = new Regex("((a)|b)*c", List.of(0, 1, 2));
         assertThat(listBounds(regex, "-" + "a".repeat(250) + "c")).containsExactly(1, 252, 250, 251, 250, 251);

@@ -4,6 +4,8 @@ import static dev.zaffre.sql.logical.Scalars.call;
 import static dev.zaffre.sql.logical.Scalars.isCall;
 
 import dev.zaffre.columnar.Type;
+import dev.zaffre.common.ClusterVersions;
+import dev.zaffre.execution.expression.text.TextFunction;
 import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.Call;
@@ -16,12 +18,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Makes intervals of the same length equal, such as {@code 1 day} and {@code 24 hours}, which the engine's operators tell apart. */
-public final class IntervalKeys {
-    private IntervalKeys() {}
+/** Makes values equal that the engine's operators tell apart: the intervals {@code 1 day} and {@code 24 hours}, or the JSONB numbers 1 and 1.0. */
+public final class ComparisonKeys {
+    private ComparisonKeys() {}
 
-    /** Returns the value by which SQL compares, sorts and partitions {@code value}: the length of an interval, and otherwise itself. */
+    /** Returns the value by which SQL compares, sorts and partitions {@code value}. That of an interval is its length. */
     public static Expression toKey(Expression value) {
+        Type type = value.type();
+        if ((type.isArray() ? type.getElementType() : type).equals(Type.JSONB)
+                && PlanningVersion.supportsVersion(ClusterVersions.THIRD)) {
+            TextFunction function = type.isArray() ? TextFunction.JSON_ARRAY_KEY : TextFunction.JSON_KEY;
+            return call(ScalarFunction.TEXT_FUNCTION, type, value, Scalars.toLiteral(function.name()));
+        }
         if (!value.type().equals(Type.INTERVAL)) {
             return value;
         }
@@ -30,21 +38,22 @@ public final class IntervalKeys {
                 : call(ScalarFunction.INTERVAL_LENGTH, Type.BIGINT, value);
     }
 
-    /** Returns a relation with the columns {@code keys} and {@code aggregations}, in which a group has one of its equal intervals. */
+    /** Returns a relation with the columns {@code keys} and {@code aggregations}, in which a group has one of its equal values. */
     public static Relation createAggregate(
             Relation input,
             List<ColumnReference> keys,
             Map<ColumnReference, Aggregation> aggregations,
             ColumnRegistry columns) {
-        Map<ColumnReference, Expression> lengths = new LinkedHashMap<>();
+        Map<ColumnReference, Expression> keyValues = new LinkedHashMap<>();
         Map<ColumnReference, Aggregation> allAggregations = new LinkedHashMap<>(aggregations);
         List<ColumnReference> groupKeys = new ArrayList<>();
         for (ColumnReference key : keys) {
-            groupKeys.add(columns.assign(toKey(key), lengths));
-            if (key.type().equals(Type.INTERVAL)) {
+            ColumnReference groupKey = columns.assign(toKey(key), keyValues);
+            groupKeys.add(groupKey);
+            if (!groupKey.equals(key)) {
                 allAggregations.put(key, new Aggregation(AggregateCall.Function.MAX, key));
             }
         }
-        return new Aggregate(Relations.extend(input, lengths), List.copyOf(groupKeys), allAggregations);
+        return new Aggregate(Relations.extend(input, keyValues), List.copyOf(groupKeys), allAggregations);
     }
 }

@@ -1,0 +1,17 @@
+# `1` differed from `1.0` in JSONB, and a regular expression took its first alternative
+
+**Found by** a design review (model-run). Both were documented differences from PostgreSQL, and both changed ordinary results without an error.
+
+**JSONB.** A value is its text, so equality was that of texts. Removing trailing zeros on input would have changed stored prices such as `12.50`.
+`ComparisonKeys` instead gives a JSONB a key without them, as it gives an interval its length. Comparisons, joins, groups, set operations,
+partitions and the search of arrays use that key.
+
+**Regular expressions.** `regexp_replace('abc', 'a|ab', '#')` gave `#bc`. `regexp_replace` and `substring` now mark a pattern that has an alternative or a
+repeated group, for which both searches continue after a match while a longer one can start at the same index. Other patterns keep their plans and their speed,
+because their first match is the longest. Alternatives are tried from the longest, so that `(Mr|Mrs)(.*)` divides its match as PostgreSQL does. That is not
+POSIX's full rule for groups, which needs a second pass over each match.
+
+Both wait for cluster version 12. A materialized view from before keeps its expressions, also when a wider column binds it again, so it no longer answers such
+queries.
+
+**Tests.** `arrays-and-json.sql`, `queries.sql`, `RegexTest.aMarkedPatternFindsTheLongestOfTheLeftmostMatches` and `VersionedFunctionTest`.
