@@ -48,6 +48,17 @@ public record CatalogUsage(
                 counter.byteCount, counter.objectCount, counter.inlineBulkLength, counter.temporaryByteCounts);
     }
 
+    /** Returns the heap of the view definitions, column lists and large grants among the entries {@code keys} of {@code state}. */
+    static long measureBulk(CatalogState state, Collection<String> keys) {
+        long byteCount = 0;
+        for (String key : keys) {
+            EntryKind<?> kind = EntryKind.ofKey(key);
+            StoredEntry entry = state.getStoredEntries(kind).get(kind.parseEntryName(key));
+            byteCount += entry == null ? 0 : entry.bulkByteCount();
+        }
+        return byteCount;
+    }
+
     public CatalogUsage add(CatalogUsage other) {
         return addMultiple(other, 1);
     }

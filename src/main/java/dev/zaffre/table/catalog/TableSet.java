@@ -37,7 +37,8 @@ public final class TableSet {
             Set.of(),
             ImmutableMultiset.of(),
             CatalogUsage.NONE,
-            CatalogUsage.NONE);
+            CatalogUsage.NONE,
+            0);
 
     private final CatalogState state;
     private final PSortedMap<String, TableVersion> tablesByName;
@@ -46,6 +47,7 @@ public final class TableSet {
     private final Set<String> changedNames;
     private final CatalogUsage usage;
     private final CatalogUsage growth;
+    private final long droppedByteCount;
 
     /** Has the replica count of each table. */
     private final Multiset<Integer> replicaCounts;
@@ -61,7 +63,9 @@ public final class TableSet {
             Set<String> changedNames,
             Multiset<Integer> replicaCounts,
             CatalogUsage usage,
-            CatalogUsage growth) {
+            CatalogUsage growth,
+            long droppedByteCount) {
+        this.droppedByteCount = droppedByteCount;
         this.usage = usage;
         this.growth = growth;
         this.replicaCounts = replicaCounts;
@@ -125,7 +129,19 @@ public final class TableSet {
                 nextChangedNames,
                 nextReplicaCounts,
                 usage.add(nextGrowth),
-                nextGrowth);
+                nextGrowth,
+                droppedByteCount
+                        + CatalogUsage.measureBulk(state, changedKeys)
+                        + CatalogUsage.measureUsage(
+                                        state,
+                                        List.of(),
+                                        listVersions(Sets.difference(nextChangedNames, tables.keySet())))
+                                .byteCount());
+    }
+
+    /** Returns the estimated heap of the definitions that all earlier sets had, and that were dropped or replaced. It never decreases. */
+    public long getDroppedByteCount() {
+        return droppedByteCount;
     }
 
     public CatalogUsage getUsage() {

@@ -76,6 +76,7 @@ public final class CoordinatorCatalog implements AutoCloseable {
     private static final Duration HORIZON_TIMEOUT = Duration.ofMillis(250);
 
     private final Map<Long, StagedFiles> stagedFilesByChangeId = new ConcurrentHashMap<>();
+    private final Set<WriteTransaction> openTransactions = ConcurrentHashMap.newKeySet();
     private final Peer self;
     private final NodeCatalog parts;
     private final TablePins pins;
@@ -133,6 +134,7 @@ public final class CoordinatorCatalog implements AutoCloseable {
         handlers.executor().execute(() -> temporarySchemas.runRounds(this));
         handlers.executor().execute(this::runMaintenance);
         handlers.executor().execute(this::runManifestUpgrade);
+        handlers.executor().execute(this::runHeapAccounting);
     }
 
     public CatalogNode getNode() {
@@ -251,6 +253,11 @@ public final class CoordinatorCatalog implements AutoCloseable {
         LoadedVersion loaded = follower.findLoadedVersion();
         TableEntry table = pins.getCurrent().getState().findEntry(EntryKind.TABLE, tableName);
         return loaded != null && table != null && RewriteHolds.isHeld(loaded.version(), table.id());
+    }
+
+    /** Returns the mutable set of the transactions that have begun to write. */
+    Set<WriteTransaction> getOpenTransactions() {
+        return openTransactions;
     }
 
     public TemporarySchemas getTemporarySchemas() {
@@ -384,6 +391,14 @@ public final class CoordinatorCatalog implements AutoCloseable {
             } catch (IOException | RuntimeException e) {
                 LOGGER.debug("The maintenance of the catalog failed, and is repeated", e);
             }
+            LockSupport.parkNanos(MAINTENANCE_INTERVAL.toNanos());
+        }
+    }
+
+    /** It has its own thread, because a transaction that replays its operations is locked meanwhile. */
+    private void runHeapAccounting() {
+        while (!Thread.currentThread().isInterrupted()) {
+            openTransactions.forEach(WriteTransaction::chargeDroppedDefinitions);
             LockSupport.parkNanos(MAINTENANCE_INTERVAL.toNanos());
         }
     }

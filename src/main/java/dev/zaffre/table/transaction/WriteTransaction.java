@@ -19,6 +19,7 @@ import dev.zaffre.table.metadata.ManifestCodec.BlobReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -94,6 +95,13 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     /** The result of {@link #operations}, if it is known. */
     @GuardedBy("this")
     private @Nullable CatalogDraft draft;
+
+    /** Present while {@link #change} is. */
+    @GuardedBy("this")
+    private @Nullable RetainedDefinitions retainedDefinitions;
+
+    @GuardedBy("this")
+    private int runningStatementCount;
 
     @GuardedBy("this")
     private long rollbackCount;
@@ -234,10 +242,35 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
 
     /** Runs a write statement, and returns its result. Between statements, the transaction keeps only its own files from deletion. */
     public <T> T runStatement(Supplier<T> statement) {
+        StagedFiles files = beginStatement();
         try {
-            return getStagedFiles().runActivity(catalog.getGeneration(), statement);
+            return files.runActivity(catalog.getGeneration(), statement);
         } finally {
-            releaseOtherFiles();
+            endStatement();
+        }
+    }
+
+    /**
+     * Charges the definitions that others have dropped since the transaction read them. If they exceed its limit between two statements, it
+     * frees them, and each later use of its operations is WRITE_CONFLICT.
+     */
+    synchronized void chargeDroppedDefinitions() {
+        try {
+            if (runningStatementCount == 0) {
+                heap.setByteCount(getByteCount());
+            }
+        } catch (ZaffreException e) {
+            ZaffreException failure = new ZaffreException(
+                    ErrorCode.WRITE_CONFLICT,
+                    "The transaction was rolled back, because too many tables and views were dropped while it was idle: "
+                            + e.getMessage());
+            List<Operation> failures = Collections.nCopies(operations.size(), (_, _) -> {
+                throw failure;
+            });
+            rollBack();
+            // The session's savepoints count the operations.
+            operations.addAll(failures);
+            totalByteCounts.addAll(Collections.nCopies(failures.size(), 0L));
         }
     }
 
@@ -254,6 +287,9 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         synchronized (this) {
             if (change == null && ticket.rollbackCount() == rollbackCount) {
                 change = opened;
+                retainedDefinitions =
+                        RetainedDefinitions.ofVersion(opened.getSnapshot().getTables());
+                catalog.getOpenTransactions().add(this);
                 latestReservations = opened.getReservations();
                 changeIds.add(changeId);
                 opened.getSnapshot().setDrainListener(this::startEvacuation);
@@ -295,11 +331,11 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         Operation retained = draft == null ? operation : draft.detachOperation(operation);
         CatalogDraft previous = rebaseDraft(pins.getCurrent());
         CatalogDraft next = applyOperation(previous, operation, stagedFiles);
-        long byteCount = getByteCount() + operation.estimateHeapBytes() + next.estimateAddedBytes(previous);
-        heap.setByteCount(byteCount);
+        long addedByteCount = operation.estimateHeapBytes() + next.estimateAddedBytes(previous);
+        heap.setByteCount(getByteCount() + addedByteCount);
         draft = next;
         operations.add(retained);
-        totalByteCounts.add(byteCount);
+        totalByteCounts.add(getStagedByteCount() + addedByteCount);
         lockNames.addAll(tableNames);
     }
 
@@ -351,7 +387,7 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
         if (operationCount < operations.size()) {
             operations.subList(operationCount, operations.size()).clear();
             totalByteCounts.subList(operationCount, totalByteCounts.size()).clear();
-            heap.setByteCount(getByteCount());
+            heap.setByteCount(getStagedByteCount());
             draft = null;
         }
     }
@@ -360,6 +396,10 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     public synchronized void rollBack() {
         rollBackTo(0);
         draft = null;
+        retainedDefinitions = null;
+        latestReservations = null;
+        heap.setByteCount(0);
+        catalog.getOpenTransactions().remove(this);
         changeIds.forEach(catalog::untrackFiles);
         changeIds.clear();
         stagedFiles = new StagedFiles();
@@ -384,10 +424,17 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
 
     @GuardedBy("this")
     private long getByteCount() {
+        return getStagedByteCount()
+                + (retainedDefinitions == null ? 0 : retainedDefinitions.estimateBytes(pins.getCurrent()));
+    }
+
+    @GuardedBy("this")
+    private long getStagedByteCount() {
         return totalByteCounts.isEmpty() ? 0 : totalByteCounts.getLast();
     }
 
-    private synchronized StagedFiles getStagedFiles() {
+    private synchronized StagedFiles beginStatement() {
+        runningStatementCount++;
         return stagedFiles;
     }
 
@@ -396,7 +443,9 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
                 .toList();
     }
 
-    private synchronized void releaseOtherFiles() {
+    private synchronized void endStatement() {
+        runningStatementCount--;
+        recordReadVersion();
         changeIds.forEach(id -> catalog.trackFiles(id, stagedFiles));
         listChanges().forEach(each -> each.getSnapshot().unpinTables());
     }
@@ -446,7 +495,13 @@ public final class WriteTransaction implements SqlStatement.TransactionHandle, A
     private CatalogDraft rebaseDraft(TableSet latest) {
         CatalogDraft rebased = draft == null ? null : draft.tryRebase(latest);
         draft = rebased == null ? replayAndTrack(latest, operations, stagedFiles) : rebased;
-        return draft;
+        recordReadVersion();
+        return requireNonNull(draft);
+    }
+
+    @GuardedBy("this")
+    private void recordReadVersion() {
+        retainedDefinitions = retainedDefinitions == null ? null : retainedDefinitions.addVersion(pins.getCurrent());
     }
 
     /** An operation may store further files when it is replayed, and keep them for the next replay, even if it then fails. */

@@ -5,8 +5,8 @@ import static dev.zaffre.coordinator.write.SqlSessions.fetchLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.Preconditions;
 import dev.zaffre.plan.ChunkedText;
+import dev.zaffre.testing.Polling;
 import dev.zaffre.testing.TestCluster;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
@@ -22,7 +22,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open transactions may together take 8 MB here, and those of one user about 6 MB. */
 @Tag("slow")
@@ -113,27 +114,48 @@ class TransactionHeapTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A staged write keeps the whole version of the catalog that it was planned in",
-            withExceptions = AssertionError.class)
-    void anIdleTransactionKeepsNoDroppedViewOnTheHeap() throws SQLException {
-        String query = "SELECT 'dropped' AS a";
+    @ParameterizedTest
+    @ValueSource(strings = {"COMMIT", "INSERT INTO %s VALUES (4)", "ROLLBACK TO written; COMMIT"})
+    void anIdleTransactionFreesTheDroppedViewsAboveItsShareAndFails(String nextStatement) throws SQLException {
+        String table = "idle" + nextStatement.length();
+        String query = "SELECT '" + table + "' AS a";
         try (Connection idle = SqlSessions.connect(cluster.getUrl());
                 Connection other = SqlSessions.connect(cluster.getUrl())) {
-            execute(other, "CREATE TABLE unrelated AS SELECT 1 AS a");
+            execute(other, "CREATE TABLE " + table + " AS SELECT 1 AS a; CREATE TABLE source AS SELECT 1 AS a");
             execute(other, "CREATE VIEW dropped AS " + query);
+            createViews(other, "VIEW", "source", 0, 40);
             WeakReference<ChunkedText> text = new WeakReference<>(ChunkedText.internText(query));
             System.gc();
-            Preconditions.checkState(text.get() != null, "The catalog has another text");
-            execute(idle, "BEGIN");
-            execute(idle, "INSERT INTO unrelated VALUES (2)");
+            assertThat(text.get()).isNotNull();
+            execute(idle, "BEGIN; INSERT INTO " + table + " VALUES (2); SAVEPOINT written");
 
-            execute(other, "DROP VIEW dropped");
-            execute(other, "INSERT INTO unrelated VALUES (3)");
-            System.gc();
+            execute(other, "DROP VIEW dropped; DROP TABLE source CASCADE");
+            execute(other, "INSERT INTO " + table + " VALUES (3)");
 
-            assertThat(text.get()).isNull();
+            Polling.waitUntil("the dropped view is collected", () -> {
+                System.gc();
+                return text.get() == null;
+            });
+            assertThatThrownBy(() -> execute(idle, nextStatement.formatted(table)))
+                    .hasMessageContaining("dropped while it was idle");
+            execute(idle, "ROLLBACK");
+            execute(idle, "INSERT INTO " + table + " VALUES (10)");
+            assertThat(fetchLong(other, "SELECT sum(a) FROM " + table)).isEqualTo(14);
+        }
+    }
+
+    @Test
+    void anIdleTransactionSurvivesDropsWithinItsShare() throws SQLException {
+        try (Connection idle = SqlSessions.connect(cluster.getUrl());
+                Connection other = SqlSessions.connect(cluster.getUrl())) {
+            execute(other, "CREATE TABLE kept AS SELECT 1 AS a; CREATE TABLE few AS SELECT 1 AS a");
+            createViews(other, "VIEW", "few", 0, 5);
+            execute(idle, "BEGIN; INSERT INTO kept VALUES (2)");
+
+            execute(other, "DROP TABLE few CASCADE");
+            execute(idle, "INSERT INTO kept VALUES (3); COMMIT");
+
+            assertThat(fetchLong(other, "SELECT sum(a) FROM kept")).isEqualTo(6);
         }
     }
 
