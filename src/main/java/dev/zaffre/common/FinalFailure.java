@@ -5,4 +5,8 @@ public final class FinalFailure extends ZaffreException {
     public FinalFailure(ErrorCode code, String message) {
         super(code, message);
     }
+
+    public FinalFailure(ZaffreException cause) {
+        super(cause.getCode(), cause.getMessage(), cause);
+    }
 }

@@ -1,5 +1,7 @@
 package dev.zaffre.coordinator.stage;
 
+import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import dev.zaffre.common.ErrorCode;
 import dev.zaffre.common.ZaffreException;
 import dev.zaffre.lookup.RefusedLookupException;
@@ -37,7 +39,7 @@ enum PlanFallback {
                         && (failure.getCode() == ErrorCode.DATA_UNAVAILABLE
                                 || failure.getCode() == ErrorCode.DATA_CORRUPT);
             case WITHOUT_VIEWS ->
-                failure instanceof LostViewFailure
+                Iterables.any(Throwables.getCausalChain(failure), LostViewFailure.class::isInstance)
                         || (readsView(failedPlan.getExecutedPlan()) && failure.getCode() == ErrorCode.DATA_CORRUPT);
         };
     }

@@ -97,9 +97,7 @@ record UnitRunner(WriteJob job, WriteTarget target, WriteServices services, Colu
         try {
             return job.runPlan(plan);
         } catch (ZaffreException e) {
-            throw e.getCode() != ErrorCode.INTERNAL_ERROR && isFinal.test(e.getCode())
-                    ? new FinalFailure(e.getCode(), e.getMessage())
-                    : e;
+            throw e.getCode() != ErrorCode.INTERNAL_ERROR && isFinal.test(e.getCode()) ? new FinalFailure(e) : e;
         }
     }
 
