@@ -1,19 +1,25 @@
 package dev.zaffre.bench;
 
+import dev.zaffre.bench.check.ChangeLog;
 import dev.zaffre.bench.data.DatasetSpec;
 import dev.zaffre.bench.event.EventLog;
 import dev.zaffre.bench.event.EventRunner;
 import dev.zaffre.bench.event.EventSchedule;
 import dev.zaffre.bench.history.HistoryClock;
+import dev.zaffre.bench.load.AdHocClients;
 import dev.zaffre.bench.load.FlightExport;
+import dev.zaffre.bench.load.LiveOptions;
 import dev.zaffre.bench.load.MixOptions;
 import dev.zaffre.bench.load.MixRunner;
 import dev.zaffre.bench.load.QueryRecord;
 import dev.zaffre.bench.load.ReadPlan;
 import dev.zaffre.bench.load.SerialRunner;
+import dev.zaffre.bench.load.Writers;
 import dev.zaffre.bench.report.ClusterUsage;
+import dev.zaffre.bench.report.LiveReport;
 import dev.zaffre.bench.report.MetricsSnapshot;
 import dev.zaffre.bench.report.Report;
+import dev.zaffre.bench.report.TableSampler;
 import dev.zaffre.bench.workload.QueryGenerator;
 import dev.zaffre.bench.workload.QueryKind;
 import dev.zaffre.client.ZaffreClient;
@@ -30,6 +36,8 @@ import java.util.random.RandomGenerator;
 
 /** The benchmarks of the retail workload, against a running cluster that serves the dataset of {@code spec}. */
 public final class Benchmark {
+    private static final int TABLE_SAMPLE_COUNT = 10;
+
     private final ZaffreClient client;
     private final Map<String, URI> urlsByNode;
     private final QueryGenerator generator;
@@ -38,6 +46,9 @@ public final class Benchmark {
 
     /** The options of the benchmarks that run one query at a time. Each query has its own warm-up runs. */
     public record SerialOptions(int warmUpCount, int runCount, long seed, Duration timeout, boolean checksAnswers) {}
+
+    /** The clients of the further users of the live mix. */
+    public record LiveUsers(ZaffreClient adHoc, ZaffreClient writer) {}
 
     private interface SerialQuery {
         List<QueryRecord> run(SerialRunner runner, RandomGenerator random, boolean isChecked)
@@ -63,23 +74,64 @@ public final class Benchmark {
     }
 
     public Report runMix(MixOptions options, EventRunner eventRunner) throws InterruptedException {
+        List<QueryRecord> records = runFirstQuery(options);
+        MixRunner<QueryRecord> runner = MixRunner.createTimed(client, generator, options, records::add);
+        runner.startClients();
+        runner.awaitWarmUp();
+        CompletableFuture<EventLog> events = eventRunner.startEvents();
+        ClusterUsage usage = measureUsage(runner);
+        runner.awaitClients();
+        List<QueryRecord> measured = records.stream().filter(runner::isMeasured).toList();
+        String name = options.mix().name().toLowerCase(Locale.ROOT);
+        return checkAnswers(Report.create(name, records, measured, usage, spec, events.join()));
+    }
+
+    /** Runs the live mix. With {@code hasRemoteChanges}, the answers need the change log of another client's report. */
+    public Report runLiveMix(MixOptions options, LiveOptions liveOptions, LiveUsers users, boolean hasRemoteChanges)
+            throws InterruptedException {
+        List<QueryRecord> records = runFirstQuery(options);
+        Writers writers = new Writers(users.writer(), spec, options, liveOptions, records::add);
+        AdHocClients adHocClients = new AdHocClients(users.adHoc(), spec, options, liveOptions, records::add);
+        writers.requireGeneratedRows();
+        MixRunner<QueryRecord> runner = MixRunner.createTimed(
+                client, new QueryGenerator(spec, /* hasCurrentDashboards= */ true), options, records::add);
+        runner.startClients();
+        adHocClients.startClients(runner);
+        writers.startClients(runner);
+        long startNanos;
+        ClusterUsage usage;
+        TableSampler sampler =
+                new TableSampler(users.writer(), options.duration().dividedBy(TABLE_SAMPLE_COUNT));
+        try (sampler) {
+            runner.awaitWarmUp();
+            startNanos = System.nanoTime();
+            usage = measureUsage(runner);
+        }
+        runner.awaitClients();
+        List<QueryRecord> measured = records.stream().filter(runner::isMeasured).toList();
+        LiveReport live = LiveReport.create(
+                options, records, measured, writers.getRefusalCount(), sampler.getSamples(), startNanos);
+        ChangeLog changeLog = writers.finishChanges(records::add);
+        EventLog noEvents = new EventLog(EventSchedule.EMPTY, HistoryClock.toMillis(startNanos), List.of());
+        return checkAnswers(Report.create("live", records, measured, usage, spec, noEvents)
+                .withLive(live, hasRemoteChanges ? null : changeLog));
+    }
+
+    /** Returns a thread-safe list with the record of one D1. */
+    private List<QueryRecord> runFirstQuery(MixOptions options) throws InterruptedException {
         List<QueryRecord> records = Collections.synchronizedList(new ArrayList<>());
         records.add(new SerialRunner(client, options.timeout())
                 .runQuery(
                         "first",
                         generator.drawQuery(QueryKind.D1, new SplittableRandom(options.seed())),
                         options.checkInterval() > 0));
-        MixRunner<QueryRecord> runner = MixRunner.createTimed(client, generator, options, records::add);
-        runner.startClients();
-        runner.awaitWarmUp();
-        CompletableFuture<EventLog> events = eventRunner.startEvents();
+        return records;
+    }
+
+    private ClusterUsage measureUsage(MixRunner<QueryRecord> runner) throws InterruptedException {
         MetricsSnapshot before = MetricsSnapshot.scrape(urlsByNode);
         runner.awaitMeasurement();
-        ClusterUsage usage = ClusterUsage.between(before, MetricsSnapshot.scrape(urlsByNode));
-        runner.awaitClients();
-        List<QueryRecord> measured = records.stream().filter(runner::isMeasured).toList();
-        String name = options.mix().name().toLowerCase(Locale.ROOT);
-        return checkAnswers(Report.create(name, records, measured, usage, spec, events.join()));
+        return ClusterUsage.between(before, MetricsSnapshot.scrape(urlsByNode));
     }
 
     /** Runs each kind of query alone, with fresh parameters every time. */

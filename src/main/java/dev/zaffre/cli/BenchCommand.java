@@ -31,6 +31,7 @@ import picocli.CommandLine.Option;
         description = "Run the retail workload against a cluster, and check a sample of the answers.",
         subcommands = {
             SteadyCommand.class,
+            LiveCommand.class,
             BenchCommand.Saturation.class,
             BenchCommand.Single.class,
             BenchCommand.Export.class,
@@ -134,16 +135,13 @@ final class BenchCommand {
                 description = "Submit N times as many A2 queries, for a dataset with 1/N of their 30 days.")
         double a2Multiplier = 1;
 
-        @Mixin
-        ChangeTarget changeTarget;
-
-        MixOptions parseSteadyOptions() {
+        MixOptions parseSteadyOptions(Mix mix) {
             Arguments.requireRange("--dashboard-rate", dashboardRate, 0, 20_000);
             Arguments.requireRange("--a1-multiplier", a1Multiplier, 1, 90);
             Arguments.requireRange("--a2-multiplier", a2Multiplier, 1, 30);
             Arguments.requirePositive("--analyst-period", analystPeriod.toMillis());
             return parseOptions(
-                    Mix.STEADY,
+                    mix,
                     dashboardRate,
                     analystPeriod,
                     requireNonNullElse(analystRampUp, analystPeriod),

@@ -91,10 +91,17 @@ final class BenchTarget {
 
     /** Also makes the requests for the nodes' metrics trust the cluster's CA. */
     ZaffreClient createClient(Cluster cluster) throws IOException {
+        return createClient(cluster, null);
+    }
+
+    /** The token of {@code tokenFile}, unless that is null, replaces the client's. */
+    ZaffreClient createClient(Cluster cluster, @Nullable Path tokenFile) throws IOException {
         clientOptions.caFile = resolveCaFile();
         HttpsURLConnection.setDefaultSSLSocketFactory(
                 Certificates.createClientContext(clientOptions.caFile).getSocketFactory());
-        return new ZaffreClient(cluster.coordinatorUrls(), clientOptions.readSecurity());
+        return new ZaffreClient(
+                cluster.coordinatorUrls(),
+                clientOptions.readSecurity(tokenFile == null ? clientOptions.tokenFile : tokenFile));
     }
 
     @Nullable

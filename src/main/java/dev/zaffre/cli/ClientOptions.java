@@ -21,6 +21,10 @@ final class ClientOptions {
     Path caFile;
 
     ClientSecurity readSecurity() throws IOException {
-        return new ClientSecurity(Arguments.readSecret(tokenFile, "ZAFFRE_TOKEN"), caFile);
+        return readSecurity(tokenFile);
+    }
+
+    ClientSecurity readSecurity(@Nullable Path userTokenFile) throws IOException {
+        return new ClientSecurity(Arguments.readSecret(userTokenFile, "ZAFFRE_TOKEN"), caFile);
     }
 }

@@ -14,6 +14,7 @@ import dev.zaffre.bench.history.HistoryWriter;
 import dev.zaffre.bench.history.Protocol;
 import dev.zaffre.bench.load.FlightConnections;
 import dev.zaffre.bench.load.FlightTargets;
+import dev.zaffre.bench.load.Mix;
 import dev.zaffre.bench.load.MixOptions;
 import dev.zaffre.bench.load.RecordingClient;
 import dev.zaffre.bench.profile.ProfileReader;
@@ -42,6 +43,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -129,9 +131,12 @@ final class FaultsCommand extends BenchCommand.SteadyMixCommand {
         checkInterval = 1;
     }
 
+    @Mixin
+    ChangeTarget changeTarget;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        MixOptions options = parseSteadyOptions();
+        MixOptions options = parseSteadyOptions(Mix.STEADY);
         Arguments.requireRange("--update-rate", updateRate, 0, 1_000_000);
         BenchTarget.Cluster cluster = target.resolveCluster();
         Path stateDirectory = target.stateDirectory;

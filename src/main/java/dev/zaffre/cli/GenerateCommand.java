@@ -42,6 +42,14 @@ final class GenerateCommand implements Callable<Integer> {
     int lastDayCount = Sales.DAY_COUNT;
 
     @Option(
+            names = "--whole-days",
+            paramLabel = "N",
+            description =
+                    "The dates before the last N are thin: they have few sales, but every product with every channel, and every customer.")
+    @Nullable
+    Integer wholeDayCount;
+
+    @Option(
             names = "--slice",
             paramLabel = "KEY:VALUES",
             description =
@@ -88,6 +96,8 @@ final class GenerateCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Arguments.requirePositive("--threads", threadCount);
         Arguments.requireRange("--last-days", lastDayCount, 1, Sales.DAY_COUNT);
+        Arguments.requirePositive("--whole-days", requireNonNullElse(wholeDayCount, 1));
+        int thinDayCount = wholeDayCount == null ? 0 : Math.max(0, lastDayCount - wholeDayCount);
         DatasetSpec defaults = preset.createSpec(seed);
         DatasetSpec spec = new DatasetSpec(
                 seed,
@@ -95,7 +105,8 @@ final class GenerateCommand implements Callable<Integer> {
                 requireNonNullElse(productCount, defaults.productCount()),
                 requireNonNullElse(customerCount, defaults.customerCount()),
                 Sales.DAY_COUNT - lastDayCount,
-                slice);
+                slice,
+                thinDayCount);
         DatasetGenerator generator = createGenerator(spec).withDays(requireNonNullElse(days, spec.getDays()));
         long startNanos = System.nanoTime();
         long byteCount = generator.generate(tables, outputDirectory, threadCount);

@@ -6,6 +6,7 @@ import dev.zaffre.bench.event.EventKind;
 import dev.zaffre.bench.event.EventRunner;
 import dev.zaffre.bench.event.EventSchedule;
 import dev.zaffre.bench.event.TableEvents;
+import dev.zaffre.bench.load.Mix;
 import dev.zaffre.bench.load.MixOptions;
 import dev.zaffre.cli.cluster.RollingRestart;
 import dev.zaffre.cli.common.Arguments;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "steady", description = "Open-loop dashboards beside analysts and exports.")
@@ -64,9 +66,12 @@ final class SteadyCommand extends BenchCommand.SteadyMixCommand {
                     + " run this first, on the machine of the --coordinator.")
     boolean preparesOnly;
 
+    @Mixin
+    ChangeTarget changeTarget;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        MixOptions options = parseSteadyOptions();
+        MixOptions options = parseSteadyOptions(Mix.STEADY);
         EventSchedule schedule = parseSchedule();
         EventFiles files =
                 new EventFiles(target.resolveCluster().dataset(), schedule, changeTarget.resolveDirectory(target));

@@ -156,12 +156,12 @@ class BenchmarkTest {
                 Json.TEXT.readValue(Json.TEXT.writeValueAsString(report.uncheckedAnswers()), AnswerSample.class);
 
         assertThat(report.checkedAnswerCount()).isZero();
-        assertThat(sample.checkAnswers(Duration.ZERO).checkedCount()).isZero();
+        assertThat(sample.checkAnswers(Duration.ZERO).getCheckedCount()).isZero();
         AnswerSample.Result result = sample.checkAnswers(TIMEOUT);
-        assertThat(result.checkedCount()).isEqualTo(2);
+        assertThat(result.getCheckedCount()).isEqualTo(2);
         assertThat(result.wrongAnswers())
-                .extracting(answer -> answer.query().kind())
-                .containsExactly(QueryKind.D2);
+                .extracting(answer -> answer.query().getName())
+                .containsExactly("D2");
     }
 
     @Test
@@ -199,7 +199,7 @@ class BenchmarkTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"STEADY", "SATURATION"})
     void mixRunsEveryClassAndClosesEveryQuery(Mix mix) throws InterruptedException {
         Duration duration = Duration.ofSeconds(5);
         Report report = benchmark.runMix(new MixOptions(

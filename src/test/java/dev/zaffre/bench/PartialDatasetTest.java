@@ -83,6 +83,45 @@ class PartialDatasetTest {
     }
 
     @Test
+    void thinDaysHaveEveryGroupAndTheOracleAgreesWithDuckDb() throws Exception {
+        DatasetSpec spec = new DatasetSpec(2, 730 * 20_000, 1000, 2000, Sales.DAY_COUNT - 40, null, 32);
+        for (int index = 0; index < 3; index++) {
+            new DatasetGenerator(spec, new Shard(index, 3)).generate(directory, 2);
+        }
+        try (DuckDbEngine duckDb = new DuckDbEngine(directory);
+                FakeCoordinator coordinator = new FakeCoordinator(duckDb::runQuery);
+                ZaffreClient client = new ZaffreClient(List.of(coordinator.getUrl()))) {
+            assertThat(duckDb.queryNumber("""
+                    SELECT count(*) FROM (SELECT 1 FROM sales LEFT JOIN product p USING (product_id) LEFT JOIN customer_profile c USING (customer_id)
+                    WHERE sale_date < '2026-12-24' GROUP BY sale_date HAVING count(*) = 4600
+                    AND count(DISTINCT (sales.product_id, channel)) = 4600 AND count(DISTINCT p.product_id) = 1000
+                    AND count(DISTINCT sales.customer_id) = 2600 AND count(DISTINCT c.customer_id) = 2000)""")).isEqualTo(32);
+            assertThat(duckDb.queryNumber("SELECT count(DISTINCT sale_id) FROM sales"))
+                    .isEqualTo(32 * 4600 + 8 * 20_000);
+
+            Report report = new Benchmark(client, spec, Map.of())
+                    .runSingleQueries(
+                            List.of(QueryKind.values()), 3000, new SerialOptions(2, 1, 5, Duration.ofMinutes(1), true));
+            assertThat(report.isSuccessful()).isTrue();
+            assertThat(report.checkedAnswerCount()).isEqualTo(18);
+        }
+        assertThat(DatasetSpec.read(directory)).isEqualTo(spec);
+    }
+
+    @Test
+    void onlyTheQueriesOfTheViewsReadThinDays() {
+        QueryGenerator generator = new QueryGenerator(new DatasetSpec(1, FULL_SALE_COUNT, 1000, 1000, 640, null, 82));
+        SplittableRandom random = new SplittableRandom(1);
+        for (int run = 0; run < 100; run++) {
+            assertThat(QueryKind.values())
+                    .filteredOn(kind -> generator.drawQuery(kind, random).firstDay() < 722)
+                    .containsExactly(QueryKind.A1, QueryKind.A2);
+        }
+        assertThatThrownBy(() -> new DatasetSpec(1, 730 * 4000, 1000, 1000, 640, null, 82))
+                .hasMessageContaining("needs 4600 sales");
+    }
+
+    @Test
     void queriesStayWithinTheDaysAndTheSlice() {
         QueryGenerator stores =
                 new QueryGenerator(new DatasetSpec(1, FULL_SALE_COUNT, 1000, 1000, 709, Slice.parse("store:1")));

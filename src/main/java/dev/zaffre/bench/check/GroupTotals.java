@@ -22,7 +22,7 @@ final class GroupTotals {
     }
 
     /** Aggregates each batch of row indexes by itself, and merges the results. Rows with a negative key are left out. */
-    static Stream<GroupTotals> aggregateRows(
+    static Map<Integer, GroupTotals> aggregateRows(
             Stream<long[]> batches,
             LongToIntFunction groupKey,
             LongUnaryOperator amount,
@@ -43,7 +43,20 @@ final class GroupTotals {
                         group.key, group, (total, part) -> total.addSales(part.saleCount, part.revenue, part.otherSum));
             }
         });
-        return groups.values().stream();
+        return groups;
+    }
+
+    /** Returns the groups of the rows of both maps. It changes only {@code addedGroups}. */
+    static Stream<GroupTotals> mergeGroups(Map<Integer, GroupTotals> groups, Map<Integer, GroupTotals> addedGroups) {
+        addedGroups.forEach((key, added) -> {
+            GroupTotals group = groups.get(key);
+            if (group != null) {
+                var _ = added.addSales(group.saleCount, group.revenue, group.otherSum);
+            }
+        });
+        return Stream.concat(
+                groups.values().stream().filter(group -> !addedGroups.containsKey(group.key)),
+                addedGroups.values().stream());
     }
 
     private GroupTotals addSales(long count, long amount, long otherAddend) {

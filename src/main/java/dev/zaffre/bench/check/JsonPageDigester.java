@@ -58,7 +58,7 @@ record JsonPageDigester(List<ResultColumn> columns, DigestMode mode, long offset
         if (parser.currentToken() == JsonToken.VALUE_NULL) {
             return RowHash.NULL_VALUE;
         }
-        if (parser.currentToken() == JsonToken.VALUE_NUMBER_INT) {
+        if (parser.currentToken() == JsonToken.VALUE_NUMBER_INT && !type.equals("DOUBLE")) {
             return parser.getLongValue();
         }
         return RowHash.reduceText(parser.getText(), type);

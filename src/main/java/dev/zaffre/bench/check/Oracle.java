@@ -11,11 +11,15 @@ import dev.zaffre.bench.data.RowFilter;
 import dev.zaffre.bench.data.Sales;
 import dev.zaffre.bench.data.SparseKeys;
 import dev.zaffre.bench.data.Stores;
+import dev.zaffre.bench.workload.AdHocQuery;
 import dev.zaffre.bench.workload.QueryKind;
+import dev.zaffre.bench.workload.RetailQuery;
 import dev.zaffre.bench.workload.WorkloadQuery;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.LongToIntFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
@@ -29,12 +33,14 @@ public final class Oracle {
 
     private static final Comparator<GroupTotals> BY_REVENUE = comparingLong(group -> -group.revenue);
 
+    private final Dataset dataset;
     private final Sales sales;
     private final Products products;
     private final Customers customers;
     private final Stores stores;
 
     public Oracle(Dataset dataset) {
+        this.dataset = dataset;
         sales = dataset.sales();
         products = dataset.products();
         customers = dataset.customers();
@@ -43,19 +49,25 @@ public final class Oracle {
 
     /** Returns whether {@code answer}, which must be checkable, has exactly the expected rows. */
     public boolean isCorrect(Answer answer) {
-        long[] expected = computeRowHashes(answer.query());
-        int rowCount =
-                answer.isComplete() ? expected.length : (int) answer.digest().rowCount();
-        boolean hasMissedEnd = !answer.isComplete() && rowCount >= expected.length;
-        return !hasMissedEnd
-                && answer.digest()
-                        .equals(Digest.ofRows(
-                                expected, rowCount, 0, answer.query().kind().isOrdered()));
+        return answer.matchesRows(computeRowHashes(answer.query()));
     }
 
     /** Returns the {@link RowHash} of each result row, in result order. */
-    public long[] computeRowHashes(WorkloadQuery query) {
-        LongStream hashes = switch (query.kind()) {
+    public long[] computeRowHashes(RetailQuery query) {
+        return scanSales(query).evaluateWith(new long[0]);
+    }
+
+    /** Returns the evaluation of {@link #computeRowHashes}. */
+    Evaluation<long[]> scanSales(RetailQuery query) {
+        Evaluation<LongStream> hashes = switch (query) {
+            case WorkloadQuery workloadQuery -> scanWorkloadQuery(workloadQuery);
+            case AdHocQuery adHocQuery -> new AdHocOracle(dataset, adHocQuery).scanSales();
+        };
+        return hashes.map(LongStream::toArray);
+    }
+
+    private Evaluation<LongStream> scanWorkloadQuery(WorkloadQuery query) {
+        return switch (query.kind()) {
             case D1 -> computeCategoryMargins(query);
             case D2 -> computeTopProducts(query);
             case D3 -> computeSegmentRevenue(query);
@@ -65,32 +77,32 @@ public final class Oracle {
             case A3 -> computeSubcategorySales(query);
             case E1, E2 -> computeExport(query);
         };
-        return hashes.toArray();
     }
 
-    private LongStream computeCategoryMargins(WorkloadQuery query) {
+    private Evaluation<LongStream> computeCategoryMargins(WorkloadQuery query) {
         RowFilter filter = sales.createStoreFilter(store -> stores.getRegionNumber(store) == query.parameter());
         LongUnaryOperator cost = row -> sales.getQuantity(row) * products.getUnitCost(findProduct(row));
         return aggregateSales(
                         query, filter, row -> hasProduct(row) ? products.getCategoryNumber(findProduct(row)) : -1, cost)
-                .sorted(BY_REVENUE.thenComparing(group -> Products.formatCategory(group.key)))
-                .mapToLong(group -> hashRow(
-                        Products.formatCategory(group.key),
-                        group.saleCount,
-                        group.revenue,
-                        group.revenue - group.otherSum));
+                .map(groups -> groups.sorted(BY_REVENUE.thenComparing(group -> Products.formatCategory(group.key)))
+                        .mapToLong(group -> hashRow(
+                                Products.formatCategory(group.key),
+                                group.saleCount,
+                                group.revenue,
+                                group.revenue - group.otherSum)));
     }
 
-    private LongStream computeTopProducts(WorkloadQuery query) {
+    private Evaluation<LongStream> computeTopProducts(WorkloadQuery query) {
         RowFilter filter =
                 sales.createProductFilter(product -> products.getCategoryNumber(product) == query.parameter());
         return aggregateSales(query, filter, this::findProduct, _ -> 0)
-                .sorted(BY_REVENUE.thenComparingLong(group -> products.getId(group.key)))
-                .limit(10)
-                .mapToLong(group -> hashRow(products.getId(group.key), products.getName(group.key), group.revenue));
+                .map(groups -> groups.sorted(BY_REVENUE.thenComparingLong(group -> products.getId(group.key)))
+                        .limit(10)
+                        .mapToLong(group ->
+                                hashRow(products.getId(group.key), products.getName(group.key), group.revenue)));
     }
 
-    private LongStream computeSegmentRevenue(WorkloadQuery query) {
+    private Evaluation<LongStream> computeSegmentRevenue(WorkloadQuery query) {
         int tierCount = Customers.LOYALTY_TIERS.size();
         Function<GroupTotals, String> segment = group -> Customers.formatSegment(group.key / tierCount);
         Function<GroupTotals, String> tier = group -> Customers.LOYALTY_TIERS.get(group.key % tierCount);
@@ -101,26 +113,28 @@ public final class Oracle {
                     : customers.getSegmentNumber(customer) * tierCount + customers.getLoyaltyTierIndex(customer);
         };
         return aggregateSales(query, sales.createStoreFilter(store -> store == query.parameter()), groupKey, _ -> 0)
-                .sorted(Comparator.comparing(segment).thenComparing(tier))
-                .mapToLong(group -> hashRow(segment.apply(group), tier.apply(group), group.saleCount, group.revenue));
+                .map(groups -> groups.sorted(Comparator.comparing(segment).thenComparing(tier))
+                        .mapToLong(group ->
+                                hashRow(segment.apply(group), tier.apply(group), group.saleCount, group.revenue)));
     }
 
-    private LongStream computeLatestSales(WorkloadQuery query) {
-        return streamRows(query, sales.createStoreFilter(store -> store == query.parameter()))
-                .filter(this::hasProduct)
-                .boxed()
-                .collect(Comparators.least(
-                        100, comparingLong(sales::getEpochMicros).reversed().thenComparingLong(sales::getId)))
-                .stream()
-                .mapToLong(row -> hashRow(
-                        sales.getId(row),
-                        sales.getEpochMicros(row),
-                        products.getName(findProduct(row)),
-                        lookUpCustomer(row, customers::getLoyaltyTier),
-                        sales.getAmount(row)));
+    private Evaluation<LongStream> computeLatestSales(WorkloadQuery query) {
+        return selectRows(query, sales.createStoreFilter(store -> store == query.parameter()), this::hasProduct)
+                .map(rows -> rows
+                        .boxed()
+                        .collect(Comparators.least(
+                                100,
+                                comparingLong(sales::getEpochMicros).reversed().thenComparingLong(sales::getId)))
+                        .stream()
+                        .mapToLong(row -> hashRow(
+                                sales.getId(row),
+                                sales.getEpochMicros(row),
+                                products.getName(findProduct(row)),
+                                lookUpCustomer(row, customers::getLoyaltyTier),
+                                sales.getAmount(row))));
     }
 
-    private LongStream computeBrandRevenue(WorkloadQuery query) {
+    private Evaluation<LongStream> computeBrandRevenue(WorkloadQuery query) {
         int channelCount = Sales.CHANNELS.size();
         Function<GroupTotals, String> brand = group -> Products.formatBrand(group.key / channelCount);
         Function<GroupTotals, String> channel = group -> Sales.CHANNELS.get(group.key % channelCount);
@@ -131,45 +145,55 @@ public final class Oracle {
         RowFilter filter = sales.createProductFilter(
                 product -> products.getUnitCost(product) > query.parameter() && matchesName(product, query));
         return aggregateSales(query, filter, groupKey, sales::getQuantity)
-                .sorted(BY_REVENUE.thenComparing(brand).thenComparing(channel))
-                .mapToLong(group -> hashRow(brand.apply(group), channel.apply(group), group.otherSum, group.revenue));
+                .map(groups -> groups.sorted(BY_REVENUE.thenComparing(brand).thenComparing(channel))
+                        .mapToLong(group ->
+                                hashRow(brand.apply(group), channel.apply(group), group.otherSum, group.revenue)));
     }
 
-    private LongStream computeTopCustomers(WorkloadQuery query) {
+    private Evaluation<LongStream> computeTopCustomers(WorkloadQuery query) {
         RowFilter filter =
                 sales.createCustomerFilter(customer -> customers.getSegmentNumber(customer) == query.parameter());
         return aggregateSales(query, filter, this::findCustomer, _ -> 0)
-                .sorted(BY_REVENUE.thenComparingLong(group -> customers.getId(group.key)))
-                .limit(100_000)
-                .mapToLong(group -> hashRow(
-                        customers.getId(group.key), customers.getCity(group.key), group.saleCount, group.revenue));
+                .map(groups -> groups.sorted(BY_REVENUE.thenComparingLong(group -> customers.getId(group.key)))
+                        .limit(100_000)
+                        .mapToLong(group -> hashRow(
+                                customers.getId(group.key),
+                                customers.getCity(group.key),
+                                group.saleCount,
+                                group.revenue)));
     }
 
-    private LongStream computeSubcategorySales(WorkloadQuery query) {
+    private Evaluation<LongStream> computeSubcategorySales(WorkloadQuery query) {
         RowFilter filter = sales.createProductFilter(
                 product -> products.getSubcategoryNumber(product) == query.parameter() && matchesName(product, query));
-        return streamRows(query, filter)
-                .filter(this::hasProduct)
-                .boxed()
-                .sorted(comparingLong(sales::getEpochMicros).thenComparingLong(sales::getId))
-                .mapToLong(row -> hashRow(
-                        sales.getId(row),
-                        sales.getEpochMicros(row),
-                        products.getSku(findProduct(row)),
-                        products.getName(findProduct(row)),
-                        lookUpCustomer(row, customers::getSegment),
-                        lookUpCustomer(row, customers::getCity),
-                        sales.getAmount(row)));
+        return selectRows(query, filter, this::hasProduct)
+                .map(rows -> rows.boxed()
+                        .sorted(comparingLong(sales::getEpochMicros).thenComparingLong(sales::getId))
+                        .mapToLong(row -> hashRow(
+                                sales.getId(row),
+                                sales.getEpochMicros(row),
+                                products.getSku(findProduct(row)),
+                                products.getName(findProduct(row)),
+                                lookUpCustomer(row, customers::getSegment),
+                                lookUpCustomer(row, customers::getCity),
+                                sales.getAmount(row))));
     }
 
-    private LongStream computeExport(WorkloadQuery query) {
-        LongStream matches = streamRows(query, RowFilter.ALL)
-                .filter(row -> sales.getSecondOfDay(row) < query.secondsPerDay() && hasProduct(row));
-        if (query.kind() == QueryKind.E2) {
-            matches = matches.map(row -> (-sales.getAmount(row) << ROW_INDEX_BITS) | row)
-                    .sorted()
-                    .map(key -> key & ((1L << ROW_INDEX_BITS) - 1));
-        }
+    private Evaluation<LongStream> computeExport(WorkloadQuery query) {
+        return selectRows(
+                        query,
+                        RowFilter.ALL,
+                        row -> sales.getSecondOfDay(row) < query.secondsPerDay() && hasProduct(row))
+                .map(rows -> hashExport(query.kind() == QueryKind.E2 ? sortByAmount(rows) : rows));
+    }
+
+    private LongStream sortByAmount(LongStream rows) {
+        return rows.map(row -> (-sales.getAmount(row) << ROW_INDEX_BITS) | row)
+                .sorted()
+                .map(key -> key & ((1L << ROW_INDEX_BITS) - 1));
+    }
+
+    private LongStream hashExport(LongStream matches) {
         return matches.map(row -> hashRow(
                 sales.getId(row),
                 sales.getEpochMicros(row),
@@ -181,17 +205,20 @@ public final class Oracle {
                 sales.getAmount(row)));
     }
 
-    private LongStream streamRows(WorkloadQuery query, RowFilter filter) {
-        return sales.streamBatches(query.firstDay(), query.dayCount(), filter).flatMapToLong(LongStream::of);
+    private Evaluation<LongStream> selectRows(WorkloadQuery query, RowFilter filter, LongPredicate condition) {
+        return Evaluation.selectRows(sales, query.getDays(), filter, condition);
     }
 
-    private Stream<GroupTotals> aggregateSales(
+    private Evaluation<Stream<GroupTotals>> aggregateSales(
             WorkloadQuery query, RowFilter filter, LongToIntFunction groupKey, LongUnaryOperator otherAddend) {
-        return GroupTotals.aggregateRows(
-                sales.streamBatches(query.firstDay(), query.dayCount(), filter),
-                groupKey,
-                sales::getAmount,
-                otherAddend);
+        Function<Stream<long[]>, Map<Integer, GroupTotals>> aggregate =
+                batches -> GroupTotals.aggregateRows(batches, groupKey, sales::getAmount, otherAddend);
+        Map<Integer, GroupTotals> groups =
+                aggregate.apply(sales.streamBatches(query.firstDay(), query.dayCount(), filter));
+        return addedRows -> GroupTotals.mergeGroups(
+                groups,
+                aggregate.apply(Stream.of(
+                        LongStream.of(addedRows).filter(filter::containsRow).toArray())));
     }
 
     private boolean matchesName(int product, WorkloadQuery query) {

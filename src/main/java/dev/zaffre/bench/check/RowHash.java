@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The hash of a result row, whatever its encoding. Each value is first reduced to a long: an integer is itself, a
- * decimal is its unscaled value, a timestamp is its epoch microseconds, and a string is a hash of its UTF-8 bytes.
+ * decimal is its unscaled value, a timestamp is its epoch microseconds, and a string is a hash of its UTF-8 bytes. A double is
+ * the bits of the nearest float, because its last digits depend on the order of operations.
  */
 public final class RowHash {
     static final long EMPTY_ROW = 0;
@@ -27,6 +28,7 @@ public final class RowHash {
             long reduced = switch (value) {
                 case null -> NULL_VALUE;
                 case String text -> hashString(text);
+                case Double number -> Float.floatToIntBits(number.floatValue());
                 default -> ((Number) value).longValue();
             };
             hash = appendValue(hash, reduced);
@@ -55,6 +57,9 @@ public final class RowHash {
     static long reduceText(String text, String type) {
         if (type.startsWith("DECIMAL") || type.contains("INT")) {
             return new BigDecimal(text).unscaledValue().longValue();
+        }
+        if (type.equals("DOUBLE")) {
+            return Float.floatToIntBits((float) Double.parseDouble(text));
         }
         if (type.startsWith("TIMESTAMP")) {
             Instant instant = LocalDateTime.parse(text).toInstant(ZoneOffset.UTC);

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  *
  * <p>Each day of {@code sales} is cut into stripes. A file holds one stripe of each day of a period, and the files of a
  * period have consecutive names, so round-robin placement spreads every day over several workers. Row groups end at
- * day boundaries, so that statistics prune by date exactly. A slice, whose days differ in size, and a dataset with large days
+ * day boundaries, so that statistics prune by date exactly. A slice and a dataset with thin days, whose days differ in size, and one with large days
  * have files of one day.
  */
 public final class DatasetGenerator {
@@ -126,10 +126,9 @@ public final class DatasetGenerator {
 
     /** Refuses sales that cannot fit, as all of the preset {@code full}, before they fill the disk. */
     private void requireDiskSize(Path outputDirectory) throws IOException {
-        double rowCount =
-                dataset.sales().getRows(days.start(), days.getDayCount()).getRowCount()
-                        * dataset.sales().getSliceFilter().getSelectivity()
-                        / shard.count();
+        double rowCount = dataset.sales().countRows(days)
+                * dataset.sales().getSliceFilter().getSelectivity()
+                / shard.count();
         long diskBytes =
                 Files.getFileStore(Files.createDirectories(outputDirectory)).getTotalSpace();
         if (rowCount * MINIMUM_BYTES_PER_SALE > diskBytes) {
@@ -174,16 +173,22 @@ public final class DatasetGenerator {
     private List<GeneratedFile> planSales() {
         long rowsPerDay = Math.ceilDiv(dataset.spec().saleCount(), (long) Sales.DAY_COUNT * shard.count());
         boolean hasLargeDays = rowsPerDay >= (long) ROW_GROUP_ROW_COUNT * ROW_GROUPS_PER_FILE * stripeFactor;
-        return hasLargeDays || dataset.spec().slice() != null
-                ? planDailyFiles(rowsPerDay)
+        return hasLargeDays || dataset.spec().slice() != null || dataset.spec().thinDayCount() > 0
+                ? planDailyFiles()
                 : planPeriodFiles(rowsPerDay);
     }
 
-    private List<GeneratedFile> planDailyFiles(long rowsPerDay) {
-        double rowsPerStripe = rowsPerDay * dataset.sales().getSliceFilter().getSelectivity() / stripeFactor;
-        int stripeCount = stripeFactor * (int) Math.max(1, Math.ceil(rowsPerStripe / DAILY_FILE_ROW_COUNT));
+    private List<GeneratedFile> planDailyFiles() {
+        long wholeRowCount = Math.ceilDiv(dataset.spec().saleCount(), Sales.DAY_COUNT);
         List<GeneratedFile> files = new ArrayList<>();
         for (int day = days.start(); day < days.end(); day++) {
+            long rowCount = day < dataset.spec().getWholeDays().start()
+                    ? dataset.sales().getRows(day).getRowCount()
+                    : wholeRowCount;
+            double rowsPerStripe = Math.ceilDiv(rowCount, shard.count())
+                    * dataset.sales().getSliceFilter().getSelectivity()
+                    / stripeFactor;
+            int stripeCount = stripeFactor * (int) Math.max(1, Math.ceil(rowsPerStripe / DAILY_FILE_ROW_COUNT));
             for (int stripe = 0; stripe < stripeCount; stripe++) {
                 files.add(createSalesFile(day, stripe, getStripes(day, 1, stripe, stripeCount), ROW_GROUP_ROW_COUNT));
             }
@@ -215,7 +220,7 @@ public final class DatasetGenerator {
     private List<RowRange> getStripes(int firstDay, int dayCount, int stripe, int stripeCount) {
         return IntStream.range(firstDay, Math.min(days.end(), firstDay + dayCount))
                 .mapToObj(day -> dataset.sales()
-                        .getRows(day, 1)
+                        .getRows(day)
                         .slice(shard.index(), shard.count())
                         .slice(stripe, stripeCount))
                 .toList();

@@ -1,5 +1,6 @@
 package dev.zaffre.bench.data;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import dev.zaffre.common.ErrorCode;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param saleCount the sales of all days, of which the dataset has those from {@code firstDay} on that are in {@code slice}
  * @param firstDay days from {@link Sales#FIRST_DATE} to the first date with sales
+ * @param thinDayCount this many days from {@code firstDay} on are {@link ThinDays}
  */
 public record DatasetSpec(
         long seed,
@@ -22,13 +24,17 @@ public record DatasetSpec(
         int productCount,
         int customerCount,
         @JsonInclude(Include.NON_DEFAULT) int firstDay,
-        @JsonInclude(Include.NON_NULL) @Nullable Slice slice) {
+        @JsonInclude(Include.NON_NULL) @Nullable Slice slice,
+        @JsonInclude(Include.NON_DEFAULT) int thinDayCount) {
     private static final String FILE_NAME = ".dataset.json";
 
     public DatasetSpec {
         requirePositive("sales", saleCount);
         requirePositive("product", productCount);
         requirePositive("customer", customerCount);
+        if (thinDayCount > 0) {
+            ThinDays.requireValidSpec(saleCount, productCount, customerCount, slice);
+        }
         if (slice != null) {
             int keyCount = switch (slice.key()) {
                 case STORE -> Stores.COUNT;
@@ -44,6 +50,12 @@ public record DatasetSpec(
         }
     }
 
+    /** Has no thin days. */
+    public DatasetSpec(
+            long seed, long saleCount, int productCount, int customerCount, int firstDay, @Nullable Slice slice) {
+        this(seed, saleCount, productCount, customerCount, firstDay, slice, 0);
+    }
+
     /** Has all sales of all days. */
     public DatasetSpec(long seed, long saleCount, int productCount, int customerCount) {
         this(seed, saleCount, productCount, customerCount, 0, null);
@@ -51,6 +63,12 @@ public record DatasetSpec(
 
     public DayRange getDays() {
         return new DayRange(firstDay, Sales.DAY_COUNT);
+    }
+
+    /** Returns the days that are not thin. */
+    @JsonIgnore
+    public DayRange getWholeDays() {
+        return new DayRange(firstDay + thinDayCount, Sales.DAY_COUNT);
     }
 
     /** Returns false if the slice excludes all sales of the rank or label {@code value} of {@code key}. */

@@ -28,6 +28,10 @@ public record DayRange(int start, int end) {
         return end - start;
     }
 
+    public boolean containsDay(int day) {
+        return day >= start && day < end;
+    }
+
     @Override
     public String toString() {
         return Sales.FIRST_DATE.plusDays(start) + ".." + Sales.FIRST_DATE.plusDays(end - 1L);

@@ -1,5 +1,6 @@
 package dev.zaffre.bench.data;
 
+import java.util.List;
 import java.util.Locale;
 
 /** The rows of {@code product}, as functions of the row index. Money is in cents. */
@@ -9,6 +10,9 @@ public final class Products {
     public static final int SUBCATEGORY_COUNT = 400;
     public static final int MINIMUM_COST = 50;
     public static final int MAXIMUM_COST = 20_000;
+
+    /** One in this many updated products of the live mix also gets another subcategory. */
+    private static final int RECLASSIFICATION_INTERVAL = 10;
 
     private static final int DESCRIPTION_LENGTH = 146;
     private static final long MODEL_CODE_COUNT = 36L * 36 * 36 * 36 * 36 * 36;
@@ -35,8 +39,17 @@ public final class Products {
     private final RandomField unitCost;
     private final RandomField change;
     private final DatasetRevision revision;
+    private final int generatedRowCount;
+    private final long rowCount;
+    private final int liveVersion;
+    private final int liveStride;
 
-    Products(long seed, DatasetRevision revision) {
+    Products(DatasetSpec spec, DatasetRevision revision, LiveState state) {
+        long seed = spec.seed();
+        generatedRowCount = spec.productCount();
+        liveVersion = state.productVersion();
+        liveStride = state.plan().getProductStride(spec);
+        rowCount = state.plan().getNewProducts(spec, liveVersion).end();
         this.revision = revision;
         change = new RandomField(seed, "change");
         keys = new SparseKeys(seed, "product_id");
@@ -48,6 +61,10 @@ public final class Products {
         subcategory = new RandomField(seed, "subcategory");
         description = new RandomField(seed, "description");
         unitCost = new RandomField(seed, "unit_cost");
+    }
+
+    public long getRowCount() {
+        return rowCount;
     }
 
     public long getId(long row) {
@@ -66,7 +83,7 @@ public final class Products {
                 + noun.getElement(index, NOUNS) + " " + code.toUpperCase(Locale.ROOT);
     }
 
-    String getBrand(long row) {
+    public String getBrand(long row) {
         return formatBrand(getBrandNumber(row));
     }
 
@@ -94,15 +111,18 @@ public final class Products {
         return "category_" + number;
     }
 
-    String getSubcategory(long row) {
+    public String getSubcategory(long row) {
         return "subcategory_" + getSubcategoryNumber(row);
     }
 
     public int getSubcategoryNumber(long row) {
-        return subcategory.getInt(getValueIndex(row), SUBCATEGORY_COUNT);
+        long version = findLiveVersion(row);
+        boolean isReclassified = version > 0 && row / liveStride % RECLASSIFICATION_INTERVAL == 0;
+        return subcategory.getInt(
+                isReclassified ? row + (version << Integer.SIZE) : getValueIndex(row), SUBCATEGORY_COUNT);
     }
 
-    String getDescription(long row) {
+    public String getDescription(long row) {
         StringBuilder text = new StringBuilder(DESCRIPTION_LENGTH + 16);
         for (long wordIndex = getValueIndex(row) * DESCRIPTION_LENGTH;
                 text.length() < DESCRIPTION_LENGTH;
@@ -114,7 +134,28 @@ public final class Products {
     }
 
     public long getUnitCost(long row) {
-        return MINIMUM_COST + (long) unitCost.getInt(getValueIndex(row), MAXIMUM_COST - MINIMUM_COST);
+        long index = getValueIndex(row) + (findLiveVersion(row) << Integer.SIZE);
+        return MINIMUM_COST + (long) unitCost.getInt(index, MAXIMUM_COST - MINIMUM_COST);
+    }
+
+    /** Returns the last version of the live mix that has updated {@code row}, or 0. */
+    private long findLiveVersion(long row) {
+        if (liveVersion == 0 || row >= generatedRowCount || row % liveStride >= liveVersion) {
+            return 0;
+        }
+        return liveVersion - (liveVersion - 1L - row % liveStride) % liveStride;
+    }
+
+    public static List<String> listMaterials() {
+        return List.of(MATERIALS);
+    }
+
+    public static List<String> listNouns() {
+        return List.of(NOUNS);
+    }
+
+    public static List<String> listDescriptionWords() {
+        return List.of(DESCRIPTION_WORDS);
     }
 
     /** Returns the index of the row's random values. A changed row has other ones in each version. */

@@ -2,11 +2,16 @@ package dev.zaffre.bench.data;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** The row indexes from {@code start} up to, but excluding, {@code end}. */
 public record RowRange(long start, long end) {
     public long getRowCount() {
         return end - start;
+    }
+
+    public LongStream streamRows() {
+        return LongStream.range(start, end);
     }
 
     /** Cuts the range into parts of at most {@code maxRowCount} rows. */

@@ -1,15 +1,17 @@
 package dev.zaffre.bench.data;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * The rows of {@code sales}, as functions of the row index. Rows are in date order, and followed by those of each
- * append; money is in cents.
+ * append or ingested batch; money is in cents.
  */
 public final class Sales {
     public static final LocalDate FIRST_DATE = LocalDate.of(2025, 1, 1);
@@ -24,11 +26,17 @@ public final class Sales {
     /** Indexes into {@link #CHANNELS}, each as often as its weight. */
     private static final int[] WEIGHTED_CHANNELS = {0, 0, 0, 1, 1, 2, 2, 3};
 
+    private static final int MICROS_PER_SECOND = 1_000_000;
     private static final int BATCH_ROW_COUNT = 1 << 19;
 
     private final Products products;
     private final Customers customers;
     private final DatasetRevision revision;
+    private final SaleChanges changes;
+    private final ThinDays thinDays;
+    /** The rows before this one are in thin days, or precede the dataset. It is 0 without thin days. */
+    private final long firstWholeRow;
+
     private final long generatedRowCount;
     private final long rowsPerDay;
     /** The first {@code longDayCount} days have one more row than the others. */
@@ -48,13 +56,17 @@ public final class Sales {
     private final RandomField markup;
     private final RowFilter sliceFilter;
 
-    Sales(DatasetSpec spec, DatasetRevision revision, Products products, Customers customers) {
+    Sales(DatasetSpec spec, DatasetRevision revision, SaleChanges changes, Products products, Customers customers) {
+        this.changes = changes;
         this.revision = revision;
         this.products = products;
         this.customers = customers;
         generatedRowCount = spec.saleCount();
         rowsPerDay = spec.saleCount() / DAY_COUNT;
         longDayCount = spec.saleCount() % DAY_COUNT;
+        thinDays = new ThinDays(spec.productCount(), spec.customerCount());
+        firstWholeRow =
+                spec.thinDayCount() == 0 ? 0 : getFirstRow(spec.getWholeDays().start());
         productPopularity = new SkewedDistribution(spec.productCount(), 100);
         customerActivity = Customers.createActivity(spec.customerCount());
         time = new RandomField(spec.seed(), "time");
@@ -70,9 +82,17 @@ public final class Sales {
         sliceFilter = spec.slice() == null ? RowFilter.ALL : createSliceFilter(spec.slice());
     }
 
-    /** Returns the rows of {@code dayCount} days, starting {@code firstDay} days after {@link #FIRST_DATE}. */
-    public RowRange getRows(int firstDay, int dayCount) {
-        return new RowRange(getFirstRow(firstDay), getFirstRow(firstDay + dayCount));
+    /** Returns the generated rows of the date {@code day} days after {@link #FIRST_DATE}. */
+    public RowRange getRows(int day) {
+        long start = getFirstRow(day);
+        return new RowRange(start, start < firstWholeRow ? start + thinDays.getRowCount() : getFirstRow(day + 1));
+    }
+
+    /** Returns the number of generated rows of {@code days}, including those outside the slice. */
+    public long countRows(DayRange days) {
+        return IntStream.range(days.start(), days.end())
+                .mapToLong(day -> getRows(day).getRowCount())
+                .sum();
     }
 
     /** Returns the rows of the spec's slice. */
@@ -86,15 +106,21 @@ public final class Sales {
 
     /** Also selects the sales with an absent key that were drawn for a selected row of {@link Products}. */
     public RowFilter createProductFilter(IntPredicate isProductSelected) {
-        return createIndexFilter(product, productPopularity, isProductSelected);
+        return new SplitRowFilter(
+                firstWholeRow,
+                row -> isProductSelected.test(selectProductRow(row)),
+                createIndexFilter(product, productPopularity, isProductSelected));
     }
 
     /** Also selects the sales with an absent or NULL key that were drawn for a selected row of {@link Customers}. */
     public RowFilter createCustomerFilter(IntPredicate isCustomerSelected) {
-        return createIndexFilter(customer, customerActivity, isCustomerSelected);
+        return new SplitRowFilter(
+                firstWholeRow,
+                row -> isCustomerSelected.test(selectCustomerRow(row)),
+                createIndexFilter(customer, customerActivity, isCustomerSelected));
     }
 
-    /** Returns a parallel stream of the rows of {@link #getRows}, and the appended rows of the same days, that are in the slice and pass {@code filter}. */
+    /** Returns a parallel stream of the rows of {@code dayCount} days, also added ones, that are in the slice and pass {@code filter}. */
     public Stream<long[]> streamBatches(int firstDay, int dayCount, RowFilter filter) {
         long firstEpochDay = FIRST_EPOCH_DAY + firstDay;
         LongPredicate isInDays = row -> row < generatedRowCount
@@ -102,14 +128,15 @@ public final class Sales {
         boolean isSliceSmaller = sliceFilter.getSelectivity() < filter.getSelectivity();
         RowFilter firstFilter = isSliceSmaller ? sliceFilter : filter;
         RowFilter secondFilter = isSliceSmaller ? filter : sliceFilter;
-        return Stream.of(
-                        getRows(firstDay, dayCount),
-                        new RowRange(generatedRowCount, getLastAppend().end()))
+        Stream<RowRange> addedRows = Stream.concat(
+                Stream.of(new RowRange(generatedRowCount, getLastAppend().end())),
+                changes.state().ingestedRows().stream());
+        return Stream.concat(IntStream.range(firstDay, firstDay + dayCount).mapToObj(this::getRows), addedRows)
                 .flatMap(range -> range.splitIntoParts(BATCH_ROW_COUNT).stream())
                 .toList()
                 .parallelStream()
                 .map(range -> LongStream.of(firstFilter.selectRows(range))
-                        .filter(isInDays.and(secondFilter::containsRow))
+                        .filter(isInDays.and(secondFilter::containsRow).and(row -> !isErased(row)))
                         .toArray());
     }
 
@@ -122,7 +149,10 @@ public final class Sales {
         return row + 1;
     }
 
-    long getEpochDay(long row) {
+    public long getEpochDay(long row) {
+        if (isIngested(row)) {
+            return FIRST_EPOCH_DAY + DAY_COUNT - 1;
+        }
         if (row >= generatedRowCount) {
             long offset = (row - generatedRowCount) % revision.appendRowCount();
             return FIRST_EPOCH_DAY
@@ -130,16 +160,19 @@ public final class Sales {
                     - APPENDED_DAY_COUNT
                     + offset * APPENDED_DAY_COUNT / revision.appendRowCount();
         }
-        boolean isInLongDay = row < longDayCount * (rowsPerDay + 1);
-        return FIRST_EPOCH_DAY + (isInLongDay ? row / (rowsPerDay + 1) : (row - longDayCount) / rowsPerDay);
+        return FIRST_EPOCH_DAY + findGeneratedDay(row);
     }
 
     public int getSecondOfDay(long row) {
-        return time.getInt(row, SECONDS_PER_DAY);
+        return isIngested(row) ? SECONDS_PER_DAY - 1 : time.getInt(row, SECONDS_PER_DAY);
     }
 
+    /** An ingested sale follows the generated ones, by as many microseconds as its writer has had batches. */
     public long getEpochMicros(long row) {
-        return (getEpochDay(row) * SECONDS_PER_DAY + getSecondOfDay(row)) * 1_000_000;
+        LivePlan plan = changes.state().plan();
+        long micros = isIngested(row) ? 1 + (row - generatedRowCount) / plan.batchRowCount() % plan.batchCount() : 0;
+        return (getEpochDay(row) * SECONDS_PER_DAY + getSecondOfDay(row)) * MICROS_PER_SECOND
+                + Math.min(micros, MICROS_PER_SECOND - 1);
     }
 
     public int getStoreId(long row) {
@@ -148,19 +181,24 @@ public final class Sales {
 
     public long getProductId(long row) {
         int productRow = selectProductRow(row);
-        return productMatch.getInt(row, 100) == 0 ? SparseKeys.getAbsentKey(productRow) : products.getId(productRow);
+        boolean isAbsent =
+                isThin(row) ? thinDays.isProductAbsent(getDayOffset(row)) : productMatch.getInt(row, 100) == 0;
+        return isAbsent ? SparseKeys.getAbsentKey(productRow) : products.getId(productRow);
     }
 
     public boolean isCustomerNull(long row) {
-        return customerNull.getInt(row, 10) == 0;
+        if (isIngested(row) && changes.closedCustomerIds().contains(getCustomerId(row))) {
+            return true;
+        }
+        return customerNull.getInt(row, 10) == 0 && (!isThin(row) || thinDays.repeatsCustomer(getDayOffset(row)));
     }
 
     /** Returns the customer key, which is meaningful only unless {@link #isCustomerNull}. */
     public long getCustomerId(long row) {
-        int customerRow = customerActivity.selectIndex(customer.getFraction(row));
-        return customerMatch.getInt(row, 100) == 0
-                ? SparseKeys.getAbsentKey(customerRow)
-                : customers.getId(customerRow);
+        int customerRow = selectCustomerRow(row);
+        boolean isAbsent =
+                isThin(row) ? thinDays.isCustomerAbsent(getDayOffset(row)) : customerMatch.getInt(row, 100) == 0;
+        return isAbsent ? SparseKeys.getAbsentKey(customerRow) : customers.getId(customerRow);
     }
 
     public String getChannel(long row) {
@@ -168,18 +206,20 @@ public final class Sales {
     }
 
     public int getChannelIndex(long row) {
-        return WEIGHTED_CHANNELS[channel.getInt(row, WEIGHTED_CHANNELS.length)];
+        return isThin(row)
+                ? thinDays.getChannelIndex(getDayOffset(row))
+                : WEIGHTED_CHANNELS[channel.getInt(row, WEIGHTED_CHANNELS.length)];
     }
 
     public int getQuantity(long row) {
-        return 1 + quantity.getInt(row, 10);
+        return 1 + quantity.getInt(row, 10) + changes.addedQuantities().get(row);
     }
 
-    long getUnitPrice(long row) {
+    public long getUnitPrice(long row) {
         return products.getUnitCost(selectProductRow(row)) * (110 + markup.getInt(row, 80)) / 100;
     }
 
-    /** Returns quantity times unit price, which is below 2^19 cents. */
+    /** Returns quantity times unit price, which is below 2^20 cents. */
     public long getAmount(long row) {
         return getQuantity(row) * getUnitPrice(row);
     }
@@ -199,7 +239,37 @@ public final class Sales {
     }
 
     private int selectProductRow(long row) {
-        return productPopularity.selectIndex(product.getFraction(row));
+        return isThin(row)
+                ? productPopularity.getIndex(thinDays.getProductRank(getDayOffset(row)))
+                : productPopularity.selectIndex(product.getFraction(row));
+    }
+
+    private int selectCustomerRow(long row) {
+        return isThin(row)
+                ? customerActivity.getIndex(thinDays.getCustomerRank(getDayOffset(row)))
+                : customerActivity.selectIndex(customer.getFraction(row));
+    }
+
+    private boolean isThin(long row) {
+        return row < firstWholeRow;
+    }
+
+    private boolean isIngested(long row) {
+        return row >= generatedRowCount && revision.appendRowCount() == 0;
+    }
+
+    private boolean isErased(long row) {
+        LongSet erasedIds = changes.erasedCustomerIds();
+        return !erasedIds.isEmpty() && !isCustomerNull(row) && erasedIds.contains(getCustomerId(row));
+    }
+
+    private int findGeneratedDay(long row) {
+        boolean isInLongDay = row < longDayCount * (rowsPerDay + 1);
+        return (int) (isInLongDay ? row / (rowsPerDay + 1) : (row - longDayCount) / rowsPerDay);
+    }
+
+    private long getDayOffset(long row) {
+        return row - getFirstRow(findGeneratedDay(row));
     }
 
     private long getFirstRow(int day) {

@@ -2,7 +2,7 @@ package dev.zaffre.bench.data;
 
 /** Unique keys that ascend with the row index and use one value in a thousand. */
 public final class SparseKeys {
-    private static final int STRIDE = 1000;
+    public static final int STRIDE = 1000;
 
     private final RandomField offsets;
 

@@ -34,7 +34,7 @@ public final class MixRunner<R> {
     /** The threads for the analysts' additional queries, and those that close queries, each have this limit. */
     private static final int MAX_BACKGROUND_THREAD_COUNT = 1000;
 
-    private static final String ANALYST = "analyst";
+    public static final String ANALYST = "analyst";
     private static final String SLOW_EXPORT = "slow export";
     private static final String FAST_EXPORT = "fast export";
     private static final int TILE_COUNT = 10;
@@ -65,7 +65,7 @@ public final class MixRunner<R> {
 
     private record DashboardService(Duration phase, RandomGenerator random) {}
 
-    private interface Task {
+    interface Task {
         void run() throws InterruptedException;
     }
 
@@ -98,7 +98,7 @@ public final class MixRunner<R> {
     }
 
     public void startClients() {
-        if (options.mix() == Mix.STEADY) {
+        if (options.mix() != Mix.SATURATION) {
             startDashboardServices();
             startSteadyAnalysts(570);
             startClients(16, EXPORT_PAUSE, random -> runExport(SLOW_EXPORT, ReadPlan.SLOW_EXPORT, random));
@@ -113,6 +113,10 @@ public final class MixRunner<R> {
             startClients(16, rampUp, random -> runExport(SLOW_EXPORT, ReadPlan.SLOW_EXPORT, random));
             startClients(4, rampUp, random -> runExport(FAST_EXPORT, ReadPlan.FAST_EXPORT, random));
         }
+    }
+
+    Deadline getStart() {
+        return start;
     }
 
     public void awaitWarmUp() throws InterruptedException {
@@ -178,7 +182,7 @@ public final class MixRunner<R> {
     }
 
     /** An open loop cannot wait for a thread, because that would delay its later arrivals. */
-    private void startOpenLoopQuery(Semaphore permits, ClientRun<R> run, Task task) throws InterruptedException {
+    void startOpenLoopQuery(Semaphore permits, ClientRun<R> run, Task task) throws InterruptedException {
         if (!tryStartThread(permits, task)) {
             run.markUnsent();
             records.accept(run.close());
@@ -315,7 +319,8 @@ public final class MixRunner<R> {
         return true;
     }
 
-    private void startThread(Task task) {
+    /** {@link #awaitClients} waits for {@code task}. */
+    void startThread(Task task) {
         threads.register();
         BlockingTasks.start(() -> {
             try {

@@ -5,7 +5,7 @@ import dev.zaffre.bench.check.Answer;
 import dev.zaffre.bench.check.Digest;
 import dev.zaffre.bench.history.Request.Failure;
 import dev.zaffre.bench.load.ReadPlan.Ending;
-import dev.zaffre.bench.workload.WorkloadQuery;
+import dev.zaffre.bench.workload.RetailQuery;
 import dev.zaffre.client.Query;
 import dev.zaffre.client.QueryStatus;
 import dev.zaffre.client.ZaffreClient;
@@ -86,7 +86,7 @@ final class QueryRun implements ClientRun<QueryRecord> {
             recordFailure(e);
         }
         recordSpans();
-        WorkloadQuery checkedQuery = submission.checkedQuery();
+        RetailQuery checkedQuery = submission.checkedQuery();
         return new QueryRecord(
                 submission.className(),
                 submission.queryName(),

@@ -111,7 +111,7 @@ final class RecordedRun implements ClientRun<QueryTrace> {
         return new QueryTrace(
                 submission.className(),
                 session.getProtocol(),
-                submission.checkedQuery(),
+                (WorkloadQuery) submission.checkedQuery(),
                 HistoryClock.toMillis(arrival.nanos()),
                 admission == null ? null : admission.coordinatorUrl(),
                 admission == null ? null : admission.queryId(),
@@ -139,7 +139,7 @@ final class RecordedRun implements ClientRun<QueryTrace> {
             }
             offset += page.rowCount();
             if (deadline.hasPassed() && !plan.equals(ReadPlan.FAST_EXPORT)) {
-                WorkloadQuery checkedQuery = submission.checkedQuery();
+                WorkloadQuery checkedQuery = (WorkloadQuery) submission.checkedQuery();
                 if (checkedQuery == null || !checkedQuery.kind().isExport()) {
                     return Outcome.CLOSED;
                 }

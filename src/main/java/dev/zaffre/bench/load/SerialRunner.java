@@ -1,6 +1,7 @@
 package dev.zaffre.bench.load;
 
 import dev.zaffre.bench.load.ReadPlan.Ending;
+import dev.zaffre.bench.workload.RetailQuery;
 import dev.zaffre.bench.workload.WorkloadQuery;
 import dev.zaffre.client.ZaffreClient;
 import dev.zaffre.common.BlockingTasks;
@@ -23,7 +24,7 @@ public record SerialRunner(ZaffreClient client, Duration timeout) {
         return runQuery(className, query, plan, isChecked);
     }
 
-    public QueryRecord runQuery(String className, WorkloadQuery query, ReadPlan plan, boolean isChecked)
+    public QueryRecord runQuery(String className, RetailQuery query, ReadPlan plan, boolean isChecked)
             throws InterruptedException {
         return run(Submission.of(className, query, isChecked), plan);
     }

@@ -1,7 +1,7 @@
 package dev.zaffre.bench.load;
 
 import dev.zaffre.bench.check.DigestMode;
-import dev.zaffre.bench.workload.WorkloadQuery;
+import dev.zaffre.bench.workload.RetailQuery;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +16,13 @@ record Submission(
         String queryName,
         String sql,
         Map<String, String> settings,
-        @Nullable WorkloadQuery checkedQuery) {
+        @Nullable RetailQuery checkedQuery) {
     static Submission ofStatement(String className, String sql) {
         return new Submission(className, className, sql, Map.of(), null);
     }
 
-    static Submission of(String className, WorkloadQuery query, boolean isChecked) {
-        return new Submission(className, query.kind().name(), query.toSql(), Map.of(), isChecked ? query : null);
+    static Submission of(String className, RetailQuery query, boolean isChecked) {
+        return new Submission(className, query.getName(), query.toSql(), Map.of(), isChecked ? query : null);
     }
 
     Submission withSettings(Map<String, String> newSettings) {
@@ -33,6 +33,6 @@ record Submission(
         if (checkedQuery == null) {
             return DigestMode.COUNT_ONLY;
         }
-        return checkedQuery.kind().isOrdered() ? DigestMode.ORDERED : DigestMode.UNORDERED;
+        return checkedQuery.isOrdered() ? DigestMode.ORDERED : DigestMode.UNORDERED;
     }
 }

@@ -4,6 +4,7 @@ import dev.zaffre.bench.load.Outcome;
 import dev.zaffre.bench.load.QueryRecord;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
 
 /**
  * The figures of one client class. A refused, unsent or failed query counts as an infinite time.
@@ -52,9 +53,13 @@ public record ClassReport(
     }
 
     static Distribution summarizeTimes(List<QueryRecord> records, ToDoubleFunction<QueryRecord> time) {
-        return Distribution.of(records.stream().mapToDouble(record -> switch (record.outcome()) {
+        return Distribution.of(streamTimes(records, time));
+    }
+
+    static DoubleStream streamTimes(List<QueryRecord> records, ToDoubleFunction<QueryRecord> time) {
+        return records.stream().mapToDouble(record -> switch (record.outcome()) {
             case COMPLETED, CLOSED -> time.applyAsDouble(record);
             case REFUSED, UNSENT, FAILED, WRONG -> Double.POSITIVE_INFINITY;
-        }));
+        });
     }
 }

@@ -6,10 +6,17 @@ import java.util.stream.DoubleStream;
 public record Distribution(int sampleCount, double p50, double p99, double max) {
     /** Summarizes the samples that are not NaN. */
     public static Distribution of(DoubleStream samples) {
-        double[] sorted =
-                samples.filter(sample -> !Double.isNaN(sample)).sorted().toArray();
+        double[] sorted = sortSamples(samples);
         return new Distribution(
                 sorted.length, getPercentile(sorted, 50), getPercentile(sorted, 99), getPercentile(sorted, 100));
+    }
+
+    static double computePercentile(DoubleStream samples, int percent) {
+        return getPercentile(sortSamples(samples), percent);
+    }
+
+    private static double[] sortSamples(DoubleStream samples) {
+        return samples.filter(sample -> !Double.isNaN(sample)).sorted().toArray();
     }
 
     private static double getPercentile(double[] sorted, long percent) {

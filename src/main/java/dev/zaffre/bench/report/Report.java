@@ -4,8 +4,10 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.zaffre.bench.check.Answer;
 import dev.zaffre.bench.check.AnswerSample;
+import dev.zaffre.bench.check.ChangeLog;
 import dev.zaffre.bench.data.DatasetSpec;
 import dev.zaffre.bench.event.EventLog;
 import dev.zaffre.bench.history.HistoryClock;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a benchmark. Errors and wrong answers cover the whole run, and the classes only its measured queries.
@@ -43,7 +46,8 @@ public record Report(
         Map<String, String> errorExamples,
         int checkedAnswerCount,
         List<WrongAnswer> wrongAnswers,
-        AnswerSample uncheckedAnswers) {
+        AnswerSample uncheckedAnswers,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LiveReport live) {
 
     public record WrongAnswer(String sql, String reason) {}
 
@@ -84,7 +88,17 @@ public record Report(
                 errorExamples,
                 0,
                 wrongPages,
-                new AnswerSample(dataset, listAnswersSlowestFirst(allRecords, events)));
+                new AnswerSample(dataset, listAnswersSlowestFirst(allRecords, events), null),
+                null);
+    }
+
+    /** {@code changeLog} is null if another client has made the changes. */
+    public Report withLive(LiveReport newLive, @Nullable ChangeLog changeLog) {
+        return withAnswers(
+                checkedAnswerCount,
+                wrongAnswers,
+                new AnswerSample(uncheckedAnswers.dataset(), uncheckedAnswers.answers(), changeLog),
+                newLive);
     }
 
     /** Returns this report with every answer checked. */
@@ -95,6 +109,12 @@ public record Report(
             String reason = "The " + answer.digest().rowCount() + " rows that were read differ from the oracle's";
             allWrongAnswers.add(new WrongAnswer(answer.query().toSql(), reason));
         }
+        AnswerSample noAnswers = new AnswerSample(uncheckedAnswers.dataset(), List.of(), uncheckedAnswers.changeLog());
+        return withAnswers(checkedAnswerCount + result.getCheckedCount(), allWrongAnswers, noAnswers, live);
+    }
+
+    private Report withAnswers(
+            int checkedCount, List<WrongAnswer> newWrongAnswers, AnswerSample sample, @Nullable LiveReport newLive) {
         return new Report(
                 benchmark,
                 startMs,
@@ -105,9 +125,10 @@ public record Report(
                 cluster,
                 errors,
                 errorExamples,
-                checkedAnswerCount + result.checkedCount(),
-                allWrongAnswers,
-                new AnswerSample(uncheckedAnswers.dataset(), List.of()));
+                checkedCount,
+                newWrongAnswers,
+                sample,
+                newLive);
     }
 
     /** Returns whether no answer was wrong and no query or event failed. Refused and unsent queries are normal under overload. */
@@ -124,8 +145,12 @@ public record Report(
                 .sorted(Comparator.comparingLong(record -> record.arrivalNanos() - record.endNanos()))
                 .flatMap(record -> Stream.ofNullable(record.answer())
                         .filter(Answer::isCheckable)
-                        .map(answer -> answer.withRevisions(events.listRevisions(getTimeToFirstPage(record)))))
+                        .map(answer -> addSnapshot(answer, getTimeToFirstPage(record), events)))
                 .toList();
+    }
+
+    private static Answer addSnapshot(Answer answer, Interval time, EventLog events) {
+        return answer.withSnapshot(events.listRevisions(time), time.startMs(), time.endMs());
     }
 
     private static Interval getTimeToFirstPage(QueryRecord record) {

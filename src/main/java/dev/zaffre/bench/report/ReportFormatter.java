@@ -51,6 +51,9 @@ public final class ReportFormatter {
                     .append(formatRoles(cluster))
                     .append('\n');
         }
+        if (report.live() != null) {
+            text.append(LiveFormatter.formatReport(report.live(), report.classes()));
+        }
         report.errors()
                 .forEach((code, count) -> text.append(format(
                         "Error, %d times: %s%n", count, report.errorExamples().get(code))));

@@ -3,6 +3,7 @@ package dev.zaffre.bench.workload;
 import dev.zaffre.bench.data.Customers;
 import dev.zaffre.bench.data.Dataset;
 import dev.zaffre.bench.data.DatasetSpec;
+import dev.zaffre.bench.data.DayRange;
 import dev.zaffre.bench.data.Products;
 import dev.zaffre.bench.data.Sales;
 import dev.zaffre.bench.data.Slice;
@@ -22,12 +23,19 @@ public final class QueryGenerator {
     private static final int NAME_FILTER_RADIX = 36;
 
     private final DatasetSpec spec;
+    private final boolean hasCurrentDashboards;
     private final double exportRowsPerDay;
     private final int subcategoryDayCount;
     /** Starts at the first number with two digits. */
     private final AtomicLong nextNameFilter = new AtomicLong(NAME_FILTER_RADIX);
 
     public QueryGenerator(DatasetSpec spec) {
+        this(spec, /* hasCurrentDashboards= */ false);
+    }
+
+    /** With {@code hasCurrentDashboards}, the range of every dashboard ends on the last date. */
+    public QueryGenerator(DatasetSpec spec, boolean hasCurrentDashboards) {
+        this.hasCurrentDashboards = hasCurrentDashboards;
         this.spec = spec;
         double matchedRowsPerDay = spec.saleCount() * PRODUCT_MATCH_RATE / Sales.DAY_COUNT;
         exportRowsPerDay = matchedRowsPerDay
@@ -79,9 +87,9 @@ public final class QueryGenerator {
     /** Draws an export of about {@code rowCount} rows, or of the whole table if that is smaller. */
     public WorkloadQuery drawExport(QueryKind kind, long rowCount, RandomGenerator random) {
         double days = rowCount / exportRowsPerDay;
-        int dayCount = Math.clamp(Math.round(days), 1, spec.getDays().getDayCount());
+        DayRange range = drawDays(spec.getWholeDays(), Math.clamp(Math.round(days), 1, Sales.DAY_COUNT), random);
         int secondsPerDay = Math.clamp(Math.round(days * Sales.SECONDS_PER_DAY), 1, Sales.SECONDS_PER_DAY);
-        return new WorkloadQuery(kind, drawFirstDay(dayCount, random), dayCount, 0, secondsPerDay, "");
+        return new WorkloadQuery(kind, range.start(), range.getDayCount(), 0, secondsPerDay, "");
     }
 
     /** Draws from [minimum, maximum), with the same probability for each order of magnitude. */
@@ -100,14 +108,20 @@ public final class QueryGenerator {
                 .orElseThrow();
     }
 
+    /** Only A1 and A2 read thin days, which have their groups. */
     private WorkloadQuery drawRange(QueryKind kind, int maxDayCount, int parameter, RandomGenerator random) {
-        int dayCount = Math.min(maxDayCount, spec.getDays().getDayCount());
-        return new WorkloadQuery(kind, drawFirstDay(dayCount, random), dayCount, parameter, Sales.SECONDS_PER_DAY, "");
+        DayRange days = drawDays(
+                kind == QueryKind.A1 || kind == QueryKind.A2 ? spec.getDays() : spec.getWholeDays(),
+                maxDayCount,
+                random);
+        int firstDay = hasCurrentDashboards && kind.isDashboard() ? Sales.DAY_COUNT - days.getDayCount() : days.start();
+        return new WorkloadQuery(kind, firstDay, days.getDayCount(), parameter, Sales.SECONDS_PER_DAY, "");
     }
 
-    /** The age of the range's last date is log-uniform, which favors recent dates. */
-    private int drawFirstDay(int dayCount, RandomGenerator random) {
-        int latestFirstDay = Sales.DAY_COUNT - dayCount;
-        return latestFirstDay + 1 - (int) drawLogUniform(1, latestFirstDay - spec.firstDay() + 1L, random);
+    /** Draws a part of {@code days}. The age of its last date is log-uniform, which favors recent dates. */
+    static DayRange drawDays(DayRange days, int maxDayCount, RandomGenerator random) {
+        int dayCount = Math.min(maxDayCount, days.getDayCount());
+        int end = days.end() + 1 - (int) drawLogUniform(1, days.getDayCount() - dayCount + 1L, random);
+        return new DayRange(end - dayCount, end);
     }
 }

@@ -57,6 +57,10 @@ public enum QueryKind {
         return this != E1;
     }
 
+    public boolean isDashboard() {
+        return compareTo(D4) <= 0;
+    }
+
     public boolean isExport() {
         return this == E1 || this == E2;
     }

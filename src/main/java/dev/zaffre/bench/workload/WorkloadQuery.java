@@ -1,5 +1,6 @@
 package dev.zaffre.bench.workload;
 
+import dev.zaffre.bench.data.DayRange;
 import dev.zaffre.bench.data.Sales;
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -15,8 +16,24 @@ import java.time.format.DateTimeFormatter;
  * @param nameCharacters A1 and A3 keep only the products whose name has these characters, in this order
  */
 public record WorkloadQuery(
-        QueryKind kind, int firstDay, int dayCount, int parameter, int secondsPerDay, String nameCharacters) {
+        QueryKind kind, int firstDay, int dayCount, int parameter, int secondsPerDay, String nameCharacters)
+        implements RetailQuery {
+    @Override
+    public String getName() {
+        return kind.name();
+    }
 
+    @Override
+    public DayRange getDays() {
+        return new DayRange(firstDay, firstDay + dayCount);
+    }
+
+    @Override
+    public boolean isOrdered() {
+        return kind.isOrdered();
+    }
+
+    @Override
     public String toSql() {
         LocalDate startDate = Sales.FIRST_DATE.plusDays(firstDay);
         return kind.getTemplate()
