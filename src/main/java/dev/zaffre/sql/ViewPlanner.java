@@ -1,6 +1,5 @@
 package dev.zaffre.sql;
 
-import dev.zaffre.sql.view.PatchRelations;
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.SqlErrors.createInvalidError;
 import static java.util.Objects.requireNonNull;
@@ -32,6 +31,7 @@ import dev.zaffre.sql.function.Session;
 import dev.zaffre.sql.logical.LogicalQuery;
 import dev.zaffre.sql.logical.PlanningVersion;
 import dev.zaffre.sql.logical.Repeatability;
+import dev.zaffre.sql.view.PatchRelations;
 import dev.zaffre.sql.view.ViewAnalyzer;
 import dev.zaffre.sql.view.ViewRelations;
 import dev.zaffre.storage.file.ColumnNames;
@@ -261,7 +261,8 @@ public record ViewPlanner(QueryPlanner planner) {
 
     /** Returns the plan that emits the result of {@code createRows}. */
     public QueryPlan planViewPatch(ViewDefinition definition, Function<PatchRelations, ViewRelations.Rows> createRows) {
-        return planRows(inputs -> createRows.apply(new PatchRelations(definition, inputs.columns(), inputs.uniqueKeys())));
+        return planRows(
+                inputs -> createRows.apply(new PatchRelations(definition, inputs.columns(), inputs.uniqueKeys())));
     }
 
     private QueryPlan planRows(Function<BindInputs, ViewRelations.Rows> createRows) {

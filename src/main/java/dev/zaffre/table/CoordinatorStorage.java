@@ -126,6 +126,11 @@ public final class CoordinatorStorage implements AutoCloseable {
                         options.configuration().get(StorageSettings.COMPACTION_INTERVAL),
                         catalog::isMaintenanceCoordinator));
         executor.execute(() -> tableChanges
+                .createOrderRepair()
+                .runRounds(
+                        options.configuration().get(StorageSettings.COMPACTION_INTERVAL),
+                        catalog::isMaintenanceCoordinator));
+        executor.execute(() -> tableChanges
                 .getViewMaintenance()
                 .runRounds(
                         options.configuration().get(StorageSettings.COMPACTION_INTERVAL),

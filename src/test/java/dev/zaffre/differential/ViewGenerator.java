@@ -192,7 +192,13 @@ final class ViewGenerator {
             case 4 ->
                 decidedTables.isEmpty()
                         ? aggregate
-                        : choices.pick("sum(%s.cost)", "avg(%s.parent)", "sum(f.qty * %s.cost)", "avg(%s.cost * f.qty)", "sum(f.amt - f.qty * %s.cost)", "avg(%s.cost + f.amt)")
+                        : choices.pick(
+                                        "sum(%s.cost)",
+                                        "avg(%s.parent)",
+                                        "sum(f.qty * %s.cost)",
+                                        "avg(%s.cost * f.qty)",
+                                        "sum(f.amt - f.qty * %s.cost)",
+                                        "avg(%s.cost + f.amt)")
                                 .formatted(choices.pick(decidedTables));
             case 5 ->
                 aggregate.replaceAll(

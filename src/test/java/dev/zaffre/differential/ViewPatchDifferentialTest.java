@@ -151,9 +151,10 @@ class ViewPatchDifferentialTest {
     }
 
     private String generateTransaction() {
-        List<String> statements = choices.repeat(1, choices.hasChance(40) ? 4 : 1, () -> choices.hasChance(55)
-                ? generateFactChange()
-                : generateDimensionChange());
+        List<String> statements = choices.repeat(
+                1,
+                choices.hasChance(40) ? 4 : 1,
+                () -> choices.hasChance(55) ? generateFactChange() : generateDimensionChange());
         return statements.size() == 1 ? statements.getFirst() : "BEGIN; " + String.join("; ", statements) + "; COMMIT";
     }
 
@@ -173,8 +174,7 @@ class ViewPatchDifferentialTest {
             case 3, 4, 5 ->
                 "UPDATE f SET %s WHERE %s"
                         .formatted(
-                                choices.pick(
-                                        "amt = NULL", "amt = 9999999999", "k1 = NULL", "dt = dt + 1", "qty = -77"),
+                                choices.pick("amt = NULL", "amt = 9999999999", "k1 = NULL", "dt = dt + 1", "qty = -77"),
                                 rows);
             default -> "INSERT INTO f " + star.selectFacts(choices.pick(List.of(1, 30)));
         };
@@ -194,7 +194,12 @@ class ViewPatchDifferentialTest {
                         .formatted(
                                 name,
                                 choices.pick(
-                                        "cost = cost + 1", "cost = NULL", "grp = 'z'", "grp = NULL", "parent = 13", "id = '12'"),
+                                        "cost = cost + 1",
+                                        "cost = NULL",
+                                        "grp = 'z'",
+                                        "grp = NULL",
+                                        "parent = 13",
+                                        "id = '12'"),
                                 choices.hasChance(85) ? "id = " + key : "TRUE");
         };
     }

@@ -1,13 +1,13 @@
 package dev.zaffre.coordinator.write;
 
-import dev.zaffre.sql.view.ViewRelations;
-import dev.zaffre.sql.view.PatchRelations;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.coordinator.stage.DistributedEngine;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.ViewDefinition;
 import dev.zaffre.sql.ViewPlanner;
+import dev.zaffre.sql.view.PatchRelations;
+import dev.zaffre.sql.view.ViewRelations;
 import dev.zaffre.table.catalog.TableSnapshot;
 import dev.zaffre.table.view.MaintenancePlanner;
 import java.util.List;
@@ -36,7 +36,8 @@ public record ClusterViewPlanner(DistributedEngine engine) implements Maintenanc
     }
 
     @Override
-    public QueryPlan planPatch(TableSnapshot tables, ViewDefinition definition, Function<PatchRelations, ViewRelations.Rows> createRows) {
+    public QueryPlan planPatch(
+            TableSnapshot tables, ViewDefinition definition, Function<PatchRelations, ViewRelations.Rows> createRows) {
         return runPlanner(tables, planner -> planner.planViewPatch(definition, createRows));
     }
 

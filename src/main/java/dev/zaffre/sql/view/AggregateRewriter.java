@@ -1,7 +1,5 @@
 package dev.zaffre.sql.view;
 
-import java.util.Set;
-import java.util.function.Predicate;
 import static dev.zaffre.sql.logical.Scalars.createCase;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 
@@ -16,6 +14,8 @@ import dev.zaffre.plan.ViewDefinition.State;
 import dev.zaffre.sql.logical.Scalars;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +25,18 @@ import org.jspecify.annotations.Nullable;
  * @param mayMixNulls returns false for a state that counts NULL arguments only if no row that the query reads has both kinds
  */
 record AggregateRewriter(
-        SourceMapping mapping, EqualColumns equalColumns, KeyRewriter keys, List<ColumnReference> stored, Predicate<ColumnReference> mayMixNulls) {
+        SourceMapping mapping,
+        EqualColumns equalColumns,
+        KeyRewriter keys,
+        List<ColumnReference> stored,
+        Predicate<ColumnReference> mayMixNulls) {
     /** These are NULL exactly if an operand is. */
     private static final Set<ScalarFunction> STRICT_FUNCTIONS = Set.of(
-            ScalarFunction.ADD, ScalarFunction.SUBTRACT, ScalarFunction.MULTIPLY, ScalarFunction.NEGATE, ScalarFunction.CAST);
+            ScalarFunction.ADD,
+            ScalarFunction.SUBTRACT,
+            ScalarFunction.MULTIPLY,
+            ScalarFunction.NEGATE,
+            ScalarFunction.CAST);
 
     /** Returns what the merge function of {@code function} takes: a value of {@code type}, or a sum of another type. Absent if the view lacks it. */
     @Nullable
@@ -41,7 +49,9 @@ record AggregateRewriter(
         }
         ColumnReference column = findState(function, argument);
         if (column != null) {
-            Expression state = function == AggregateCall.Function.COUNT ? ViewRelations.complementCount(getRowCount(), column) : column;
+            Expression state = function == AggregateCall.Function.COUNT
+                    ? ViewRelations.complementCount(getRowCount(), column)
+                    : column;
             return function == AggregateCall.Function.SUM && state.type().scale() == type.scale()
                     ? state
                     : Scalars.cast(state, type);

@@ -68,7 +68,8 @@ public record ChangedGroups(List<List<Literal>> rows, List<Expression> alternati
         literals.distinct().forEach(arguments::add);
         return arguments.size() == 1
                 ? Scalars.FALSE
-                : Scalars.call(arguments.size() == 2 ? ScalarFunction.EQUAL : ScalarFunction.IN, Type.BOOLEAN, arguments);
+                : Scalars.call(
+                        arguments.size() == 2 ? ScalarFunction.EQUAL : ScalarFunction.IN, Type.BOOLEAN, arguments);
     }
 
     /** Returns the disjunction of the alternatives for {@code keys}. */

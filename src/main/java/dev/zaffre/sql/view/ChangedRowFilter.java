@@ -68,12 +68,13 @@ public record ChangedRowFilter(
                 .sum();
         BitSet positions = new BitSet();
         positions.set(firstPosition, firstPosition + source.columns().size());
-        JoinKey joinKey = JoinKey.list(source.isOuter() ? source.conditions() : definition.filters(), positions).stream()
-                .filter(ChangedRowFilter::canListValues)
-                // The bounds of the fact files prune a condition on the first source.
-                .min(Comparator.comparingInt(
-                        candidate -> Expressions.findColumns(candidate.left()).length()))
-                .orElse(null);
+        JoinKey joinKey =
+                JoinKey.list(source.isOuter() ? source.conditions() : definition.filters(), positions).stream()
+                        .filter(ChangedRowFilter::canListValues)
+                        // The bounds of the fact files prune a condition on the first source.
+                        .min(Comparator.comparingInt(candidate ->
+                                Expressions.findColumns(candidate.left()).length()))
+                        .orElse(null);
         if (joinKey == null) {
             return null;
         }

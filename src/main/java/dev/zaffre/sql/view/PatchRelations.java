@@ -108,7 +108,8 @@ public record PatchRelations(ViewDefinition definition, ColumnRegistry columns, 
     private Rows mergeDifference(Rows states, Rows difference) {
         int keyCount = definition.keys().size();
         Rows merged = new SignedRows(keyCount, columns).addRows(states, difference);
-        List<ColumnReference> values = merged.outputs().subList(keyCount, merged.outputs().size());
+        List<ColumnReference> values =
+                merged.outputs().subList(keyCount, merged.outputs().size());
         ColumnReference rowCount = values.getFirst();
         List<ColumnReference> outputs = new ArrayList<>(merged.outputs());
         List<Expression> violations = new ArrayList<>();
@@ -129,11 +130,13 @@ public record PatchRelations(ViewDefinition definition, ColumnRegistry columns, 
         Expression isKept = createCase(
                 Scalars.or(violations),
                 Scalars.raise(
-                        Type.BOOLEAN, ErrorCode.DATA_CORRUPT, "The stored states of a view do not match its removed rows"),
+                        Type.BOOLEAN,
+                        ErrorCode.DATA_CORRUPT,
+                        "The stored states of a view do not match its removed rows"),
                 SignedRows.isNonzero(rowCount));
         return getView()
-                .toStoredRows(
-                        new Rows(Relations.extend(Relations.filter(merged.relation(), List.of(isKept)), sums), outputs));
+                .toStoredRows(new Rows(
+                        Relations.extend(Relations.filter(merged.relation(), List.of(isKept)), sums), outputs));
     }
 
     private Rows addOtherGroups(Rows changed, TableSchema states, ChangedGroups groups) {

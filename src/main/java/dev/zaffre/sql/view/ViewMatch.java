@@ -1,7 +1,5 @@
 package dev.zaffre.sql.view;
 
-import dev.zaffre.sql.logical.SharedOperands;
-import dev.zaffre.plan.MaterializedView;
 import static dev.zaffre.sql.logical.Relations.concatenate;
 import static dev.zaffre.sql.logical.Scalars.createPredicate;
 import static java.util.Objects.requireNonNull;
@@ -10,6 +8,7 @@ import dev.zaffre.plan.AggregateCall;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.Expression.ColumnReference;
 import dev.zaffre.plan.Expressions;
+import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.ScalarFunction;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.ViewDefinition.Source;
@@ -23,6 +22,7 @@ import dev.zaffre.sql.logical.Relation.JoinKind;
 import dev.zaffre.sql.logical.Relation.Scan;
 import dev.zaffre.sql.logical.Relations;
 import dev.zaffre.sql.logical.Scalars;
+import dev.zaffre.sql.logical.SharedOperands;
 import dev.zaffre.sql.logical.UniqueKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -120,17 +120,20 @@ final class ViewMatch {
     /** Returns the rows of {@code aggregate}, whose first table is the fact table of {@code views}, from the first one that has them. */
     static Relation answerFromFirstView(
             Aggregate aggregate, List<MaterializedView> views, ColumnRegistry columns, UniqueKeys uniqueKeys) {
-        return SharedOperands.runMatching(views.stream().flatMap(view -> view.definition().streamRowExpressions()), () -> {
-            for (MaterializedView view : hasExactSum(aggregate) ? List.<MaterializedView>of() : views) {
-                QueryBlock block = QueryBlock.flatten(aggregate.input());
-                for (SourceMapping mapping : SourceMapping.listMappings(view, block, block.operands().getFirst(), columns)) {
-                    if (new ViewMatch(aggregate, block, mapping, columns, uniqueKeys).match() instanceof Rewrite rewrite) {
-                        return rewrite.rows();
+        return SharedOperands.runMatching(
+                views.stream().flatMap(view -> view.definition().streamRowExpressions()), () -> {
+                    for (MaterializedView view : hasExactSum(aggregate) ? List.<MaterializedView>of() : views) {
+                        QueryBlock block = QueryBlock.flatten(aggregate.input());
+                        for (SourceMapping mapping : SourceMapping.listMappings(
+                                view, block, block.operands().getFirst(), columns)) {
+                            if (new ViewMatch(aggregate, block, mapping, columns, uniqueKeys).match()
+                                    instanceof Rewrite rewrite) {
+                                return rewrite.rows();
+                            }
+                        }
                     }
-                }
-            }
-            return aggregate;
-        });
+                    return aggregate;
+                });
     }
 
     /** Call it once. */
@@ -168,8 +171,12 @@ final class ViewMatch {
         boolean mayHaveOverflows = states.mayHaveOverflows(uniqueKeys.catalog());
         states.widenSums(state -> mayHaveOverflows
                 || (uncovered != null && !UncoveredRows.fitsStoredType(state, mapping.getDefinition())));
-        AggregateRewriter aggregates = new AggregateRewriter(mapping, equalColumns, keys, states.listValues(),
- nullCount -> groupsUncoveredRows || states.mayHaveNulls(nullCount, stateFilters, uniqueKeys.catalog()));
+        AggregateRewriter aggregates = new AggregateRewriter(
+                mapping,
+                equalColumns,
+                keys,
+                states.listValues(),
+                nullCount -> groupsUncoveredRows || states.mayHaveNulls(nullCount, stateFilters, uniqueKeys.catalog()));
         for (Map.Entry<ColumnReference, Aggregation> entry :
                 aggregate.aggregations().entrySet()) {
             ColumnReference input = entry.getValue().argument();

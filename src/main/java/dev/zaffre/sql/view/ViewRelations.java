@@ -135,7 +135,8 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
         List<Expression> filters = definition.keys().isEmpty()
                 ? List.of(createPredicate(ScalarFunction.GREATER_THAN, values.getFirst(), Scalars.toLiteral(0)))
                 : List.of();
-        return StoredStates.encodeGroups(definition, new Rows(Relations.filter(groups.relation(), filters), values), columns);
+        return StoredStates.encodeGroups(
+                definition, new Rows(Relations.filter(groups.relation(), filters), values), columns);
     }
 
     List<Expression> listKeyValues() {
@@ -171,7 +172,8 @@ public record ViewRelations(ViewDefinition definition, ColumnRegistry columns) {
                             state.function(),
                             argument == null ? null : columns.assign(instantiate(argument, inputs), assignments)));
         }
-        Relation rows = QueryBlock.join(operands, instantiateAll(concatenate(definition.filters(), conditions), inputs));
+        Relation rows =
+                QueryBlock.join(operands, instantiateAll(concatenate(definition.filters(), conditions), inputs));
         return new Rows(
                 new Aggregate(Relations.extend(rows, assignments), keys, aggregations),
                 concatenate(keys, aggregations.keySet()));

@@ -3,7 +3,6 @@ package dev.zaffre.table.catalog;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Lists;
 import dev.zaffre.plan.MaterializedView;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.ViewDefinition;

@@ -1,6 +1,5 @@
 package dev.zaffre.table.command;
 
-import dev.zaffre.table.view.ViewCounters;
 import static java.util.Objects.requireNonNull;
 
 import dev.zaffre.common.ErrorCode;
@@ -28,6 +27,7 @@ import dev.zaffre.table.transaction.CoordinatorCatalog;
 import dev.zaffre.table.transaction.RevisionCommitter;
 import dev.zaffre.table.transaction.WorkerCalls;
 import dev.zaffre.table.view.MaintenancePlanner;
+import dev.zaffre.table.view.ViewCounters;
 import dev.zaffre.table.view.ViewMaintenance;
 import dev.zaffre.table.view.ViewUpdater;
 import dev.zaffre.table.write.FilePlacement;
@@ -204,6 +204,10 @@ public final class TableChanges {
         return maintenance;
     }
 
+    public JoinedOrderRepair createOrderRepair() {
+        return new JoinedOrderRepair(services, this::createJob, maintenance, viewMaintenance);
+    }
+
     public ViewMaintenance getViewMaintenance() {
         return viewMaintenance;
     }
@@ -316,7 +320,11 @@ public final class TableChanges {
 
     private ViewUpdater createViewUpdater(Supplier<WriteJob> job) {
         return new ViewUpdater(
-                pins, blobs, () -> requireNonNull(viewPlanner), () -> new StateWriter(job.get(), services), viewCounters);
+                pins,
+                blobs,
+                () -> requireNonNull(viewPlanner),
+                () -> new StateWriter(job.get(), services),
+                viewCounters);
     }
 
     private void requireWritable(String tableName) {

@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -102,7 +103,7 @@ public final class TableMaintenance {
             }
             List<List<Manifest.Entry>> inputGroups = Compaction.selectInputs(files, properties);
             if (!inputGroups.isEmpty()) {
-                mergeFiles(tables, table, inputGroups);
+                rewriteFiles(table, writer -> writer.mergeFiles(tables, table, inputGroups));
             }
             return inputGroups.isEmpty() && merged.isEmpty() && files.size() == candidates.size();
         } catch (IOException | RuntimeException e) {
@@ -139,11 +140,15 @@ public final class TableMaintenance {
         }
     }
 
-    private void mergeFiles(TableSet tables, TableVersion table, List<List<Manifest.Entry>> inputGroups)
+    /** Commits {@link FileRewrites#sortFiles}, unless a transaction relies on the table's files. Any thread may call it. */
+    void sortFiles(TableSet tables, TableVersion table, List<Manifest.Entry> files) throws IOException {
+        rewriteFiles(table, writer -> writer.sortFiles(tables, table, retainRewritable(tables, files)));
+    }
+
+    private void rewriteFiles(TableVersion table, Function<FileRewrites, List<FileRewrites.Rewrite>> runRewrites)
             throws IOException {
         try (CatalogChange change = beginChange(table)) {
-            List<FileRewrites.Rewrite> rewrites =
-                    new FileRewrites(createJob.get(), services).mergeFiles(tables, table, inputGroups);
+            List<FileRewrites.Rewrite> rewrites = runRewrites.apply(new FileRewrites(createJob.get(), services));
             commits.committer()
                     .commitRevision(
                             change,

@@ -1,5 +1,7 @@
 package dev.zaffre.table.metadata;
 
+import com.google.common.primitives.Doubles;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,11 @@ public record FileDistribution(
     public static final int NO_BUCKET = -1;
     public static final FileDistribution NONE = new FileDistribution(false, null, NO_BUCKET);
     public static final FileDistribution TAIL = new FileDistribution(true, null, NO_BUCKET);
+
+    /** Numbers in their order, and then other values. The text of dates and times sorts like their values. */
+    public static final Comparator<String> PARTITION_ORDER = Comparator.comparing(
+                    (String key) -> Doubles.tryParse(key), Comparator.nullsLast(Comparator.naturalOrder()))
+            .thenComparing(Comparator.naturalOrder());
 
     public FileDistribution(boolean isTail, @Nullable String partition, int bucket) {
         this(isTail, partition, bucket, false, 0, false);

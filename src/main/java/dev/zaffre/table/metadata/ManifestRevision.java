@@ -52,7 +52,8 @@ public final class ManifestRevision {
         if (rowCount > 0) {
             inputs.forEach(input -> deletedLineages.add(input.lineage()));
             if (inputs.size() == 1) {
-                outputs.forEach(output -> originsByFileId.put(output.fileId(), inputs.getFirst().fileId()));
+                outputs.forEach(output ->
+                        originsByFileId.put(output.fileId(), inputs.getFirst().fileId()));
             }
         } else {
             rewrites.add(new Rewrite(inputs, outputs));

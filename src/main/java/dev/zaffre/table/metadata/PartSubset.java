@@ -2,11 +2,11 @@ package dev.zaffre.table.metadata;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.function.LongPredicate;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
 /** Some files of a part. Nothing modifies {@code fileIndexes}. */

@@ -52,7 +52,11 @@ final class CoverageTransfer {
     }
 
     private static CoverageUnit replaceFiles(CoverageUnit unit, long[] inputIds, List<Manifest.Entry> outputs) {
-        return new CoverageUnit(FileSet.replaceIds(unit.factFiles(), inputIds, streamIds(outputs).toArray()), unit.stateFiles(), unit.status());
+        return new CoverageUnit(
+                FileSet.replaceIds(
+                        unit.factFiles(), inputIds, streamIds(outputs).toArray()),
+                unit.stateFiles(),
+                unit.status());
     }
 
     private static boolean isTail(Manifest.Entry file, FactPartitions partitions) {

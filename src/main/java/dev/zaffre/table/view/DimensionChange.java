@@ -35,11 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param otherViews those of the fact table that the update leaves valid
  */
 record DimensionChange(
-        ViewCoverage before,
-        ViewCoverage after,
-        CoverageUnit getUnit,
-        Expression condition,
-        List<OtherView> otherViews)
+        ViewCoverage before, ViewCoverage after, CoverageUnit getUnit, Expression condition, List<OtherView> otherViews)
         implements UnitChange {
     /** Each plan lists the changed keys. */
     private static final int MAX_KEY_COUNT = 100_000;

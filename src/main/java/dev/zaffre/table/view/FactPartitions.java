@@ -1,11 +1,9 @@
 package dev.zaffre.table.view;
 
-import com.google.common.primitives.Doubles;
 import dev.zaffre.plan.ViewDefinition;
 import dev.zaffre.table.catalog.ViewCoverage;
 import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.TableProperties;
-import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 
@@ -17,11 +15,6 @@ import java.util.Optional;
  * @param layoutId that of the fact table
  */
 record FactPartitions(int keyLength, int layoutId) {
-    /** Numbers in their order, and then other values. The text of dates and times sorts like their values. */
-    static final Comparator<String> KEY_ORDER = Comparator.comparing(
-                    (String key) -> Doubles.tryParse(key), Comparator.nullsLast(Comparator.naturalOrder()))
-            .thenComparing(Comparator.naturalOrder());
-
     /** A week and a quarter may span several months, and are then stored in as many parts. */
     private static final Map<String, Integer> KEY_LENGTHS_BY_UNIT =
             Map.of("year", 4, "quarter", 7, "month", 7, "week", 7, "day", 10, "hour", 13);

@@ -1,14 +1,14 @@
 package dev.zaffre.table.view;
 
-import java.util.function.Function;
-import dev.zaffre.sql.view.ViewRelations;
-import dev.zaffre.sql.view.PatchRelations;
 import dev.zaffre.columnar.Type;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.plan.TableSchema;
 import dev.zaffre.plan.ViewDefinition;
+import dev.zaffre.sql.view.PatchRelations;
+import dev.zaffre.sql.view.ViewRelations;
 import dev.zaffre.table.catalog.TableSnapshot;
 import java.util.List;
+import java.util.function.Function;
 
 /** Plans the maintenance of materialized views against {@code tables}. Thread-safe. */
 public interface MaintenancePlanner {
@@ -25,5 +25,6 @@ public interface MaintenancePlanner {
     QueryPlan planMerge(TableSnapshot tables, ViewDefinition definition, TableSchema stateScope);
 
     /** Emits the result of {@code createRows}. */
-    QueryPlan planPatch(TableSnapshot tables, ViewDefinition definition, Function<PatchRelations, ViewRelations.Rows> createRows);
+    QueryPlan planPatch(
+            TableSnapshot tables, ViewDefinition definition, Function<PatchRelations, ViewRelations.Rows> createRows);
 }

@@ -52,7 +52,13 @@ final class UnitBuilder {
     private final AtomicLong splitCount;
 
     /** New files get the columns and properties of {@code layout}, a table with {@code splitCount} splits. */
-    UnitBuilder(Target target, Manifest layout, long splitCount, MaintenancePlanner planner, StateWriter writer, ViewCounters counters) {
+    UnitBuilder(
+            Target target,
+            Manifest layout,
+            long splitCount,
+            MaintenancePlanner planner,
+            StateWriter writer,
+            ViewCounters counters) {
         this.counters = counters;
         this.target = target;
         this.layout = layout;
@@ -98,8 +104,8 @@ final class UnitBuilder {
         List<FileSet> factFiles =
                 FileSet.partitionIds(PartSubset.streamFileIds(files).toArray());
         try {
-            Manifest states =
-                    aggregateScope(tables, fact, files, files, scope -> planner.planStates(tables, target.definition, scope));
+            Manifest states = aggregateScope(
+                    tables, fact, files, files, scope -> planner.planStates(tables, target.definition, scope));
             counters.aggregatedRows().add(PartSubset.countRows(files));
             return addUnit(factFiles, states, List.of());
         } catch (ZaffreException e) {
@@ -122,7 +128,13 @@ final class UnitBuilder {
         List<PartSubset> files = view.listStateFiles(
                 inputs.stream().flatMap(input -> input.stateFiles().stream()).toList());
         Manifest states = aggregateScope(
-                tables, view.getStates(), files, view.listFactFiles(inputs.stream().flatMap(input -> input.factFiles().stream()).toList()), scope -> planner.planMerge(tables, target.definition, scope));
+                tables,
+                view.getStates(),
+                files,
+                view.listFactFiles(inputs.stream()
+                        .flatMap(input -> input.factFiles().stream())
+                        .toList()),
+                scope -> planner.planMerge(tables, target.definition, scope));
         addUnit(union.factFiles(), states, inputs);
     }
 

@@ -1,6 +1,6 @@
 package dev.zaffre.table.view;
 
-import static dev.zaffre.table.view.FactPartitions.KEY_ORDER;
+import static dev.zaffre.table.metadata.FileDistribution.PARTITION_ORDER;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -59,8 +59,8 @@ final class UnitPolicy {
         Summary combine(Summary other) {
             return new Summary(
                     Comparators.max(kind, other.kind),
-                    Comparators.min(firstKey, other.firstKey, KEY_ORDER),
-                    Comparators.max(lastKey, other.lastKey, KEY_ORDER),
+                    Comparators.min(firstKey, other.firstKey, PARTITION_ORDER),
+                    Comparators.max(lastKey, other.lastKey, PARTITION_ORDER),
                     rowCount + other.rowCount);
         }
     }
@@ -93,12 +93,12 @@ final class UnitPolicy {
                         .set(index);
             });
             indexesByKey.forEach((key, indexes) -> filesByKind
-                    .computeIfAbsent(key.getKey(), _ -> new TreeMap<>(KEY_ORDER))
+                    .computeIfAbsent(key.getKey(), _ -> new TreeMap<>(PARTITION_ORDER))
                     .computeIfAbsent(key.getValue(), _ -> new ArrayList<>())
                     .add(new PartSubset(subset.part(), indexes)));
         }
-        NavigableSet<String> firstKeys = new TreeSet<>(KEY_ORDER);
-        NavigableSet<String> lastKeys = new TreeSet<>(KEY_ORDER);
+        NavigableSet<String> firstKeys = new TreeSet<>(PARTITION_ORDER);
+        NavigableSet<String> lastKeys = new TreeSet<>(PARTITION_ORDER);
         for (SizedUnit unit : listUnits(FileKind.PARTITIONED)) {
             firstKeys.add(unit.fact.firstKey);
             lastKeys.add(unit.fact.lastKey);
@@ -154,12 +154,12 @@ final class UnitPolicy {
         List<List<SizedUnit>> overlaps = new ArrayList<>();
         String lastKey = "";
         for (SizedUnit unit : listUnits(FileKind.PARTITIONED)) {
-            if (overlaps.isEmpty() || KEY_ORDER.compare(unit.fact.firstKey, lastKey) > 0) {
+            if (overlaps.isEmpty() || PARTITION_ORDER.compare(unit.fact.firstKey, lastKey) > 0) {
                 overlaps.add(new ArrayList<>());
                 lastKey = unit.fact.lastKey;
             }
             overlaps.getLast().add(unit);
-            lastKey = Comparators.max(lastKey, unit.fact.lastKey, KEY_ORDER);
+            lastKey = Comparators.max(lastKey, unit.fact.lastKey, PARTITION_ORDER);
         }
         return overlaps;
     }
@@ -219,7 +219,7 @@ final class UnitPolicy {
                 units.add(new SizedUnit(unit, fact, states == null ? 0 : states.rowCount));
             }
         }
-        units.sort(Comparator.comparing(unit -> unit.fact.firstKey, KEY_ORDER));
+        units.sort(Comparator.comparing(unit -> unit.fact.firstKey, PARTITION_ORDER));
         return units;
     }
 

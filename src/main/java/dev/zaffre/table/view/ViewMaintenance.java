@@ -138,6 +138,12 @@ public final class ViewMaintenance {
         return request != null && !request.equals(Request.NONE);
     }
 
+    /** Writes the states of each of {@code units} again, in the current order of the view. Any thread may call it. */
+    public void rewriteUnits(String viewName, List<CoverageUnit> units) throws IOException {
+        commitRequest(
+                viewName, new Request(List.of(), units.stream().map(List::of).toList()));
+    }
+
     private void commitRequest(String name, Request request) throws IOException {
         try (CatalogChange change = beginChange.get()) {
             ViewUpdater updater = createUpdater.get();

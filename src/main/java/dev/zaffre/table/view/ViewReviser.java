@@ -32,14 +32,12 @@ import dev.zaffre.table.write.StateWriter;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,7 +69,12 @@ final class ViewReviser {
      * @param originsByFileId for each fact file that has the remaining rows of another one, that file
      * @param releaseLocks precedes each plan, so that other changes commit meanwhile
      */
-    record Attempt(TableSnapshot before, TableSnapshot after, List<Rewrite> rewrites, Map<Long, Long> originsByFileId, Runnable releaseLocks) {}
+    record Attempt(
+            TableSnapshot before,
+            TableSnapshot after,
+            List<Rewrite> rewrites,
+            Map<Long, Long> originsByFileId,
+            Runnable releaseLocks) {}
 
     /** The work of the background maintenance: {@code discardedUnits} are aggregated again from their fact files. */
     record Request(List<CoverageUnit> discardedUnits, List<List<CoverageUnit>> merges) {
@@ -97,7 +100,13 @@ final class ViewReviser {
     private boolean isFirstAttempt = true;
     private final AtomicInteger failureCount = new AtomicInteger();
 
-    ViewReviser(String viewName, Cause cause, Request request, MaintenancePlanner planner, StateWriter writer, ViewCounters counters) {
+    ViewReviser(
+            String viewName,
+            Cause cause,
+            Request request,
+            MaintenancePlanner planner,
+            StateWriter writer,
+            ViewCounters counters) {
         this.viewName = viewName;
         this.cause = cause;
         this.request = request;
@@ -228,10 +237,16 @@ final class ViewReviser {
     }
 
     /** {@code before} is current. A unit that loses fact rows while a dimension changes is left to be aggregated again. */
-    private List<BuiltUnit> patchUnits(Attempt attempt, ViewCoverage before, ViewCoverage after, boolean keepsDimensions) {
+    private List<BuiltUnit> patchUnits(
+            Attempt attempt, ViewCoverage before, ViewCoverage after, boolean keepsDimensions) {
         return keepsDimensions
                 ? requireNonNull(patcher).removeFactRows(attempt, before, after)
-                : requireNonNull(patcher).changeDimensions(attempt, before, after, extractFingerprints(before.getStored().getDimensionsByName()));
+                : requireNonNull(patcher)
+                        .changeDimensions(
+                                attempt,
+                                before,
+                                after,
+                                extractFingerprints(before.getStored().getDimensionsByName()));
     }
 
     private Map<String, DimensionContent> readDimensions(

@@ -55,7 +55,11 @@ public final class ViewUpdater implements UpdateExtension {
     private final Set<String> requestedNames = new TreeSet<>();
 
     public ViewUpdater(
-            TablePins pins, BlobReader blobs, Supplier<MaintenancePlanner> planner, Supplier<StateWriter> writer, ViewCounters counters) {
+            TablePins pins,
+            BlobReader blobs,
+            Supplier<MaintenancePlanner> planner,
+            Supplier<StateWriter> writer,
+            ViewCounters counters) {
         this.pins = pins;
         this.blobs = blobs;
         this.planner = planner;
@@ -159,8 +163,12 @@ public final class ViewUpdater implements UpdateExtension {
             Cause cause = before.getTables().findView(name) == null ? Cause.CREATION : Cause.TABLE_CHANGE;
             ViewReviser reviser = revisersByName.computeIfAbsent(name, _ -> createReviser(name, cause, Request.NONE));
             String factName = view.getDefinition().getFactTableName();
-            Attempt attempt =
-                    new Attempt(before, after, update.getRewrites(factName), update.getFileOrigins(), () -> beginAggregation.accept(factName));
+            Attempt attempt = new Attempt(
+                    before,
+                    after,
+                    update.getRewrites(factName),
+                    update.getFileOrigins(),
+                    () -> beginAggregation.accept(factName));
             if (!reviser.isUnaffected(attempt)) {
                 revisions.put(
                         view,

@@ -99,6 +99,19 @@ public final class FileRewrites {
         });
     }
 
+    /** Sorts each of {@code files} again, with the current rows of the table's cluster_join dimension. It keeps their distributions. */
+    public List<Rewrite> sortFiles(TableSet tables, TableVersion table, List<Manifest.Entry> files) {
+        return mergeFiles(tables, table, Lists.transform(files, List::of)).stream()
+                .map(rewrite -> new Rewrite(
+                        rewrite.inputs(),
+                        rewrite.outputs().stream()
+                                .map(output -> output.withDistribution(
+                                        rewrite.inputs().getFirst().distribution()))
+                                .toList(),
+                        rewrite.failure()))
+                .toList();
+    }
+
     /** The output keeps the row order, the workers and the distribution of {@code input}, which {@code slice} reads. */
     private static List<Manifest.Entry> rewriteInOrder(DistributedWrite write, InputSlice slice, Manifest.Entry input) {
         return write.writeFile(List.of(slice), input.workerIds(), /* removesRows= */ true).stream()

@@ -1,11 +1,11 @@
 package dev.zaffre.table.write;
 
-import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.columnar.Column;
 import dev.zaffre.plan.Expression;
 import dev.zaffre.plan.QueryPlan;
 import dev.zaffre.sql.write.WritePlan;
 import dev.zaffre.table.catalog.TableSet;
+import dev.zaffre.table.metadata.FileDistribution;
 import dev.zaffre.table.metadata.Manifest;
 import dev.zaffre.table.metadata.PartIndex;
 import dev.zaffre.table.metadata.TableProperties;
@@ -73,7 +73,12 @@ public final class StateWriter {
      * the states of the fact table's tail are rewritten too often for a file in each partition and bucket.
      */
     public Manifest writeStates(
-            Manifest view, long existingSplitCount, QueryPlan query, boolean isTail, long inputRowCount, Set<String> drainedWorkerIds) {
+            Manifest view,
+            long existingSplitCount,
+            QueryPlan query,
+            boolean isTail,
+            long inputRowCount,
+            Set<String> drainedWorkerIds) {
         List<Column> columns = Manifest.listStoredColumns(view.schema().columns());
         List<Expression> values = IntStream.range(0, columns.size())
                 .<Expression>mapToObj(index ->
@@ -90,9 +95,12 @@ public final class StateWriter {
         Manifest states = new QueryWriter(job.createSubtask(), services)
                 .writeRows(target, columns, new WritePlan.NewRows(query, values));
         job.addCompletedRows(inputRowCount / ROWS_PER_WRITTEN_ROW);
-        FileDistribution tail = FileDistribution.TAIL.withLayoutId(view.properties().layoutId());
+        FileDistribution tail =
+                FileDistribution.TAIL.withLayoutId(view.properties().layoutId());
         return isTail
-                ? states.withEntries(states.entries().stream().map(file -> file.withDistribution(tail)).toList())
+                ? states.withEntries(states.entries().stream()
+                        .map(file -> file.withDistribution(tail))
+                        .toList())
                 : states;
     }
 

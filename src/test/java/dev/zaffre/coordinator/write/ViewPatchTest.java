@@ -1,13 +1,12 @@
 package dev.zaffre.coordinator.write;
 
-import java.util.List;
 import static dev.zaffre.coordinator.write.ViewCluster.selectSales;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
-import dev.zaffre.table.metadata.Manifest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
@@ -122,14 +121,18 @@ class ViewPatchTest {
 
     @Test
     void sumsEnterAndLeaveTheirOverflowColumn() {
-        views.fetchRows("CREATE TABLE t WITH (file_rows = 1000) AS SELECT id, store, (CASE WHEN id < 14 THEN 9e17 WHEN id < 21"
-                + " THEN -9e17 END)::DECIMAL(18, 0) AS x FROM sales WHERE id < 2000");
+        views.fetchRows(
+                "CREATE TABLE t WITH (file_rows = 1000) AS SELECT id, store, (CASE WHEN id < 14 THEN 9e17 WHEN id < 21"
+                        + " THEN -9e17 END)::DECIMAL(18, 0) AS x FROM sales WHERE id < 2000");
         views.fetchRows("CREATE MATERIALIZED VIEW v AS SELECT store, sum(x)::TEXT AS total FROM t GROUP BY 1");
         String query = "SELECT total FROM v WHERE store = 0";
 
         for (Map.Entry<Integer, String> step : List.of(
-                Map.entry(14, "[\"1800000000000000000\"]"), Map.entry(7, "[\"900000000000000000\"]"), Map.entry(0, "[null]"))) {
-            assertThat(measureMetric(AGGREGATED_ROWS, "DELETE FROM t WHERE id = " + step.getKey())).isZero();
+                Map.entry(14, "[\"1800000000000000000\"]"),
+                Map.entry(7, "[\"900000000000000000\"]"),
+                Map.entry(0, "[null]"))) {
+            assertThat(measureMetric(AGGREGATED_ROWS, "DELETE FROM t WHERE id = " + step.getKey()))
+                    .isZero();
             assertThat(views.fetchRows(query)).containsExactly(step.getValue());
         }
     }
