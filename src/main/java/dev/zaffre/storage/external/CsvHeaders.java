@@ -42,19 +42,28 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
             return !values.isEmpty() && values.stream().allMatch(CsvValues::isTyped);
         }
 
-        /** A name has a letter, unlike a placeholder such as {@code -}, or is a date above numbers. */
+        /** Returns whether {@code name} is text above such values, or a date above numbers. */
         boolean differsInType() {
             return isTyped()
                     && switch (CsvValues.classifyValue(name)) {
-                        case TEXT -> name.codePoints().anyMatch(Character::isLetter);
+                        case TEXT -> true;
                         case DATE ->
                             values.stream().allMatch(value -> CsvValues.classifyValue(value) == ValueKind.NUMBER);
                         case NUMBER, BOOLEAN -> false;
                     };
         }
 
+        /** A symbol such as {@code -} or {@code ?} may stand for a missing value. */
+        boolean hasEvidentName() {
+            return differsInType() && name.codePoints().anyMatch(Character::isLetterOrDigit);
+        }
+
         boolean matchesInType() {
             return isTyped() && CsvValues.isTyped(name) && !differsInType();
+        }
+
+        boolean mayBeValue() {
+            return values.isEmpty() || matchesInType() || !(isTyped() || CsvValues.isTyped(name));
         }
     }
 
@@ -112,14 +121,14 @@ record CsvHeaders(CsvOptions options, List<String> tableColumnNames) {
             return options.hasHeader();
         }
         List<SampledColumn> columns = sampleColumns(first, rest);
-        boolean hasTypeDifference = columns.stream().anyMatch(SampledColumn::differsInType);
         if (namesTableColumns(first)
                 || hasUnnamedIndex(first, rest)
-                || (hasTypeDifference && columns.stream().noneMatch(SampledColumn::matchesInType))
+                || (columns.stream().anyMatch(SampledColumn::hasEvidentName)
+                        && columns.stream().noneMatch(SampledColumn::matchesInType))
                 || hasIdentifiersAboveText(first, rest)) {
             return true;
         }
-        if (!hasTypeDifference && !mayBeNames(columns)) {
+        if (columns.stream().allMatch(SampledColumn::mayBeValue) && !mayBeNames(columns)) {
             return false;
         }
         refuseSecondHeader(rest);

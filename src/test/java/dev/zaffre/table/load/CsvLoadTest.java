@@ -171,6 +171,8 @@ class CsvLoadTest {
                 Arguments.of("Depot,17,23,42\nRome,5,61,7\n", "line 1: it may be a header or a row"),
                 Arguments.of("Suriname,Paramaribo\nPeru,Lima\n", "line 1: it may be a header or a row"),
                 Arguments.of("apple\npear\nplum\n", "line 1: it may be a header or a row"),
+                Arguments.of("name,price\n,$\na,1\nb,2\n", "line 2: it may be a row or a second line of the header"),
+                Arguments.of("Name,2025,Coach,2026\nAl,won,Bo,lost\n", "line 1: it may be a header or a row"),
                 Arguments.of("Al,-\nBo,3\nCy,5\n", "line 1: it may be a header or a row"),
                 Arguments.of("id,name\n1,Al\n,\n2,Bo\n", "line 3: it may be a row of NULLs"),
                 Arguments.of("id,name\n1,Al\n,\n", "line 3: it may be a row of NULLs"),
